@@ -10,6 +10,7 @@ from subprocess import DEVNULL, PIPE
 from typing import NamedTuple
 
 from ..nodes import proxy
+from .model import now
 from .story import PATIENCE_S, Failure, wait_until
 
 S3_PORT = 7434
@@ -151,6 +152,11 @@ class Gateway(Machine):
         self.card.mkdir()
         self.use_proxy_and_serve_s3()
         self.settings.update({"watch": str(self.card), "watch-interval": "100ms"})
+
+    def start(self):
+        if not self.is_running and self.disk:
+            self.station.breaks.append(now())
+        super().start()
 
     @property
     def station(self):

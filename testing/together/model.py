@@ -37,6 +37,8 @@ class Station:
     is_written_off: bool = False
     # Whether an object has ever rotted on its gateway.
     has_rotted: bool = False
+    # The moments at which its gateway took up a folder that it had not been watching, or a file went back in time.
+    breaks: list = field(default_factory=list)
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]

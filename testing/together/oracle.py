@@ -31,6 +31,8 @@ UNORDERED = Cause("two disks wrote the name, and neither had heard of the other"
 COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
 LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
+# WATCHING.md, "A file that has lost rows"
+BEGUN_AGAIN = Cause("a file lacks rows of an earlier one, and its gateway did not see the logger replace that")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")
 LAPSED = Cause("a removed admin had retracted it")
@@ -169,6 +171,8 @@ class Name:
             yield LAPSED
         if write.file and not write.must_show:
             yield GAP
+        if write.file and self._may_follow_a_break(write):
+            yield BEGUN_AGAIN
         if any(
             lost.disk.producer.place >= producer.place for lost in self.station.abandoned - write.known_past - {write}
         ):
@@ -184,6 +188,13 @@ class Name:
                 yield LATE
             if other.file and write.file and other not in write.own_past and not write.data.startswith(other.data):
                 yield OTHER_ROWS
+
+    def _may_follow_a_break(self, write):
+        first = next(other for other in self.writes if other.file is write.file)
+        earlier = [other for other in self.writes if other.file and other.made < first.made]
+        seen_at = max((other.made for other in earlier if other.is_replicated and other.saved_by < first.made), default=0)
+        is_break = any(seen_at < moment < first.saved_by for moment in self.station.breaks)
+        return is_break and any(other.may_show and not write.data.startswith(other.data) for other in earlier)
 
     def _require(self, condition, kind, answer):
         if not condition:

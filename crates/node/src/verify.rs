@@ -1,7 +1,11 @@
 //! Checking every byte that a node holds, now.
 
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
+use blindmesh_platform::files::drop_cache;
 use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +46,17 @@ pub(crate) async fn outbox(
         progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });
     }
     Ok(Verified { checked, damaged: walk.outbox().lost_unreleased() })
+}
+
+/// Has the next read of each file in a folder come from the medium. The kernel's copy shows only what was meant to be written.
+pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        match File::open(entry?.path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => drop_cache(&file?)?,
+        }
+    }
+    Ok(())
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.

@@ -19,6 +19,31 @@ pub fn drop_cache(_: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Nothing here says whether a file is in use, so there is never one.
+pub struct Lease(File);
+
+impl Lease {
+    /// It always fails.
+    pub fn take(_: File) -> io::Result<Option<Self>> {
+        Err(Unsupported.into())
+    }
+
+    /// The file that it is on.
+    pub fn file(&self) -> &File {
+        &self.0
+    }
+
+    /// Nothing is known.
+    pub fn is_unbroken(&self) -> bool {
+        false
+    }
+}
+
+/// Only a file that was under a [`Lease`] needs this.
+pub fn rename_if_free(_from: &Path, _to: &Path) -> io::Result<()> {
+    Err(Unsupported.into())
+}
+
 pub(crate) fn create_unnamed(_folder: &Path) -> io::Result<File> {
     Err(Unsupported.into())
 }

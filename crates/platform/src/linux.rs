@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::ReadWriteFlags;
 
 /// Exactly `len` bytes, if they can be had without waiting for the medium.
@@ -25,6 +25,48 @@ pub fn allocate(file: &File, len: u64) -> io::Result<()> {
 /// lets the next fsync succeed. Once they are dropped, this process and the next read what the disk really has.
 pub fn drop_cache(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// The kernel's word that nothing else has a file open or mapped, under any name and as any user.
+///
+/// Whatever opens the file meanwhile waits until this is dropped.
+pub struct Lease(File);
+
+impl Lease {
+    /// `None` if the file is in use. It fails if the kernel will not say: the file is another user's and this process
+    /// lacks `CAP_LEASE`, or its file system has no leases.
+    pub fn take(file: File) -> io::Result<Option<Self>> {
+        const F_SETSIG: i32 = 10;
+        let lease = Self(file);
+        // The usual signal that a file is wanted would end the process. This one is ignored.
+        lease.control(F_SETSIG, libc::SIGURG)?;
+        match lease.control(libc::F_SETLEASE, libc::F_WRLCK) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+            taken => taken.map(|_| Some(lease)),
+        }
+    }
+
+    /// The file that it is on.
+    pub fn file(&self) -> &File {
+        &self.0
+    }
+
+    /// Whether nothing has begun to open the file since.
+    pub fn is_unbroken(&self) -> bool {
+        self.control(libc::F_GETLEASE, 0).is_ok_and(|kind| kind == libc::F_WRLCK)
+    }
+
+    #[allow(unsafe_code, reason = "rustix has no leases")]
+    fn control(&self, command: i32, argument: i32) -> io::Result<i32> {
+        // SAFETY: the descriptor is open, and each of these commands takes a number and touches no memory.
+        let answer = unsafe { libc::fcntl(self.0.as_raw_fd(), command, argument) };
+        if answer < 0 { Err(io::Error::last_os_error()) } else { Ok(answer) }
+    }
+}
+
+/// Renames a file, unless the new name is taken.
+pub fn rename_if_free(from: &Path, to: &Path) -> io::Result<()> {
+    Ok(rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE)?)
 }
 
 /// A new file that has no name yet, so that not even SIGKILL leaves a part of it behind.

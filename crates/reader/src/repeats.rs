@@ -19,12 +19,14 @@ use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
+/// A file that has this much of the end of an earlier one, in the same place, has not been cut back.
+const LAST_ROWS_BYTES: u64 = 1 << 20;
 
 const MAX_VERDICTS: usize = 16_384;
 
 /// Whether one file repeats another version, for the pairs that have been compared. `get -r --follow` lists each
 /// name twice a second, and would otherwise fetch both each time.
-pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId), bool>>;
+pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId, u64), bool>>;
 
 /// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
 pub(crate) trait Evidence: Lookup {
@@ -61,6 +63,9 @@ impl Layout {
             // The order is known, and the only doubt is whether the other has rows that this lacks.
             return self.has_all_of(conflict.version, evidence).await;
         }
+        if conflict.cause == Cause::BegunAgain {
+            return self.has_last_rows_of(conflict.version, evidence).await;
+        }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
     }
 
@@ -72,16 +77,32 @@ impl Layout {
         }
         match self.part_ending_at(theirs.end, evidence).await.ok()? {
             Some(part) => Some(evidence.digest_of(part.id).await? == theirs),
-            None => self.is_known_to_begin_with(version, evidence).await,
+            None => self.is_known_to_begin_with(version, u64::MAX, evidence).await,
         }
     }
 
-    async fn is_known_to_begin_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
-        let pair = (self.stat.fingerprint, version);
+    /// Digests that differ settle nothing here, since each gateway has a key of its own for them.
+    async fn has_last_rows_of(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+        if let Some(theirs) = evidence.digest_of(version).await
+            && let Ok(Some(part)) = self.part_ending_at(theirs.end, evidence).await
+            && evidence.digest_of(part.id).await == Some(theirs)
+        {
+            return Some(true);
+        }
+        self.is_known_to_begin_with(version, LAST_ROWS_BYTES, evidence).await
+    }
+
+    async fn is_known_to_begin_with(
+        &self,
+        version: ObjectId,
+        last_bytes: u64,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        let pair = (self.stat.fingerprint, version, last_bytes);
         if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
             return Some(verdict);
         }
-        let verdict = self.begins_with(version, evidence).await?;
+        let verdict = self.begins_with(version, last_bytes, evidence).await?;
         if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
             if verdicts.len() >= MAX_VERDICTS {
                 verdicts.clear();
@@ -91,13 +112,19 @@ impl Layout {
         Some(verdict)
     }
 
-    /// Compares the bytes, from where the two stop having the same parts to the other's end.
-    async fn begins_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+    /// Compares the bytes, from where the two stop having the same parts to the other's end, or the last of those.
+    async fn begins_with(
+        &self,
+        version: ObjectId,
+        last_bytes: u64,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
         let name = &self.stat.name;
         let theirs = layout_of(name, version, evidence).await?;
         let shared =
             self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.content != Content::Gap);
-        let range = shared.last().map_or(0, |(piece, _)| piece.end())..theirs.stat.size;
+        let start = shared.last().map_or(0, |(piece, _)| piece.end());
+        let range = start.max(theirs.stat.size.saturating_sub(last_bytes))..theirs.stat.size;
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }

@@ -67,7 +67,7 @@ impl Logger {
     fn rewrite(&mut self, name: &'static str, bytes: Vec<u8>, record: &mut Record) -> io::Result<()> {
         let now = record.next_moment();
         record.tell(format_args!("{name} is now {}", brief(&bytes)));
-        record.note_contents(name, &bytes);
+        record.note_contents(name, &bytes, now);
         self.files.insert(name, LoggedFile { bytes, written_at: now, changed_at: now });
         self.write_out(name)
     }
@@ -81,7 +81,7 @@ impl Logger {
     fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get(from).filter(|_| from != to).cloned() else { return Ok(()) };
         self.files.remove(from);
-        record.note_contents(to, &file.bytes);
+        record.note_contents(to, &file.bytes, file.written_at);
         self.files.insert(to, LoggedFile { changed_at: record.next_moment(), ..file });
         record.tell(format_args!("{from} is renamed to {to}"));
         fs::rename(self.folder.join(from), self.folder.join(to))

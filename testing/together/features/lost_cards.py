@@ -1,5 +1,6 @@
 """The logger's card is no longer mounted, or its folder is gone. The node runs on, with an alert, even after a restart."""
 
+from ..model import now
 from ..story import only_if, wait_until
 from .feature import Feature, step
 
@@ -16,14 +17,18 @@ class LostCards(Feature):
         mesh.let_watcher_scan()
         mesh.tell(f"the logger's card is taken out of {gateway.name}", depth=2)
         mesh.alerts.add("watch_gone")
-        shelf = mesh.scratch("shelf")
-        if self._is_mounted and gateway is self._gateway:
+        shelf, is_mounted = mesh.scratch("shelf"), self._is_mounted and gateway is self._gateway
+
+        def put_it_back():
+            mesh.move_mount(shelf, gateway.card) if is_mounted else shelf.rename(gateway.card)
+            gateway.station.breaks.append(now())
+
+        if is_mounted:
             shelf.mkdir()
             mesh.move_mount(gateway.card, shelf)
-            gateway.troubles["no card"] = lambda: mesh.move_mount(shelf, gateway.card)
         else:
             gateway.card.rename(shelf)
-            gateway.troubles["no card"] = lambda: shelf.rename(gateway.card)
+        gateway.troubles["no card"] = put_it_back
         _require_alert(gateway)
 
     @step(2)

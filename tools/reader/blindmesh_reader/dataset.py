@@ -86,6 +86,9 @@ class Dataset:
         self._versions = defaultdict(list)
         for version in (o for o in self.objects if not o.hidden):
             self._versions[version.producer, version.label.name].append(version)
+        self._trusted = defaultdict(list)
+        for version in (o for o in self.objects if not o.suspect):
+            self._trusted[self.roster.machines[version.producer].station, version.label.name].append(version)
         self._parts = defaultdict(list)
         for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
@@ -147,7 +150,23 @@ class Dataset:
                 return False
 
         versions = self._versions[latest.producer, latest.label.name]
-        return self._histories[latest.producer].conflicts(latest, versions, begins_with) + [*self._of_other_gateways(latest)]
+        own = self._histories[latest.producer].conflicts(latest, versions, begins_with)
+        return [*own, *self._of_other_gateways(latest), *(other for other in self._cut_off(latest) if not begins_with(other))]
+
+    def _cut_off(self, last):
+        """The last part of each earlier file of its name that no gateway saw the logger replace."""
+        station, name = self.roster.machines[last.producer].station, last.label.name
+        while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
+            parts = self._parts[last.producer, last.label.part.file]
+            starts = [self._lateness(o) for o in parts if o.label.name == name and o.label.part.offset == 0]
+            below = [o for o in self._trusted[station, name] if starts and self._lateness(o) < min(starts)]
+            last = max(below, key=self._lateness, default=None)
+            if not last or not last.label.part or last.hidden:
+                return
+            going_on = (o for o in self._parts[last.producer, last.label.part.file] if o.label.part.offset == last.end())
+            if any(o.label.name != name and not o.hidden and o.lateness() > last.lateness() for o in going_on):
+                return
+            yield last
 
     def _of_other_gateways(self, latest):
         ours, history = self.roster.machines[latest.producer], self._histories[latest.producer]

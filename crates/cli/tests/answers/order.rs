@@ -183,7 +183,7 @@ fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_s
     assert_eq!(station.wait_to_read("level.csv", "noon\n")?, Read::against("noon\n", &["morning\n"]));
 
     station.log("level.csv", "evening\n")?;
-    assert_eq!(station.wait_to_read("level.csv", "noon\nevening\n")?.rivals, [""; 0]);
+    assert_eq!(station.wait_to_read("level.csv", "noon\nevening\n")?.rivals, ["morning\n"]);
     let [_, old] = &station.versions("level.csv")?[..] else { panic!("there are not two versions") };
     let read = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &old.id])?;
     assert_eq!(read.stdout, b"morning\n");

@@ -153,6 +153,91 @@ fn a_file_whose_part_has_rotted_unnoticed_is_saved_again_before_it_is_deleted() 
     station.wait_to_read(path, &rows).map(drop)
 }
 
+#[test]
+fn a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_deleted() -> Result<()> {
+    let (station, rows) = (Station::new()?, "row,1\n".repeat(10_000));
+    let (image, outbox) = (station.mesh.root().join("card"), station.gateway().data_dir().join("outbox"));
+    station.gateway().wipe()?;
+    fs::create_dir_all(&outbox)?;
+    let Some(_card) = CoarseCard::mount(&image, &outbox) else { return Ok(()) };
+    fs::remove_dir(outbox.join("lost+found"))?;
+    let mut held_open = File::create(station.logger.join("level.csv"))?;
+    held_open.write_all(rows.as_bytes())?;
+    station.watch(
+        &[&OFFLINE[..], &["--no-compress", "--watch-delete", "--watch-finished-after=100ms"]].concat(),
+    )?;
+    station.gateway().wait_for("the part", |status| status.objects.unreplicated == 1)?;
+    let log =
+        fs::read(files_under(&outbox).iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap())?;
+    let on_card = memchr::memmem::find(&fs::read(&image)?, &log[32_768..33_024]).expect("it was synced");
+    spoil(&image, on_card as u64, 6)?;
+    drop(held_open);
+    wait_until("the file to be deleted", || Ok(!station.logger.join("level.csv").exists()))?;
+
+    station.gateway().kill();
+    files_under(&outbox)
+        .iter()
+        .try_for_each(|path| blindmesh_platform::files::drop_cache(&File::open(path)?))?;
+    station.watch(&[])?;
+    assert_eq!(exit_code(station.gateway(), &["write-off"])?, 0);
+    station.wait_to_read("level.csv", &rows).map(drop)
+}
+
+#[test]
+fn a_row_is_on_the_loggers_card_before_it_is_saved() -> Result<()> {
+    let station = Station::new()?;
+    let image = station.mesh.root().join("card");
+    let Some(_card) = CoarseCard::mount(&image, &station.logger) else { return Ok(()) };
+    station.watch(&[])?;
+    station.log("level.csv", "a row that nothing has synced\n")?;
+    assert!(memchr::memmem::find(&fs::read(image)?, b"nothing has synced").is_some());
+    Ok(())
+}
+
+#[test]
+fn rows_that_a_file_lost_while_the_gateway_was_off_are_warned_of_until_an_admin_ends_that() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    fs::write(station.logger.join("level.csv"), "1\n")?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", "1\n")?;
+    station.log("level.csv", "3\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n3\n")?, Read::against("1\n3\n", &["1\n2\n"]));
+
+    assert_eq!(exit_code(station.analyst(), &["retract", &station.versions("level.csv")?[1].id])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n3\n"));
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_rotated_while_the_gateway_is_off_has_lost_no_rows() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1\n", "2\n", "3\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.gateway().stop();
+    fs::rename(station.logger.join("level.csv"), station.logger.join("old.csv"))?;
+    fs::write(station.logger.join("level.csv"), "4\n")?;
+    station.watch(&[])?;
+    station.wait_to_read("old.csv", "1\n2\n3\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::plainly("4\n"));
+    Ok(())
+}
+
+#[test]
+fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
+    for row in ["1\n", "22\n", "333\n"] {
+        fs::write(station.logger.join("level.csv"), row)?;
+        wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
+    }
+    station.sync_and_kill()?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n22\n333\n"));
+    Ok(())
+}
+
 /// A memory-backed file system never notes a store through a map, and others only the first to each page.
 #[test]
 fn a_file_that_is_changed_through_a_memory_map_is_saved_again() -> Result<()> {

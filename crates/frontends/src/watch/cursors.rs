@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
-use std::path::Path;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, open_private, sync_dir};
 use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
+use super::continuing::{Earlier, Habit};
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 use super::gathering::Held;
@@ -61,6 +62,16 @@ pub struct Cursor {
     /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
     #[n(9)]
     pub unsent_from: u64,
+    /// Whether the watcher has deleted the file, or is about to. The next one of its name then goes on from it.
+    #[cbor(n(10), default)]
+    pub is_deleted: bool,
+    #[cbor(n(11), default)]
+    pub earlier: Earlier,
+    #[cbor(n(12), default)]
+    pub habit: Habit,
+    /// A hash of its start, once it is so long that nobody could guess that.
+    #[n(13)]
+    pub head: Option<u64>,
 }
 
 /// How the start of a file was saved.
@@ -94,11 +105,17 @@ impl Cursor {
             held: None,
             mark: 0,
             unsent_from: 0,
+            is_deleted: false,
+            earlier: Earlier::default(),
+            habit: Habit::Unknown,
+            head: None,
         }
     }
 
     fn is_possible(&self) -> bool {
-        self.saved.is_possible() && self.held.is_none_or(|held| held.from.len <= self.saved.len)
+        self.saved.is_possible()
+            && self.earlier.is_possible()
+            && self.held.is_none_or(|held| held.from.len <= self.saved.len)
     }
 
     /// Has the whole file saved again. What was saved still serves to recognise it.
@@ -108,7 +125,11 @@ impl Cursor {
 
     /// What its next part follows.
     pub fn next_from(&self) -> (Fingerprint, Mark) {
-        if self.origin == Origin::Lost { (Fingerprint::EMPTY, 0) } else { (self.saved, self.mark) }
+        if self.origin == Origin::Lost {
+            (Fingerprint::EMPTY, self.earlier.mark)
+        } else {
+            (self.saved, self.mark)
+        }
     }
 }
 
@@ -123,33 +144,40 @@ pub enum Slot {
 
 /// Every cursor, by the number of its file.
 pub struct Cursors {
+    path: PathBuf,
     file: File,
     sync: Fsync,
     /// Each with its slot. Slot 0 is for the losses.
-    all: BTreeMap<u64, (u64, Cursor)>,
+    all: BTreeMap<u64, (u64, Box<Cursor>)>,
     losses: u64,
     free_slots: BTreeSet<u64>,
     slots: u64,
-    /// The slots to write, each with its file's number unless it is free.
+    /// The slots to write, each with its file's number if it has a cursor.
     dirty: BTreeMap<u64, Option<u64>>,
     needs_sync: bool,
+    /// Whether some of the file could not be read or written, so that it is to be replaced.
+    is_unsound: bool,
 }
 
 impl Cursors {
     /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
     pub fn load(dir: &Path, sync: Fsync) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let file = open_private(&dir.join(FILE))?;
+        let path = dir.join(FILE);
+        let file = open_private(&path)?;
         for folder in dir.ancestors().take(2) {
             sync_dir(folder)?;
         }
-        let (mut reader, mut bytes) = (BufReader::new(file.try_clone()?), [0; SLOT_BYTES]);
-        let (all, free_slots, dirty) = Default::default();
+        let (all, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
         let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
-        let mut cursors = Self { file, sync, all, losses: 0, free_slots, slots, dirty, needs_sync: false };
+        let mut cursors =
+            Self { path, file, sync, all, losses, free_slots, slots, dirty, needs_sync, is_unsound };
         for slot in 0..slots {
-            let read = reader.read_exact(&mut bytes).ok();
-            cursors.take(slot, read.and_then(|()| Slot::decode(&bytes)));
+            let mut bytes = [0; SLOT_BYTES];
+            let read = cursors.file.read_exact_at(&mut bytes, slot * SLOT_BYTES as u64);
+            cursors.is_unsound |=
+                read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof);
+            cursors.take(slot, read.ok().and_then(|()| Slot::decode(&bytes)));
         }
         Ok(cursors)
     }
@@ -161,25 +189,25 @@ impl Cursors {
             (_, Some(Slot::Cursor(number, cursor))) => {
                 // A power cut can leave a cursor in the slot that it once had, too.
                 self.remove(number);
-                self.all.insert(number, (slot, *cursor));
+                self.all.insert(number, (slot, cursor));
             }
             _ => _ = self.free_slots.insert(slot),
         }
     }
 
     pub fn get(&self, number: u64) -> Option<&Cursor> {
-        self.all.get(&number).map(|(_, cursor)| cursor)
+        self.all.get(&number).map(|(_, cursor)| &**cursor)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Cursor)> + Clone {
-        self.all.iter().map(|(number, (_, cursor))| (*number, cursor))
+        self.all.iter().map(|(number, (_, cursor))| (*number, &**cursor))
     }
 
     pub fn insert(&mut self, number: u64, cursor: Cursor) {
         self.remove(number);
         let slot = self.free_slots.pop_first().unwrap_or(self.slots);
         self.slots = self.slots.max(slot + 1);
-        self.all.insert(number, (slot, cursor));
+        self.all.insert(number, (slot, cursor.into()));
         self.dirty.insert(slot, Some(number));
     }
 
@@ -219,9 +247,9 @@ impl Cursors {
     pub fn set_losses(&mut self, losses: u64) -> io::Result<()> {
         self.sync_soon();
         self.commit()?;
-        self.file.write_all_at(&Slot::Losses(losses).encode()?, 0)?;
         self.losses = losses;
-        Ok(())
+        self.dirty.insert(0, None);
+        self.commit()
     }
 
     /// Has the next commit wait for the disk.
@@ -230,18 +258,47 @@ impl Cursors {
     }
 
     /// Writes every change.
+    ///
+    /// Linux reads a page before it writes a part of it, so no slot near a bad sector can ever be written again.
+    /// A new file is on other sectors.
     pub fn commit(&mut self) -> io::Result<()> {
-        for (&slot, &number) in &self.dirty {
-            let contents =
-                number.and_then(|number| Some(Slot::Cursor(number, self.get(number)?.clone().into())));
-            let bytes = contents.map_or(Ok([0; SLOT_BYTES]), |contents| contents.encode())?;
-            self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)?;
+        self.is_unsound = self.is_unsound || self.write_in_place().is_err();
+        if self.is_unsound {
+            self.write_new_file()?;
         }
-        if self.needs_sync {
-            (self.sync)(&self.file)?;
-        }
-        (self.dirty, self.needs_sync) = Default::default();
+        (self.dirty, self.needs_sync, self.is_unsound) = Default::default();
         Ok(())
+    }
+
+    fn write_in_place(&self) -> io::Result<()> {
+        for (&slot, &number) in &self.dirty {
+            self.file.write_all_at(&self.bytes_of(slot, number)?, slot * SLOT_BYTES as u64)?;
+        }
+        if self.needs_sync { (self.sync)(&self.file) } else { Ok(()) }
+    }
+
+    fn write_new_file(&mut self) -> io::Result<()> {
+        let numbers: BTreeMap<_, _> = self.all.iter().map(|(&number, &(slot, _))| (slot, number)).collect();
+        let draft = self.path.with_added_extension("new");
+        // One that is left over may be on a bad sector too.
+        fs::remove_file(&draft).or_else(super::files::unless_gone)?;
+        let mut writer = BufWriter::new(open_private(&draft)?);
+        for slot in 0..self.slots {
+            writer.write_all(&self.bytes_of(slot, numbers.get(&slot).copied())?)?;
+        }
+        let file = writer.into_inner()?;
+        file.sync_data()?;
+        fs::rename(draft, &self.path)?;
+        self.file = file;
+        self.path.parent().map_or(Ok(()), sync_dir)
+    }
+
+    fn bytes_of(&self, slot: u64, number: Option<u64>) -> io::Result<[u8; SLOT_BYTES]> {
+        match number.and_then(|number| Some((number, self.get(number)?))) {
+            Some((number, cursor)) => Slot::Cursor(number, cursor.clone().into()).encode(),
+            None if slot == 0 => Slot::Losses(self.losses).encode(),
+            None => Ok([0; SLOT_BYTES]),
+        }
     }
 }
 

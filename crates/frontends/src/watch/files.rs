@@ -1,11 +1,12 @@
 //! What is in the watched folder now.
 
+use std::ffi::OsString;
 use std::fs::{self, DirEntry, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use blindmesh_platform::files::{FileExt, Stat, path_from_bytes};
-pub use blindmesh_platform::files::{held_open, open_without_following as open};
+pub use blindmesh_platform::files::open_without_following as open;
+use blindmesh_platform::files::{FileExt, Lease, Stat, path_from_bytes, rename_if_free, sync_dir};
 use blindmesh_seal::{Label, escape_name, saturating_usize, unescape_name};
 use minicbor::{Decode, Encode};
 
@@ -16,6 +17,9 @@ const LINE_FILES: [&str; 7] = ["csv", "tsv", "dat", "txt", "log", "jsonl", "ndjs
 
 /// What other programs call a file that they will rename when it is whole.
 const UNFINISHED: [&str; 4] = [".tmp", ".part", ".partial", "~"];
+
+/// A file has this before its name for a moment, as it is deleted.
+const DOOMED: &str = ".blindmesh-deletes-";
 
 /// The search for the end of the last whole line goes no further back.
 const MAX_LINE_BYTES: u64 = 64 << 10;
@@ -64,7 +68,11 @@ pub fn list(root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
         for entry in entries.into_iter().flatten() {
             let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
             let name = escape_name(entry.file_name().as_encoded_bytes());
-            if !is_left_alone(&name) {
+            if let Some(own_name) = name.strip_prefix(DOOMED) {
+                let name = format!("{folder}{own_name}");
+                let is_back = put_back(&entry.path(), &path_of(root, &name));
+                trouble.attempt(&name, is_back.and_then(|()| listing.add_file(&name, &path_of(root, &name))));
+            } else if !is_left_alone(&name) {
                 let name = format!("{folder}{name}");
                 trouble.attempt(&name, listing.add(&name, &entry));
             }
@@ -86,10 +94,42 @@ impl Listing {
         if kind.is_dir() {
             self.folders.push(format!("{name}/"));
         } else if kind.is_file() {
-            self.files.push((name.to_owned(), Stamp::at(&entry.path())?));
+            self.add_file(name, &entry.path())?;
         }
         Ok(())
     }
+
+    fn add_file(&mut self, name: &str, path: &Path) -> io::Result<()> {
+        self.files.push((name.to_owned(), Stamp::at(path)?));
+        Ok(())
+    }
+}
+
+/// Deletes the file that a lease is on, unless something begins to open it, or another takes its place. Says whether it did.
+///
+/// A program that is waiting to open a file gets it even if it is deleted meanwhile. So the file first loses its
+/// name, after which no more can come, and only then is the lease looked at.
+pub fn delete_unless_wanted(path: &Path, lease: &Lease) -> io::Result<bool> {
+    let mut name = OsString::from(DOOMED);
+    name.extend(path.file_name());
+    let doomed = path.with_file_name(name);
+    rename_if_free(path, &doomed)?;
+    let (there, leased) = (Stat::without_following(&doomed)?, Stat::of(lease.file())?);
+    if there.id != leased.id || !lease.is_unbroken() {
+        return put_back(&doomed, path).map(|()| false);
+    }
+    fs::remove_file(&doomed)?;
+    // It is gone whatever this says. If a power cut brought it back, its rows could be read twice.
+    let _ = path.parent().map(sync_dir);
+    Ok(true)
+}
+
+fn put_back(doomed: &Path, path: &Path) -> io::Result<()> {
+    rename_if_free(doomed, path).map_err(|error| {
+        let advice =
+            format!("{} may have unsaved rows: give it a name of its own ({error})", doomed.display());
+        io::Error::new(error.kind(), advice)
+    })
 }
 
 fn is_left_alone(name: &str) -> bool {

@@ -60,6 +60,11 @@ impl Fingerprint {
         i64::try_from(self.len).is_ok()
     }
 
+    /// One of the same length, which no file matches and which confirms no guess.
+    pub fn blanked(&self) -> Self {
+        Self { len: self.len, ..Self::EMPTY }
+    }
+
     /// A block boundary that is at least a block before the end, where there is one.
     fn anchor(&self) -> u64 {
         self.len.saturating_sub(BLOCK_BYTES) / BLOCK_BYTES * BLOCK_BYTES

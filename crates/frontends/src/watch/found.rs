@@ -10,7 +10,7 @@ use super::files::{self, Stamp};
 use super::piece::Piece;
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
-/// only the end is checked, until it comes to rest.
+/// only the end is checked, but for once in each wait for it to be finished.
 const SHORT_BYTES: u64 = 4 << 20;
 /// Longer than the tick of any file system's clock.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -30,6 +30,8 @@ pub struct Found {
     still_for: Duration,
     /// What that was when it was last compared whole.
     compared_at: Option<Duration>,
+    /// When that last was, whatever its stamp.
+    last_compared: Option<Instant>,
     finished_after: Duration,
     /// When this scan was.
     now: Instant,
@@ -65,6 +67,7 @@ impl Found {
             since,
             still_for,
             compared_at,
+            last_compared: before.and_then(|before| before.last_compared),
             finished_after,
             now,
             unsaved_since: unsaved_since.or(Some(now)),
@@ -122,8 +125,13 @@ impl Found {
     ///
     /// Many a format that is not lines rewrites its header as it grows, so that is never saved unchecked.
     pub fn is_worth_comparing(&self) -> bool {
+        let is_stale = self.last_compared.is_none_or(|at| self.now - at >= self.finished_after);
         self.is_short()
-            || if self.has_lines { self.is_finished() } else { self.holds_still() || self.is_overdue() }
+            || if self.has_lines {
+                self.is_finished() || is_stale
+            } else {
+                self.holds_still() || self.is_overdue()
+            }
     }
 
     /// Whether it is to be compared, though its stamp is its cursor's.
@@ -138,7 +146,7 @@ impl Found {
     }
 
     pub fn note_compared(&mut self) {
-        self.compared_at = Some(self.still_for);
+        (self.compared_at, self.last_compared) = (Some(self.still_for), Some(self.now));
     }
 
     fn is_short(&self) -> bool {

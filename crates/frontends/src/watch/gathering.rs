@@ -16,6 +16,7 @@ use std::ops::Range;
 use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
 
+use super::continuing::Habit;
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
 use super::fingerprint::Fingerprint;
 use super::piece::Piece;
@@ -70,6 +71,9 @@ impl Cursor {
         self.unsent_from =
             if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
+        if piece.from.len > 0 && piece.ends_a_row {
+            self.habit = Habit::Appends;
+        }
         self.is_announced = self.name == Some(name);
         (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
     }

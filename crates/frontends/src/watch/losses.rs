@@ -38,6 +38,8 @@ pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
         cursors.set_losses(outbox.lost)?;
     }
     let is_replicated = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| end <= outbox.released);
-    cursors.update_where(is_replicated, |cursor| cursor.unsent_until = None);
+    cursors.update_where(is_replicated, |cursor| {
+        (cursor.unsent_until, cursor.earlier.may_be_unsent) = (None, false)
+    });
     Ok(())
 }

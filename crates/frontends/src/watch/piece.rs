@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use blindmesh_node::Meta;
 use blindmesh_seal::{Mark, Marks, Part};
 
+use super::continuing::Earlier;
 use super::cursors::Origin;
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
@@ -20,6 +21,7 @@ pub struct Piece {
     pub name: String,
     pub(super) number: u64,
     pub(super) origin: Origin,
+    pub(super) earlier: Earlier,
     pub(super) from: Fingerprint,
     pub(super) to: Fingerprint,
     /// The marks of `from` and `to`.
@@ -29,6 +31,8 @@ pub struct Piece {
     pub(super) written_ns: Option<u64>,
     /// Whether the file had more than one part can take.
     pub(super) more_follows: bool,
+    /// Whether it has rows, of which the last is whole.
+    pub(super) ends_a_row: bool,
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -45,13 +49,19 @@ impl Piece {
         self.to.len - self.from.len
     }
 
+    /// How many bytes of deleted files a reader finds before those of its own file.
+    pub fn deleted_bytes(&self) -> u64 {
+        self.earlier.len
+    }
+
     /// What to say of its object.
     pub fn meta(&self, key: &DigestKey) -> Meta {
-        let offset = self.from.len;
-        let follows_unmarked = offset > 0 && self.origin == Origin::Unmarked(offset);
+        let offset = self.earlier.len + self.from.len;
+        let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let part = Part { file: self.number, offset, marks, more_follows: self.more_follows };
-        let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key)));
+        // The mark stands in for the bytes that were deleted.
+        let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key) ^ self.earlier.mark));
         Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }
     }
 

@@ -1,18 +1,19 @@
 //! The tracker against a real folder, with a list of parts in place of a node and a clock of our own.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
+use blindmesh_platform::files::{BAD_SECTOR, Lease};
 use blindmesh_seal::Part;
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
 use super::piece::Piece;
-use super::{Options, Surroundings, Tracker};
+use super::{Options, Surroundings, Tracker, files};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -86,7 +87,8 @@ impl Logger {
     fn settle(&mut self, saved: &[(Piece, u64)]) {
         self.tracker.settle(saved, 0..0);
         if self.tracker.is_deletion_due() {
-            self.tracker.delete_finished(&self.tracker.closed_and_done_with(), self.outbox);
+            let closed = self.tracker.closed_and_done_with();
+            self.tracker.delete_finished(&closed, self.outbox);
         }
     }
 
@@ -110,6 +112,18 @@ impl Logger {
             parts.insert(0, &last.2);
         }
         parts.concat()
+    }
+
+    /// Whether a reader would look for rows that have dropped out of this name.
+    fn is_unvouched(&self, name: &str) -> bool {
+        self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_unvouched()
+    }
+
+    fn pause_until_deleted(&mut self, name: &str) {
+        self.round();
+        self.now += HOUR;
+        self.round();
+        assert!(!self.path(name).exists());
     }
 
     fn read(&self, name: &str) -> String {
@@ -289,18 +303,150 @@ fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
 }
 
 #[test]
-fn a_file_that_follows_a_deleted_one_is_the_latest_version() {
+fn a_file_that_follows_a_deleted_one_is_the_latest_version_unless_it_has_rows() {
     let mut logger = Logger::with(|options| options.delete = true);
-    for text in ["header\n", "other\n", "header\nrow\n"] {
-        let was_deleted = !logger.path("a.csv").exists();
-        fs::write(logger.path("a.csv"), text).unwrap();
-        logger.round();
-        assert_eq!(logger.read("a.csv"), text);
-        if !was_deleted {
-            logger.now += HOUR;
-            logger.round();
+    let mut whole = String::new();
+    for text in ["header\n", "other\n", "header\nrow\n", &rows("long", 1000), "last\n"] {
+        ["a.raw", "a.csv"].iter().for_each(|name| logger.append(name, text));
+        logger.pause_until_deleted("a.csv");
+        logger.restart();
+        whole += text;
+        assert_eq!([logger.read("a.raw"), logger.read("a.csv")], [text, &whole]);
+    }
+}
+
+#[test]
+fn a_deleted_file_that_is_copied_in_again_repeats_no_row() {
+    let (mut logger, long) = (Logger::with(|options| options.delete = true), rows("long", 1000));
+    for (name, texts) in [("a.csv", [long.clone(), long + "more\n"]), ("b.csv", ["1\n".into(), "1\n".into()])]
+    {
+        for text in texts {
+            logger.append(name, &text);
+            File::open(logger.path(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+            logger.pause_until_deleted(name);
+            assert_eq!(logger.read(name), text);
         }
     }
+}
+
+#[test]
+fn a_file_whose_deleted_start_may_have_rotted_begins_again_and_says_so() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", "1\n");
+    logger.pause_until_deleted("a.csv");
+    logger.append("a.csv", "2\n");
+    logger.round();
+    logger.outbox.lost += 1;
+    logger.round();
+    assert_eq!((logger.read("a.csv").as_str(), logger.is_unvouched("a.csv")), ("2\n", true));
+}
+
+#[test]
+fn a_file_that_is_open_under_another_name_is_not_deleted() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", "1\n");
+    let elsewhere = logger.dir.path().join("as-a-container-sees-it");
+    fs::hard_link(logger.path("a.csv"), &elsewhere).unwrap();
+    let mut file = File::options().append(true).open(elsewhere).unwrap();
+    logger.round();
+    logger.now += HOUR;
+    logger.round();
+    file.write_all(b"2\n").unwrap();
+    drop(file);
+    logger.pause_until_deleted("a.csv");
+    assert_eq!(logger.read("a.csv"), "1\n2\n");
+}
+
+#[test]
+fn a_file_that_is_wanted_at_the_last_moment_stays_and_so_does_one_whose_deletion_was_cut_off() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    let path = logger.path("a.csv");
+    let lease = Lease::take(File::open(&path).unwrap()).unwrap().unwrap();
+    // This does not wait for the lease, as a logger would.
+    files::open(&path).unwrap_err();
+    assert!(!files::delete_unless_wanted(&path, &lease).unwrap());
+    drop(lease);
+
+    logger.rename("a.csv", ".blindmesh-deletes-a.csv");
+    logger.round();
+    assert_eq!(logger.read("a.csv"), "1\n");
+}
+
+#[test]
+fn a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it() {
+    let long = rows("old", 1000);
+    for (is_watched, next, is_unvouched) in
+        [(true, "new\n", false), (false, "new\n", true), (true, &long[..8000], true)]
+    {
+        let mut logger = Logger::new();
+        for text in [&long, "more\n"] {
+            logger.append("a.csv", text);
+            logger.round();
+        }
+        if !is_watched {
+            logger.restart();
+        }
+        fs::write(logger.path("a.csv"), next).unwrap();
+        logger.round();
+        assert_eq!(logger.is_unvouched("a.csv"), is_unvouched);
+    }
+}
+
+#[test]
+fn a_file_of_state_that_is_rewritten_at_each_boot_is_not_taken_for_a_log_that_was_cut() {
+    let mut logger = Logger::new();
+    for (boot, text) in ["OK\n", "FAILED\n", "OK\n", "ON\n"].into_iter().enumerate() {
+        fs::write(logger.path("state.txt"), text).unwrap();
+        logger.restart();
+        logger.round();
+        assert_eq!(logger.is_unvouched("state.txt"), boot == 0);
+    }
+}
+
+#[test]
+fn a_gateway_that_is_never_up_for_long_saves_what_follows_the_last_line() {
+    let mut logger = Logger::new();
+    let files = [("table.dat", "TOB1\r\nbinary"), ("reading.txt", "1.42")];
+    files.iter().for_each(|(name, text)| logger.append(name, text));
+    for _ in 0..2 {
+        logger.restart();
+        logger.round();
+    }
+    files.iter().for_each(|(name, text)| assert_eq!(logger.read(name), *text));
+}
+
+#[test]
+fn an_edit_far_back_in_a_file_that_never_rests_is_saved() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", &rows("xyz", 300_000));
+    logger.round();
+    File::options().write(true).open(logger.path("a.csv")).unwrap().write_all_at(b"EDIT", 16).unwrap();
+    for _ in 0..5 {
+        logger.append("a.csv", "more\n");
+        logger.now += HOUR / 2;
+        logger.round();
+    }
+    assert!(logger.read_bytes("a.csv") == fs::read(logger.path("a.csv")).unwrap());
+}
+
+#[test]
+fn cursors_whose_file_can_no_longer_be_written_move_to_a_new_one() {
+    let mut logger = Logger::new();
+    let state = logger.dir.path().join("state");
+    let bad_inode = fs::metadata(state.join("cursors")).unwrap().ino();
+    let sync = move |file: &File| match file.metadata()?.ino() {
+        inode if inode == bad_inode => Err(io::Error::from_raw_os_error(BAD_SECTOR)),
+        _ => Ok(()),
+    };
+    let surroundings = Surroundings { sync: Box::new(sync), ..Surroundings::default() };
+    let _so_that_its_inode_is_not_reused = File::open(state.join("cursors")).unwrap();
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    logger.append("a.csv", "1\n");
+    assert_eq!(logger.round(), 2);
+    logger.restart();
+    logger.append("a.csv", "2\n");
+    assert_eq!((logger.round(), logger.read("a.csv").as_str()), (2, "1\n2\n"));
 }
 
 #[test]

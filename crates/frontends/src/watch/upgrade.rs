@@ -65,14 +65,11 @@ impl OldCursor {
         Cursor {
             name,
             is_announced,
-            stamp,
             saved,
-            is_unchecked: true,
             unsent_until,
             origin,
-            held: None,
             mark: number,
-            unsent_from: 0,
+            ..Cursor::new(NameHash::from([0; 32]), stamp)
         }
     }
 }

@@ -1,6 +1,5 @@
-use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStringExt;
 pub use std::os::unix::fs::FileExt;
@@ -15,7 +14,7 @@ use crate::files::{FileId, Stat};
 /// The finest difference that a good file system keeps between two files' times.
 pub const TIME_STEP_NS: u64 = 1;
 
-/// Whether [`held_open`] finds anything.
+/// Whether a [`Lease`](crate::files::Lease) can be had at all.
 pub const CAN_SEE_OPEN_FILES: bool = cfg!(target_os = "linux");
 
 pub(crate) const USUAL_FILE_SYSTEM: &str = "ext4";
@@ -124,13 +123,4 @@ pub fn attribute<const BYTES: usize>(path: &Path, name: &str) -> Option<[u8; BYT
 /// The path that has these [encoded bytes](std::ffi::OsStr::as_encoded_bytes).
 pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
     OsString::from_vec(bytes).into()
-}
-
-/// The files under `root` that some process has open, as far as this one is allowed to see.
-pub fn held_open(root: &Path) -> HashSet<PathBuf> {
-    let Ok(real_root) = root.canonicalize() else { return HashSet::new() };
-    let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
-    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.path().join("fd")));
-    let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
-    paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
 }

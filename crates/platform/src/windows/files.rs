@@ -1,6 +1,5 @@
 #![allow(missing_docs, reason = "see unix/files.rs")]
 
-use std::collections::HashSet;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::windows::ffi::OsStrExt;
@@ -191,10 +190,6 @@ pub fn attribute<const BYTES: usize>(_: &Path, _name: &str) -> Option<[u8; BYTES
 /// A name that is not Unicode gives a path that leads nowhere.
 pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
     String::from_utf8_lossy(&bytes).as_ref().into()
-}
-
-pub fn held_open(_root: &Path) -> HashSet<PathBuf> {
-    HashSet::new()
 }
 
 /// Opens a file or a folder.

@@ -84,6 +84,18 @@ pub struct Part {
     pub more_follows: bool,
 }
 
+impl Part {
+    /// These bits of `file` are all set if the file may lack rows of the one that had its name before.
+    pub const UNVOUCHED: u64 = 0xff_ffff << 40;
+
+    /// Whether its gateway did not see the logger put this file in the place of the last one of its name.
+    ///
+    /// The number says so, and not a flag, because a reader refuses a label with a flag that it does not know.
+    pub fn is_unvouched(&self) -> bool {
+        self.marks.is_some() && self.file & Self::UNVOUCHED == Self::UNVOUCHED
+    }
+}
+
 /// A random number that stands for all of a file's bytes up to some offset, and says nothing of what they are.
 pub type Mark = u64;
 

@@ -1,11 +1,14 @@
 //! Deleting the files that are finished and saved.
 
+use std::io;
 use std::ops::Range;
-use std::{fs, io};
+use std::path::Path;
 
 use blindmesh_node::OutboxMarks;
+use blindmesh_platform::files::Lease;
 
 use super::{CURSORS, Tracker};
+use crate::watch::cursors::{Cursor, Origin};
 use crate::watch::files::{self, Stamp};
 use crate::watch::losses;
 
@@ -14,11 +17,14 @@ impl Tracker {
         self.options.delete && self.found.keys().any(|name| self.is_done_with(name))
     }
 
-    /// The names of the files that are finished and saved, and that no process has open.
-    pub(in crate::watch) fn closed_and_done_with(&self) -> Vec<String> {
-        let held_open = (self.held_open)(&self.options.folder);
-        let is_closed = |name: &str| !held_open.contains(&self.path_of(name));
-        self.found.keys().filter(|name| self.is_done_with(name) && is_closed(name)).cloned().collect()
+    /// The names of the files that are finished and saved, and that nothing has open.
+    pub(in crate::watch) fn closed_and_done_with(&mut self) -> Vec<String> {
+        let mut names: Vec<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
+        names.retain(|name| {
+            let lease = lease(&self.path_of(name));
+            self.trouble.attempt(name, lease).is_some()
+        });
+        names
     }
 
     /// The stretches of the outbox in which these files may have parts, in order and apart.
@@ -41,14 +47,26 @@ impl Tracker {
     pub(in crate::watch) fn delete_finished(&mut self, names: &[String], outbox: OutboxMarks) {
         let checked = losses::check(&mut self.cursors, outbox);
         self.trouble.attempt(CURSORS, checked);
-        // Asked again, since reading the outbox back can take long.
-        let held_open = (self.held_open)(&self.options.folder);
-        for name in names {
-            if self.is_done_with(name) && !held_open.contains(&self.path_of(name)) {
-                let deleted = self.delete(name);
-                self.trouble.attempt(name, deleted);
+        let names: Vec<_> = names.iter().filter(|name| self.is_done_with(name)).collect();
+        let numbers: Vec<_> = names.iter().filter_map(|&name| self.found.get(name)?.number).collect();
+        // This is durable first, so that no power cut can part a file from the next of its name. A scan that finds
+        // the file still there takes it back.
+        numbers.iter().for_each(|&number| self.cursors.update(number, |cursor| cursor.is_deleted = true));
+        self.cursors.sync_soon();
+        let is_noted = self.commit();
+        for (name, number) in names.into_iter().zip(numbers) {
+            let deleted = if is_noted { self.delete(name, number) } else { Ok(false) };
+            if !self.trouble.attempt(name, deleted) {
+                self.cursors.update(number, |cursor| cursor.is_deleted = false);
+            } else if files::has_lines(name)
+                && self.cursors.get(number).is_some_and(|it| it.origin != Origin::Gzipped)
+            {
+                self.cursors.update(number, Cursor::forget_short_contents);
+            } else {
+                self.cursors.remove(number);
             }
         }
+        self.cursors.sync_soon();
         self.commit();
     }
 
@@ -56,21 +74,29 @@ impl Tracker {
         self.found.get(name).is_some_and(|found| found.is_finished() && self.is_saved(found))
     }
 
-    /// Deletes a file if every byte of it has been saved. If not, the next scan starts it afresh.
-    fn delete(&mut self, name: &str) -> io::Result<()> {
-        let Some((number, cursor)) = self.found.get(name).and_then(|found| self.cursor_of(found)) else {
-            return Ok(());
-        };
+    /// Deletes a file if nothing has it open, and every byte of it has been saved. Says whether it did.
+    fn delete(&mut self, name: &str, number: u64) -> io::Result<bool> {
         let path = self.path_of(name);
-        let is_intact = cursor.saved.matches_all(&files::open(&path)?)?;
-        if Stamp::at(&path)? != cursor.stamp {
-            return Ok(());
+        let (Some(cursor), Some(lease)) = (self.cursors.get(number), lease(&path)?) else { return Ok(false) };
+        if !cursor.saved.matches_all(lease.file())? {
+            // Its stamp may not show the change, so the next scan is made to look.
+            self.found.remove(name);
+            self.cursors.update(number, |cursor| cursor.is_unchecked = true);
+            return Ok(false);
         }
-        if is_intact {
-            fs::remove_file(path)?;
+        if Stamp::at(&path)? != cursor.stamp || !lease.is_unbroken() {
+            return Ok(false);
         }
-        self.cursors.remove(number);
-        self.cursors.sync_soon();
-        Ok(())
+        files::delete_unless_wanted(&path, &lease)
     }
+}
+
+/// `None` if something has the file open.
+fn lease(path: &Path) -> io::Result<Option<Lease>> {
+    Lease::take(files::open(path)?).map_err(|error| {
+        io::Error::other(format!(
+            "it is saved, but is not deleted, since nothing shows whether a program has it open. That takes a local \
+             disk, and a node that owns the file or has CAP_LEASE ({error})"
+        ))
+    })
 }

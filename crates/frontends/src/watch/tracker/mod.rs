@@ -36,20 +36,13 @@ pub struct Surroundings {
     pub entropy: Box<dyn Entropy>,
     /// For the cursors.
     pub sync: Fsync,
-    /// Gives the files under a folder that some process has open.
-    pub held_open: fn(&Path) -> HashSet<PathBuf>,
     /// The node's own keys and data, which must never be watched.
     pub own_folders: Vec<PathBuf>,
 }
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self {
-            entropy: Box::new(OsEntropy),
-            sync: Box::new(File::sync_data),
-            held_open: files::held_open,
-            own_folders: Vec::new(),
-        }
+        Self { entropy: Box::new(OsEntropy), sync: Box::new(File::sync_data), own_folders: Vec::new() }
     }
 }
 
@@ -60,7 +53,6 @@ pub struct Tracker {
     presence: Presence,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
-    held_open: fn(&Path) -> HashSet<PathBuf>,
     found: BTreeMap<String, Found>,
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
     held_names: HashMap<NameHash, String>,
@@ -79,7 +71,7 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        Surroundings { entropy, sync, held_open, own_folders }: Surroundings,
+        Surroundings { entropy, sync, own_folders }: Surroundings,
     ) -> io::Result<Self> {
         let mut cursors = Cursors::load(state, sync)?;
         upgrade::take_over(state, &mut cursors)?;
@@ -95,7 +87,6 @@ impl Tracker {
             presence,
             matcher,
             entropy,
-            held_open,
             found,
             held_names: HashMap::new(),
             left_unsaved,
@@ -170,12 +161,14 @@ impl Tracker {
                 name: self.held_names.get(&rows.name)?.clone(),
                 number,
                 origin: cursor.origin,
+                earlier: cursor.earlier,
                 from: rows.from,
                 to: cursor.saved,
                 before: rows.before,
                 after: cursor.mark,
                 written_ns: rows.written_ns,
                 more_follows: false,
+                ends_a_row: false,
             });
         }
         (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
@@ -234,13 +227,14 @@ impl Tracker {
         let presence = self.presence.check(folder, &mut self.trouble);
         self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
+            self.matcher.lose_sight();
             return;
         }
         let left_unsaved = std::mem::take(&mut self.left_unsaved);
         for (name, stamp) in files::list(folder, &mut self.trouble) {
             let mut found = Found::new(&name, stamp, before.get(&name), now, self.options.finished_after);
-            // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
-            if !found.has_lines && left_unsaved.contains(&hash_name(&name)) {
+            // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
+            if left_unsaved.contains(&hash_name(&name)) {
                 found.make_overdue();
             }
             self.found.insert(name, found);
@@ -294,7 +288,14 @@ impl Tracker {
         if end == from.len && !found.may_announce() {
             return Ok(None);
         }
-        let (name, origin) = (name.to_owned(), cursor.origin);
+        // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
+        // are worth saving even if it fails.
+        if end > from.len {
+            let _ = file.sync_data();
+        }
+        let ends_a_row =
+            found.has_lines && end > from.len && files::end_of_lines(&file, end - 1, end)?.is_some();
+        let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
         let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
         Ok(from.extend(&file, end)?.map(|to| Piece {
@@ -302,12 +303,14 @@ impl Tracker {
             name,
             number,
             origin,
+            earlier,
             from,
             to,
             before,
             after,
             written_ns,
             more_follows,
+            ends_a_row,
         }))
     }
 

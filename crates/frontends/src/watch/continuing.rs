@@ -1,0 +1,118 @@
+//! What a new file is to the last one of its name.
+//!
+//! A name reads as its latest file, so the rows of the one before drop out of it. That is right if the logger
+//! replaced the file. If the watcher deleted it, the logger meant to append, so the new file *continues* it. And if
+//! nobody saw what happened, it may have been a power cut or another card. The new file is then *unvouched*, and
+//! a reader that finds rows missing from it says so. Whatever a gateway forgets can thus only add a warning.
+
+use std::fs::File;
+use std::io;
+
+use blindmesh_seal::Mark;
+use minicbor::{Decode, Encode};
+
+use super::cursors::{Cursor, Origin};
+use super::files::Stamp;
+use super::fingerprint::Fingerprint;
+
+/// A thief could check guesses at fewer bytes than this, so no hash of so few outlives their file.
+pub const UNGUESSABLE_BYTES: u64 = 4096;
+
+/// The deleted files that a file continues. A reader finds their bytes before its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Earlier {
+    #[n(0)]
+    pub len: u64,
+    #[n(1)]
+    pub mark: Mark,
+    /// Whether they end in a part of the first format.
+    #[n(2)]
+    is_unmarked: bool,
+    /// Whether some of them may still be only in the outbox.
+    #[n(3)]
+    pub may_be_unsent: bool,
+}
+
+/// What the logger has been seen to do under a name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Habit {
+    #[default]
+    #[n(0)]
+    Unknown,
+    /// It has added whole rows to this file.
+    #[n(1)]
+    Appends,
+    /// It put this file in the place of one to which it had added nothing, as it does with a file of its state.
+    #[n(2)]
+    Rewrites,
+}
+
+impl Earlier {
+    pub fn is_possible(&self) -> bool {
+        self.len < 1 << 61
+    }
+
+    /// Whether parts of the first format end at this offset of a file that follows these.
+    pub fn is_unmarked_up_to(&self, offset: u64, origin: Origin) -> bool {
+        if offset == 0 { self.is_unmarked } else { origin == Origin::Unmarked(offset) }
+    }
+}
+
+impl Cursor {
+    /// Whether the deleted files that it continues may have rotted. Going on would leave a gap for ever.
+    pub fn has_lost_its_start(&self) -> bool {
+        self.origin == Origin::Lost && self.earlier.may_be_unsent
+    }
+
+    /// The cursor of the next file of its name, if that is to continue this one.
+    pub fn continued_by(&self, next: &Self) -> Option<Self> {
+        // With no hash of a short file, only its time hints that this is a copy of it.
+        let may_be_copy = next.stamp.len == self.stamp.len && !next.stamp.was_written_since(self.stamp);
+        if !self.is_deleted || self.origin == Origin::Lost || self.habit == Habit::Rewrites || may_be_copy {
+            return None;
+        }
+        let earlier = Earlier {
+            len: self.earlier.len.saturating_add(self.saved.len),
+            mark: self.mark,
+            is_unmarked: self.earlier.is_unmarked_up_to(self.saved.len, self.origin),
+            may_be_unsent: self.unsent_until.is_some(),
+        };
+        let &Self { mark, unsent_from, unsent_until, .. } = self;
+        Some(Self { earlier, mark, unsent_from, unsent_until, habit: Habit::Appends, ..next.clone() })
+    }
+
+    /// Whether the file that has taken its name may be an accident's work, and not the logger's.
+    pub fn may_be_cut_to(&self, file: &File, stamp: Stamp, was_seen_to_go: bool) -> io::Result<bool> {
+        let is_shorter = stamp.len < self.saved.len;
+        Ok(match self.habit {
+            _ if self.is_deleted || self.has_lost_its_start() => true,
+            Habit::Rewrites => false,
+            // A logger that has a power cut of its own, or whose old card is put back, does so in plain view.
+            _ if was_seen_to_go => {
+                let is_older = self.habit == Habit::Appends && stamp.written_ns() < self.stamp.written_ns();
+                is_shorter && (is_older || self.head.is_some() && self.head == head_of(file)?)
+            }
+            Habit::Appends => true,
+            Habit::Unknown => is_shorter || self.saved.len >= UNGUESSABLE_BYTES,
+        })
+    }
+
+    /// That of the file which replaces it.
+    pub fn next_habit(&self) -> Habit {
+        if self.habit == Habit::Appends { Habit::Unknown } else { Habit::Rewrites }
+    }
+
+    /// Drops what would let a thief check guesses at a short file that is gone.
+    pub fn forget_short_contents(&mut self) {
+        self.held = None;
+        if self.saved.len < UNGUESSABLE_BYTES {
+            self.saved = self.saved.blanked();
+        }
+    }
+}
+
+/// A hash of a file's start, unless it is too short.
+pub fn head_of(file: &File) -> io::Result<Option<u64>> {
+    Ok(Fingerprint::EMPTY.extend(file, UNGUESSABLE_BYTES)?.map(|head| head.digest(&[0; 32])))
+}

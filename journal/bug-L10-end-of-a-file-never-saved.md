@@ -1,0 +1,11 @@
+# L10: a gateway that is often switched off never saves a file's end
+
+**How it showed.** What followed the last line's end was never saved, with no alert.
+
+**Cause.** The wait for a file to be finished began again at each boot. Only files that are not of rows were excused from it.
+
+**Fix.** Any file that the last process left partly unsaved is overdue. Its whole lines are saved if it has new ones, and otherwise the rest. It does not count as finished, so it is not deleted any sooner.
+
+**Test.** `a_gateway_that_is_never_up_for_long_saves_what_follows_the_last_line`. Without the fix the file reads as its first line.
+
+**Cost.** After a restart, a row that the logger has half written may be read before its end has come.
