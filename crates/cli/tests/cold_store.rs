@@ -1,5 +1,8 @@
 //! An archive that keeps its finished files in a real S3 server, in a running mesh.
 
+#[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
+#[path = "answers/field.rs"]
+mod field;
 #[path = "../../tier/tests/tier/server.rs"]
 mod server;
 
@@ -162,4 +165,40 @@ fn what_the_bucket_loses_is_found_by_the_scrub_and_put_back() -> Result<()> {
     wait_until("the large files to be back", || Ok(files(&prefix.join("large")).len() == 2))?;
     mesh.cold().wait_for("the repair", |status| status.objects.held == 4)?;
     mesh.assert_whole(mesh.cold())
+}
+
+#[test]
+fn a_bucket_cures_a_disk_that_is_full_to_its_last_block() -> Result<()> {
+    let (fleet, server) = (field::mesh()?, Server::start());
+    let archive = &fleet["archive-0"];
+    let saved = fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, field::MIB))?;
+    archive.stop();
+    let Some(_card) = field::move_to_card(archive, 48 * field::MIB, 4096)? else { return Ok(()) };
+    fs::create_dir(archive.dir().join("run"))?;
+    archive.add_flags(["--cold-store", LOCATION]);
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    for start in 0..2 {
+        field::fill_to_the_last_block(&archive.dir().join(format!("log-{start}")))?;
+        archive.start()?;
+        wait_until("the file to move", || Ok(files(&archive.data_dir().join("large")).is_empty()))?;
+        assert_eq!(*blake3::hash(&archive.get_raw(saved.id)?).as_bytes(), saved.id.0);
+        archive.kill();
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_running_archive_writes_to_its_bucket() -> Result<()> {
+    let (fleet, server) = (field::mesh()?, Server::start());
+    let archive = &fleet["archive-0"];
+    fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, 20 * field::MIB))?;
+    archive.stop();
+    fs::write(
+        archive.dir().join("config.toml"),
+        format!("cold-store = \"{LOCATION}\"\nhot-bytes = \"0\"\n"),
+    )?;
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    archive.output(archive.command(["verify"]))?;
+    assert!(!server.folder().exists());
+    Ok(())
 }

@@ -4,15 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_store::{Disk, FsDisk};
+use blindmesh_store::{Disk, FsDisk, files};
+use blindmesh_sync::ROSTER_FILE;
 use blindmesh_tier::{self as tier, Location, TieredDisk};
+use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::driver::Driver;
-use crate::{Alert, Error, Fault, Folder, Result};
+use crate::{Alerts, Error, Fault, Folder, Options, Result};
 
 /// How long a recovery waits for one read from the bucket.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How soon an outage is passed on to the other archives.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// Room for the folders, the settings and the stub that come before any file can be removed.
+const FIRST_MOVE_BYTES: u64 = 64 << 10;
 
 /// How much of an archive's id names its prefix. Some servers fail on keys that are much longer.
 const PREFIX_DIGITS: usize = 16;
@@ -33,19 +41,24 @@ pub(crate) struct Bucket(Option<Arc<TieredDisk>>);
 
 impl Bucket {
     /// Gives a disk with all the folder's data, wherever that is. A folder remembers its bucket, so that what has
-    /// moved is never taken for lost. Without `cold`, nothing more moves.
+    /// moved is never taken for lost. Without a cold store, nothing more moves.
     pub fn open(
         local: impl Disk + 'static,
         cx: &Context,
-        cold: Option<&ColdStore>,
+        options: &Options,
     ) -> Result<(Arc<dyn Disk>, Self)> {
-        if let Some(cold) = cold {
+        if let Some(cold) = &options.cold_store {
             if cx.role != Role::Archive {
                 return Err(Error::ColdStoreOffArchive);
             }
+            if options.moves_files && local.free_bytes().is_ok_and(|free| free < FIRST_MOVE_BYTES) {
+                // The first file to move frees far more. If there is no reserve, the index may have to give way.
+                files::give_up_reserve(&local, ROSTER_FILE).ok();
+            }
             TieredDisk::attach(&local, &cold.location.join(&cx.signer.id().to_string()[..PREFIX_DIGITS]))?;
         }
-        let local_bytes = cold.map(|cold| cold.local_bytes);
+        let local_bytes =
+            options.cold_store.as_ref().filter(|_| options.moves_files).map(|cold| cold.local_bytes);
         Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })
     }
 
@@ -61,14 +74,17 @@ impl Bucket {
     /// Lets the engine go on with what was waiting for the bucket, as soon as that answers.
     pub async fn follow(self, driver: Arc<Driver>) {
         while let Some(tier) = &self.0 {
-            tier.fetched().await;
-            driver.with_engine(|engine, now| engine.warmed(now));
+            if timeout(LOOK_EVERY, tier.fetched()).await.is_ok() {
+                driver.with_engine(|engine, now| engine.warmed(now));
+            }
+            self.track_outage(&driver.cx().alerts);
         }
     }
 
-    pub fn alert(&self) -> Option<Alert> {
-        let outage = self.0.as_ref()?.status().outage?;
-        Some(Alert::new(Fault::ColdStoreDown, format!("{}: {outage}", Fault::ColdStoreDown.cause())))
+    pub fn track_outage(&self, alerts: &Alerts) {
+        if let Some(tier) = &self.0 {
+            alerts.track(Fault::ColdStoreDown, tier.status().outage.map_or(Ok(()), Err));
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use blindmesh_store::{Disk, FsDisk};
 
 use crate::context::Context;
 use crate::driver::Driver;
-use crate::{Alert, Error, Folder, Result};
+use crate::{Alerts, Error, Folder, Options, Result};
 
 /// Where the full build remembers a folder's bucket.
 const BUCKET_SETTINGS: &str = "cold";
@@ -19,11 +19,7 @@ pub enum ColdStore {}
 pub(crate) struct Bucket;
 
 impl Bucket {
-    pub fn open(
-        local: impl Disk + 'static,
-        _: &Context,
-        _: Option<&ColdStore>,
-    ) -> Result<(Arc<dyn Disk>, Self)> {
+    pub fn open(local: impl Disk + 'static, _: &Context, _: &Options) -> Result<(Arc<dyn Disk>, Self)> {
         Ok((without_bucket(local)?, Self))
     }
 
@@ -33,9 +29,7 @@ impl Bucket {
 
     pub async fn follow(self, _: Arc<Driver>) {}
 
-    pub fn alert(&self) -> Option<Alert> {
-        None
-    }
+    pub fn track_outage(&self, _: &Alerts) {}
 }
 
 /// Refuses a folder that has a bucket, so that what has moved is never taken for lost.

@@ -128,6 +128,17 @@ impl Error {
         Self::NotSaved(Arc::new(cause))
     }
 
+    pub(crate) fn is_disk_full(&self) -> bool {
+        let source = match self {
+            Self::Store(error) => return matches!(error, blindmesh_store::Error::Full),
+            Self::File { source, .. } | Self::Io(source) => source,
+            #[cfg(feature = "full")]
+            Self::Tier(blindmesh_tier::Error::Io(source)) => source,
+            _ => return false,
+        };
+        matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+    }
+
     /// For `map_err`: names the file that an operation failed on.
     pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| Self::File { path: path.to_owned(), source }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, MachineKey, MeshId};
+use blindmesh_store::IndexLocation;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -104,6 +105,10 @@ impl Folder {
     /// All the rest. Without it, the node is the same machine with an empty disk.
     pub fn data_dir(&self) -> PathBuf {
         self.root.join("data")
+    }
+
+    pub(crate) fn index(&self) -> IndexLocation {
+        IndexLocation::File(self.data_dir().join("index.db"))
     }
 
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.

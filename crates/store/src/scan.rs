@@ -65,6 +65,10 @@ pub fn batches<E: From<Error>>(
 ) -> Result<u64, E> {
     let mut damaged = 0;
     for log in logs(disk, SEGMENTS)? {
+        if is_unopenable(&log) {
+            damaged += 1;
+            continue;
+        }
         let ((log, size), mut reached) = (log?, 0);
         for entry in Entries::new(mesh, &log, 0, size) {
             let entry = entry?;
@@ -83,7 +87,7 @@ pub fn batches<E: From<Error>>(
 /// Reads every intact capsule and note.
 pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
     let (mut keys, mut seals) = (Keys::default(), Vec::new());
-    for log in logs(disk, KEYS)? {
+    for log in logs(disk, KEYS)?.filter(|log| !is_unopenable(log)) {
         let (log, size) = log?;
         for record in log.reader(0, size) {
             match KeyRecord::parse(mesh, &record?) {
@@ -108,7 +112,7 @@ pub fn capsules<E: From<Error>>(
     mesh: MeshId,
     mut visit: impl FnMut(Capsule) -> Result<(), E>,
 ) -> Result<(), E> {
-    for log in logs(disk, KEYS)? {
+    for log in logs(disk, KEYS)?.filter(|log| !is_unopenable(log)) {
         let (log, size) = log?;
         for record in log.reader(0, size) {
             if let Some(KeyRecord::Capsule(capsule)) = KeyRecord::parse(mesh, &record?) {
@@ -147,6 +151,11 @@ fn logs(disk: &dyn Disk, dir: &str) -> Result<impl Iterator<Item = Result<(Log, 
         Ok((log, size))
     };
     Ok(LogName::list(disk, dir)?.into_iter().map(open).filter(|log| !matches!(log, Err(Error::Missing))))
+}
+
+/// A bad inode costs its own file and no more.
+fn is_unopenable(log: &Result<(Log, u64)>) -> bool {
+    matches!(log, Err(Error::Damaged))
 }
 
 fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry) -> Result<Found> {

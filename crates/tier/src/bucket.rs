@@ -6,15 +6,22 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{MultipartUpload, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::Error;
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
 /// all say "not found" too, so that answer is believed only beside this one.
 const LANDMARK: &str = "blindmesh";
+
+/// How long the bucket may say nothing, when nothing is on its way there.
+const SILENCE: Duration = Duration::from_secs(30);
+/// Only TCP can see an upload's bytes arrive, and it ends a connection on which they have stopped. This is for a server
+/// that takes them all and never answers: it is waited for as if the line were this slow.
+const SLOWEST_BYTES_PER_S: u64 = 1_000;
 
 pub(crate) type Result<T> = object_store::Result<T>;
 
@@ -71,6 +78,8 @@ impl Bucket {
         let retry =
             RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(30), ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::from_env().with_bucket_name(&location.bucket).with_retry(retry);
+        // Its own limit is on a whole request, however well that is going.
+        builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1year");
         for (key, value) in settings {
             builder = builder.with_config(key.parse()?, value);
         }
@@ -92,7 +101,7 @@ impl Bucket {
 
     /// Reads a range. It comes back short, or empty, only if the bucket has surely lost those bytes.
     pub async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let error = match self.client.get_range(&self.key(path), range.clone()).await {
+        let error = match self.get(path, range.clone()).await {
             Ok(bytes) => return Ok(bytes),
             Err(error) => error,
         };
@@ -104,20 +113,49 @@ impl Bucket {
         }
     }
 
+    async fn get(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        let mut pieces = unless_silent(self.client.get_opts(&self.key(path), options)).await?.into_stream();
+        let mut bytes = Vec::new();
+        while let Some(piece) = unless_silent(pieces.try_next()).await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes.into())
+    }
+
     pub async fn size(&self, path: &str) -> Result<u64> {
-        Ok(self.client.head(&self.key(path)).await?.size)
+        Ok(unless_silent(self.client.head(&self.key(path))).await?.size)
+    }
+
+    pub async fn size_if_there(&self, path: &str) -> Result<Option<u64>> {
+        match self.size(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            size => size.map(Some),
+        }
     }
 
     /// The request's signature covers the bytes, so the server refuses any that change on the way.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
-        self.client.put(&self.key(path), bytes.into()).await.map(drop)
+        sending(bytes.len(), self.client.put(&self.key(path), bytes.into())).await.map(drop)
     }
 
     pub async fn put_in_parts(&self, path: &str) -> Result<Box<dyn MultipartUpload>> {
-        self.client.put_multipart(&self.key(path)).await
+        unless_silent(self.client.put_multipart(&self.key(path))).await
     }
 
     fn key(&self, path: &str) -> Path {
         self.prefix.parts().chain(Path::from(path).parts()).collect()
     }
+}
+
+/// Waits for an answer, or for the next piece of one.
+pub(crate) async fn unless_silent<T>(answer: impl Future<Output = Result<T>>) -> Result<T> {
+    sending(0, answer).await
+}
+
+/// Waits for the answer to a request of this length.
+pub(crate) async fn sending<T>(bytes: usize, answer: impl Future<Output = Result<T>>) -> Result<T> {
+    let limit = SILENCE + Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_S);
+    let silent = |_| object_store::Error::Generic { store: "S3", source: "it has stopped answering".into() };
+    tokio::time::timeout(limit, answer).await.map_err(silent)?
 }

@@ -70,7 +70,11 @@ impl TieredDisk {
     /// Makes a disk remember a bucket, from now on. If files have moved already, they must have been
     /// copied there, along with all else under the old prefix; until then the bucket counts as down.
     pub fn attach(local: &dyn Disk, location: &Location) -> Result<(), Error> {
-        Ok(stubs::set_location(local, location)?)
+        // A disk that is full must not be asked to write what it has already.
+        if !stubs::location(local).is_ok_and(|known| known.as_ref() == Some(location)) {
+            stubs::set_location(local, location)?;
+        }
+        Ok(())
     }
 
     /// Opens a disk with the bucket that it remembers, or gives `None` if it has none. Needs no network.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use object_store::MultipartUpload;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::bucket::{sending, unless_silent};
 use crate::disk::{RETRY_AFTER, Tier};
 use crate::stubs;
 
@@ -178,9 +179,14 @@ fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns the length of the bucket's object, which has all of the file.
 async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
     let file = tier.local.open(path)?;
     let size = file.size()?;
+    // Ours is then from a backup, and the rest of the bucket's may be nowhere else.
+    if let Some(longer) = tier.bucket.size_if_there(path).await?.filter(|&there| there > size) {
+        return check_is_start(tier, path, &file, size).await.map(|()| longer);
+    }
     if size <= PART_BYTES {
         tier.bucket.put(path, read(tier, &file, 0, size).await?).await?;
         return Ok(size);
@@ -189,9 +195,24 @@ async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
     let sent = send_parts(tier, &file, size, &mut *parts).await;
     if sent.is_err() {
         // Parts that are left behind only take room in the bucket.
-        parts.abort().await.ok();
+        unless_silent(parts.abort()).await.ok();
     }
     sent.map(|()| size)
+}
+
+async fn check_is_start(
+    tier: &Arc<Tier>,
+    path: &str,
+    file: &Arc<dyn File>,
+    size: u64,
+) -> Result<(), Failure> {
+    for offset in (0..size).step_by(saturating_usize(PART_BYTES)) {
+        let theirs = tier.bucket.read(path, offset..size.min(offset + PART_BYTES)).await?;
+        if theirs != read(tier, file, offset, PART_BYTES).await? {
+            return Err(io::Error::other("the bucket has a longer file of this name, which differs").into());
+        }
+    }
+    Ok(())
 }
 
 async fn send_parts(
@@ -202,9 +223,11 @@ async fn send_parts(
 ) -> Result<(), Failure> {
     let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
     for offset in (0..size).step_by(saturating_usize(part_bytes)) {
-        parts.put_part(read(tier, file, offset, part_bytes).await?.into()).await?;
+        let part = read(tier, file, offset, part_bytes).await?;
+        sending(part.len(), parts.put_part(part.into())).await?;
     }
-    parts.complete().await?;
+    // Some servers copy the parts before they answer.
+    sending(saturating_usize(PART_BYTES), parts.complete()).await?;
     Ok(())
 }
 

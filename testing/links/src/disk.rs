@@ -17,7 +17,7 @@ const PROBE_BYTES: u64 = 4 << 20;
 /// The journal commits on fsync and hardly ever by itself, so that a cut loses as much as it may.
 /// The image's unwritten parts read as zeroes already, so nothing needs to clear them.
 const MOUNT_OPTIONS: &str = "loop,commit=300,noinit_itable,noatime";
-const FORMAT_OPTIONS: &str = "-q -F -m 0 -b 4096 -E nodiscard,lazy_itable_init=1,lazy_journal_init=1";
+const FORMAT_OPTIONS: &str = "-q -F -m 0 -E nodiscard,lazy_itable_init=1,lazy_journal_init=1";
 const MIN_JOURNALLED_BYTES: u64 = 8 << 20;
 /// How long a killed process may take to let go of its files.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,6 +49,11 @@ impl Disk {
     ///
     /// It replaces a disk that a killed process left at `path`.
     pub fn create(path: &Path, size_bytes: u64) -> Result<Self, Error> {
+        Self::create_with_blocks(path, size_bytes, 4096)
+    }
+
+    /// The same with blocks of another size. A partition under 512 MB usually has them of 1,024 bytes.
+    pub fn create_with_blocks(path: &Path, size_bytes: u64, block_bytes: u32) -> Result<Self, Error> {
         if !rustix::process::geteuid().is_root() {
             return Err(cannot_apply("mounting a disk image needs root".into()));
         }
@@ -56,7 +61,7 @@ impl Disk {
         let path = path.canonicalize().map_err(during("find a disk's folder"))?;
         let disk = Self { image: path.with_added_extension("ext4"), path };
         disk.discard();
-        disk.format(size_bytes.max(MIN_JOURNALLED_BYTES)).map_err(during("format a disk"))?;
+        disk.format(size_bytes.max(MIN_JOURNALLED_BYTES), block_bytes).map_err(during("format a disk"))?;
         disk.mount().map_err(|error| cannot_apply(error.to_string()))?;
         fs::remove_dir(disk.path.join("lost+found")).map_err(during("empty a new disk"))?;
         disk.sync().map_err(during("sync a new disk"))?;
@@ -74,9 +79,22 @@ impl Disk {
         self.unmount().map_err(during("unmount a disk"))?;
         self.mount().map_err(during("mount a disk after its power cut"))?;
         if !self.takes_writes() {
-            self.move_to_new_image().map_err(during("move a halted disk to a new image"))?;
+            self.move_to_new_image(|_| Ok(())).map_err(during("move a halted disk to a new image"))?;
         }
         Ok(())
+    }
+
+    /// Damages a file's inode, so that it can no longer be opened. Nothing may be using the disk.
+    pub fn spoil_inode(&self, file: &Path) -> Result<(), Error> {
+        let file = file.canonicalize().map_err(during("find a file"))?;
+        let inside = file.strip_prefix(&self.path).map_err(|error| cannot_apply(error.to_string()))?;
+        // That empties the journal, which might otherwise put the inode back.
+        drop(self.stall()?);
+        self.move_to_new_image(|image| {
+            let request = format!("clri /{}", inside.display());
+            tool::run(Command::new("debugfs").args(["-w", "-R", &request]).arg(image))
+        })
+        .map_err(during("spoil an inode"))
     }
 
     /// Makes every write to the disk hang, as a dying one does, until the result is dropped.
@@ -90,9 +108,10 @@ impl Disk {
         Ok(Stall(self))
     }
 
-    fn format(&self, size_bytes: u64) -> io::Result<()> {
+    fn format(&self, size_bytes: u64, block_bytes: u32) -> io::Result<()> {
         File::create_new(&self.image)?.set_len(size_bytes)?;
-        tool::run(Command::new("mkfs.ext4").args(FORMAT_OPTIONS.split(' ')).arg(&self.image))
+        let options = format!("{FORMAT_OPTIONS} -b {block_bytes}");
+        tool::run(Command::new("mkfs.ext4").args(options.split(' ')).arg(&self.image))
     }
 
     fn takes_writes(&self) -> bool {
@@ -101,10 +120,11 @@ impl Disk {
 
     /// Any program that makes a mount namespace holds on to every file system that was mounted at the time.
     /// Mounting the same image then gives the halted file system again. A copy is a new disk.
-    fn move_to_new_image(&self) -> io::Result<()> {
+    fn move_to_new_image(&self, change: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         self.unmount()?;
         let copy = self.image.with_added_extension("copy");
         tool::run(Command::new("cp").arg("--sparse=always").args([&self.image, &copy]))?;
+        change(&copy)?;
         fs::rename(copy, &self.image)?;
         self.mount()
     }

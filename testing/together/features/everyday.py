@@ -42,7 +42,7 @@ class Everyday(Feature):
     def look_at_alerts(self, dice):
         for machine in self.mesh.machines:
             for code, message in machine.alerts().items():
-                if code.removeprefix("gateway_") not in self.mesh.alerts:
+                if code.removeprefix("gateway_").removeprefix("archive_") not in self.mesh.alerts:
                     raise Failure("alert with no cause", f"{machine.name} has {code}: {message}")
 
     @step(2)

@@ -49,8 +49,12 @@ impl Args {
     }
 
     async fn run_node(&self, folder: &Folder, claim: &Claim) -> Result<()> {
-        let options =
-            Options { lock_timeout: COMMAND_TIMEOUT, serves_while_indexing: true, ..self.settings.options() };
+        let options = Options {
+            lock_timeout: COMMAND_TIMEOUT,
+            serves_while_indexing: true,
+            moves_files: true,
+            ..self.settings.options()
+        };
         let node = Node::open(folder, options).await?;
         let outcome = self.serve(&node, claim).await;
         process::announce_stopping();

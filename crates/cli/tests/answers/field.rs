@@ -106,11 +106,32 @@ pub fn own_disk(path: &Path, size_bytes: usize) -> Option<Disk> {
     Disk::create(path, size_bytes as u64).map_err(skip_test).ok()
 }
 
+/// Moves a stopped node's folder to a disk of its own. `None` means that the test is skipped.
+pub fn move_to_card(node: &Node, size_bytes: usize, block_bytes: u32) -> Result<Option<Disk>> {
+    let aside = node.dir().with_added_extension("aside");
+    fs::remove_dir_all(node.dir().join("run")).ok();
+    fs::rename(node.dir(), &aside)?;
+    let card = Disk::create_with_blocks(node.dir(), size_bytes as u64, block_bytes).map_err(skip_test).ok();
+    copy_folder(&aside, node.dir())?;
+    Ok(card)
+}
+
 /// Writes a file until its disk is full.
 pub fn fill(path: &Path) -> Result<()> {
     let mut file = File::create(path)?;
     for piece in [MIB, 4096] {
         while file.write_all(&vec![1; piece]).and_then(|()| file.sync_all()).is_ok() {}
     }
+    Ok(())
+}
+
+/// The same, and then takes the block or two that a long file cannot.
+pub fn fill_to_the_last_block(path: &Path) -> Result<()> {
+    fill(path)?;
+    let write = |number: u32| {
+        let mut file = File::create(path.with_added_extension(number.to_string()))?;
+        file.write_all(&[1]).and_then(|()| file.sync_all())
+    };
+    (0..).try_for_each(write).ok();
     Ok(())
 }

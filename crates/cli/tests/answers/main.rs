@@ -2,6 +2,7 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod cards;
 mod gathering;
 mod lives;
 mod losses;

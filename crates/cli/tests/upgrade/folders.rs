@@ -8,6 +8,7 @@ use blindmesh_lab::harness::{Fleet, Launcher, Result, Role, files_under, wait_un
 use blindmesh_node::Profile;
 use serde_json::Value;
 
+use crate::field::{MIB, fill_to_the_last_block, move_to_card};
 use crate::{BINARY, assert_refuses_its_folder};
 
 /// A frozen mesh, with nothing running.
@@ -61,6 +62,25 @@ fn the_first_releases_folders_open_with_their_history_their_backlog_and_a_half_s
     gateway.put_replicated("rewritten", b"third")?;
     assert_eq!(analyst.get("gateway-0/rewritten")?, b"third");
     assert!(gateway.status()?.alerts.is_empty(), "{:?}", gateway.status()?.alerts);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
+    let fleet = upgraded()?;
+    let (gateway, old) = (&fleet["gateway-0"], unpack("first-release.tar.gz")?);
+    tell_gateway_of_addresses(&fleet)?;
+    // All but the archives' addresses is as the first release left it.
+    fs::remove_dir_all(gateway.data_dir())?;
+    fs::rename(old["gateway-0"].data_dir(), gateway.data_dir())?;
+    fs::rename(
+        old["gateway-0"].dir().join("identity/profile.json"),
+        gateway.dir().join("identity/profile.json"),
+    )?;
+    let Some(_card) = move_to_card(gateway, 16 * MIB, 4096)? else { return Ok(()) };
+    fill_to_the_last_block(&gateway.dir().join("logger.dat"))?;
+    gateway.sync()?;
+    assert_eq!(fleet["analyst-0"].get("gateway-0/unsent")?, b"waiting");
     Ok(())
 }
 

@@ -1,5 +1,8 @@
 //! An upgrade, or going back from one, loses nothing.
 
+#[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
+#[path = "../answers/field.rs"]
+mod field;
 mod first_release;
 mod folders;
 

@@ -67,14 +67,16 @@ impl Message {
 impl Change {
     fn of((code, names): (String, Names)) -> Self {
         let fault = |code: &str| Fault::ALL.iter().find(|fault| fault.code() == code);
-        let (message, cure) = match (fault(&code), code.strip_prefix("gateway_").and_then(fault)) {
-            (Some(own), _) => (own.cause().to_owned(), own.cure().to_owned()),
-            (_, Some(it)) => {
-                (format!("on gateways, {}", it.cause()), format!("On the gateway: {}", it.cure()))
-            }
-            // Another version of the program told of it.
-            (None, None) => (code.clone(), String::new()),
-        };
+        let elsewhere = code.split_once('_').filter(|(role, _)| ["gateway", "archive"].contains(role));
+        let (message, cure) =
+            match (fault(&code), elsewhere.and_then(|(role, code)| Some((role, fault(code)?)))) {
+                (Some(own), _) => (own.cause().to_owned(), own.cure().to_owned()),
+                (_, Some((role, it))) => {
+                    (format!("on {role}s, {}", it.cause()), format!("On the {role}: {}", it.cure()))
+                }
+                // Another version of the program told of it.
+                (None, None) => (code.clone(), String::new()),
+            };
         let mut names = Vec::from_iter(names);
         names.sort_by(|a, b| in_order(a, b));
         Self { code, names, message, cure }

@@ -57,7 +57,7 @@ impl Standing {
                 Some(Fault::NotifyFailed | Fault::NoData) => continue,
                 Some(Fault::HoldersDark) => archives(|it| !it.live && !it.discounted),
                 Some(Fault::AuditFailed) => archives(|it| it.discounted),
-                _ => alert.gateways.iter().cloned().collect(),
+                _ => alert.gateways.iter().chain(&alert.archives).cloned().collect(),
             };
             standing.insert(alert.code.clone(), names);
         }

@@ -86,13 +86,20 @@ impl Authority {
     }
 
     /// Hands the store the envelopes in `identity/`, in case it is new or had not committed them.
-    pub fn restore_envelopes(&self) -> Result<()> {
+    pub fn restore_envelopes(&self) {
         let roster = self.driver.roster();
-        let mut envelopes = kept_envelopes(&self.cx.folder, self.cx.signer.mesh())?;
+        let (lines, is_whole) = self.cx.folder.salvage_identity(IdentityFile::Envelopes);
+        if !is_whole {
+            tracing::warn!("identity/envelopes cannot all be read, so it is made again from the store's");
+            let stored =
+                self.driver.with_engine(|engine, _| engine.holdings().envelopes()).unwrap_or_default();
+            let kept = keep_envelopes(&self.cx.folder, &roster, self.cx.signer.id(), &stored);
+            self.cx.alerts.track_about(Fault::DiskErrors, "keeping envelopes", kept);
+        }
+        let mut envelopes = parse_envelopes(self.cx.signer.mesh(), &lines);
         envelopes.retain(|envelope| roster.may_sign(envelope));
         // A full disk must not stop the node from opening, and the next start tries again.
         self.cx.alerts.track_about(Fault::KeysStuck, "storing envelopes", self.post(&envelopes));
-        Ok(())
     }
 
     /// Stores envelopes, and passes them on to the archives.
@@ -107,7 +114,7 @@ impl Authority {
     /// Every generation that `key` has been granted, as `holder`.
     pub(super) fn secrets_of(&self, holder: MachineId, key: &OpeningKey) -> Result<Secrets> {
         let mut envelopes = self.driver.with_engine(|engine, _| engine.holdings().envelopes())?;
-        envelopes.extend(kept_envelopes(&self.cx.folder, self.cx.signer.mesh())?);
+        envelopes.extend(kept_envelopes(&self.cx.folder, self.cx.signer.mesh()));
         Ok(open_envelopes(&self.driver.roster(), &envelopes, holder, key))
     }
 }
@@ -166,7 +173,13 @@ pub(super) fn keep_envelopes(
     envelopes: &[Note],
 ) -> Result<()> {
     let _rewriting = REWRITING.lock();
-    let mut kept = kept_envelopes(folder, roster.mesh())?;
+    let (lines, is_whole) = folder.salvage_identity(IdentityFile::Envelopes);
+    if !is_whole {
+        folder.set_identity_aside(IdentityFile::Envelopes)?;
+    }
+    let mut kept = parse_envelopes(roster.mesh(), &lines);
+    kept.sort_by_key(Note::id);
+    kept.dedup();
     for envelope in envelopes {
         if (is_for(envelope, owner) || is_for(envelope, roster.recovery_id())) && !kept.contains(envelope) {
             kept.push(envelope.clone());
@@ -176,8 +189,8 @@ pub(super) fn keep_envelopes(
     folder.write_identity(IdentityFile::Envelopes, lines.concat().as_bytes())
 }
 
-fn kept_envelopes(folder: &Folder, mesh: MeshId) -> Result<Vec<Note>> {
-    Ok(parse_envelopes(mesh, &folder.read_identity(IdentityFile::Envelopes)?.unwrap_or_default()))
+fn kept_envelopes(folder: &Folder, mesh: MeshId) -> Vec<Note> {
+    parse_envelopes(mesh, &folder.salvage_identity(IdentityFile::Envelopes).0)
 }
 
 /// One envelope a line, so that damage costs that line and no more.

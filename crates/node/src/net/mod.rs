@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_platform::process::{file_limit, raise_file_limit};
+use blindmesh_platform::process::file_limit;
 use blindmesh_platform::tcp;
 use blindmesh_seal::{MachineId, MachineKey};
 use blindmesh_sync::DialId;
@@ -65,7 +65,6 @@ pub struct Network {
 
 impl Network {
     pub fn new(key: &MachineKey, role: Role, options: &NetOptions) -> Result<Self> {
-        raise_file_limit();
         let meter = Arc::new(Meter::new(options.bytes_per_s));
         let (resolver, intake, unreachable) = Default::default();
         Ok(Self {

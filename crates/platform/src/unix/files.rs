@@ -104,6 +104,15 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 /// The number of the error with which a read of a bad sector fails.
 pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
 
+/// Whether a file failed to open because its inode cannot be read, or has been found corrupt.
+pub fn is_bad_inode(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    const CORRUPT: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    #[cfg(not(target_os = "linux"))]
+    const CORRUPT: [Errno; 2] = [Errno::IO, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|errno| CORRUPT.contains(&errno))
+}
+
 pub(crate) fn is_unsupported(error: &io::Error) -> bool {
     const UNSUPPORTED: [Errno; 5] = [Errno::INVAL, Errno::NOSYS, Errno::OPNOTSUPP, Errno::NOLCK, Errno::PERM];
     Errno::from_io_error(error).is_some_and(|errno| UNSUPPORTED.contains(&errno))
@@ -134,3 +143,7 @@ pub fn held_open(root: &Path) -> HashSet<PathBuf> {
     let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
     paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
 }
+
+/// How SQLite is to reach a database that only this process uses. This one maps no file into memory, where a full disk
+/// or a bad sector would end the process with SIGBUS.
+pub const SQLITE_VFS: &str = "unix-excl";

@@ -26,6 +26,7 @@ use crate::files::{FileId, Stat};
 pub const TIME_STEP_NS: u64 = 100;
 pub const CAN_SEE_OPEN_FILES: bool = false;
 pub const BAD_SECTOR: i32 = ERROR_CRC.cast_signed();
+pub const SQLITE_VFS: &str = "win32";
 pub(crate) const USUAL_FILE_SYSTEM: &str = "NTFS";
 
 /// Windows counts time in steps since 1601.
@@ -174,6 +175,11 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     // SAFETY: the name ends in a zero, and the call writes one number.
     check(unsafe { GetDiskFreeSpaceExW(name.as_ptr(), &mut bytes, null_mut(), null_mut()) })?;
     Ok(bytes)
+}
+
+pub fn is_bad_inode(error: &io::Error) -> bool {
+    const ERROR_FILE_CORRUPT: i32 = 1392;
+    matches!(error.raw_os_error(), Some(BAD_SECTOR | ERROR_FILE_CORRUPT))
 }
 
 pub(crate) fn is_unsupported(error: &io::Error) -> bool {

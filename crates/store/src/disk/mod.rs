@@ -32,7 +32,7 @@ pub trait Disk: Send + Sync {
     }
     /// Makes an empty file in place of any of that name. Other links to the old file keep its bytes.
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
-    /// Opens a file that exists.
+    /// Opens a file that exists. A bad inode gives [`io::ErrorKind::InvalidData`].
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Moves a file atomically, in place of any of that name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

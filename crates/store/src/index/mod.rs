@@ -11,7 +11,7 @@ mod sqlite;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
@@ -36,6 +36,19 @@ pub enum IndexLocation {
     File(PathBuf),
 }
 
+impl IndexLocation {
+    /// Deletes the index, which must not be open. The next start makes it again.
+    pub fn discard(&self) {
+        let Self::File(path) = self else { return };
+        for suffix in ["-wal", "-shm", ""] {
+            let mut name = path.as_os_str().to_owned();
+            name.push(suffix);
+            // A file may not be there. One that stays is found wrong again, and the index is then kept in memory.
+            std::fs::remove_file(name).ok();
+        }
+    }
+}
+
 /// Anything that can be a row's value.
 pub(crate) trait Value: Encode<()> + for<'b> Decode<'b, ()> {}
 impl<T: Encode<()> + for<'b> Decode<'b, ()>> Value for T {}
@@ -54,11 +67,13 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Opens the index as it is, if there is one.
-    pub fn open(location: &IndexLocation) -> Result<Self> {
+    /// Opens the index as it is, if there is one. A power cut or a full disk can leave one that was never begun.
+    pub fn open(location: &IndexLocation) -> Result<Option<Self>> {
         match location {
-            IndexLocation::File(path) if path.exists() => Self::connect(location),
-            _ => Err(Error::Index),
+            IndexLocation::File(path) if path.exists() => {
+                Ok(Some(Self::connect(location)?).filter(|index| !index.reader.is_empty()))
+            }
+            _ => Ok(None),
         }
     }
 
@@ -80,15 +95,17 @@ impl Index {
     /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
     /// kept in memory: a machine with a full disk must still serve what it has.
     pub fn create(location: &IndexLocation) -> Result<Self> {
-        if let IndexLocation::File(path) = location {
-            remove_database(path);
-        }
+        location.discard();
         let start = |location| {
             let index = Self::connect(location)?;
             index.writer.start().map_err(|fault| index.distrust(fault))?;
             Ok(index)
         };
-        start(location).or_else(|_: Error| start(&IndexLocation::Memory))
+        start(location).or_else(|_: Error| {
+            // What was made of it may have taken the last of the room.
+            location.discard();
+            start(&IndexLocation::Memory)
+        })
     }
 
     /// Closes this index, and starts an empty one in its place.
@@ -260,14 +277,5 @@ impl Checkpoint {
     pub fn write(&mut self) {
         self.earlier.take().map(JoinHandle::join);
         self.outcome = Some(self.table.apply(&self.changes));
-    }
-}
-
-fn remove_database(path: &Path) {
-    for suffix in ["-wal", "-shm", ""] {
-        let mut name = path.as_os_str().to_owned();
-        name.push(suffix);
-        // A file may not be there. One that stays is found wrong again, and the index is then kept in memory.
-        std::fs::remove_file(name).ok();
     }
 }

@@ -46,6 +46,10 @@ pub(crate) enum Tag {
     Envelope,
     /// Producer, capsule id, the link after its last, batch id: a batch whose positions may have been shifted.
     Shifted,
+    /// A [`Place`]: a stretch of a key log that the disk could not read.
+    Unread,
+    /// As `Batch`: a batch that was in a segment which has since gone, or been cut short.
+    Lost,
 }
 
 impl Tag {

@@ -6,9 +6,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use blindmesh_platform::files::SQLITE_VFS;
 use blindmesh_seal::saturating_u32;
 use parking_lot::Mutex;
-use rusqlite::{Connection, ErrorCode, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
 /// A key, and its value or its deletion.
 pub(crate) type Change = (Vec<u8>, Option<Vec<u8>>);
@@ -59,7 +60,9 @@ pub(crate) struct Table(pub(super) Arc<Mutex<Connection>>);
 
 impl Table {
     pub fn open(path: Option<&Path>) -> Result<Self, TableError> {
-        let connection = path.map_or_else(Connection::open_in_memory, Connection::open)?;
+        let connection = path.map_or_else(Connection::open_in_memory, |path| {
+            Connection::open_with_flags_and_vfs(path, OpenFlags::default(), SQLITE_VFS)
+        })?;
         connection.execute_batch(SETUP)?;
         Ok(Self(Arc::new(Mutex::new(connection))))
     }
@@ -67,6 +70,14 @@ impl Table {
     /// Gives a new table the row that comes before all others.
     pub fn start(&self) -> Result<(), TableError> {
         Link { key: Vec::new(), value: Vec::new(), next: None }.write(&self.0.lock())
+    }
+
+    /// Whether it lacks even that row.
+    pub fn is_empty(&self) -> bool {
+        self.0
+            .lock()
+            .query_row("SELECT NOT EXISTS (SELECT 1 FROM rows)", [], |row| row.get(0))
+            .unwrap_or(false)
     }
 
     /// Up to `limit` rows from `from` on.

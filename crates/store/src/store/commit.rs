@@ -17,6 +17,8 @@ use crate::{Error, Result, Run, Shelf};
 
 /// Bounds what a restart must read again.
 const CHECKPOINT_BYTES: u64 = 64 << 20;
+/// A log stays open from when it is indexed until it is synced, and each start leaves two more.
+const MAX_UNSYNCED_LOGS: usize = 64;
 /// With this many checkpoints' worth of changes in memory, commits wait for the index after all.
 const MAX_CHECKPOINT_LAG: usize = 16;
 
@@ -97,6 +99,11 @@ impl Commit {
         let outcome = self.flush.run();
         Committed { commit: self, outcome }
     }
+
+    /// A segment has been dropped before this could run.
+    pub(super) fn leave_out(&mut self, segment: LogName) {
+        self.flush.logs.retain(|unsynced| unsynced.log.name() != segment);
+    }
 }
 
 impl Store {
@@ -125,11 +132,13 @@ impl Store {
     /// This is also when the store looks after itself: it rebuilds a wrong index and keeps to its
     /// budget. So call it after reads too, and now and then when idle. It is cheap if nothing is due.
     pub fn begin_commit(&mut self) -> Option<Commit> {
+        if matches!(self.progress.state, CommitState::Postponed(_)) {
+            // Dropping old segments may be what makes room for it.
+            self.upkeep_error = self.keep_room().err();
+        }
         match take(&mut self.progress.state) {
             CommitState::Idle => {}
             CommitState::Postponed(commit) => {
-                // Dropping old segments may be what makes room for it.
-                self.upkeep_error = self.keep_budget().err();
                 self.progress.state = CommitState::Running;
                 return Some(commit);
             }
@@ -211,6 +220,7 @@ impl Store {
     pub(super) fn is_checkpoint_due(&self) -> bool {
         self.ledger.index.pending_rows() >= self.options.checkpoint_rows
             || self.progress.bytes_since_checkpoint >= CHECKPOINT_BYTES
+            || self.segments.unsynced.len() + self.key_logs.unsynced.len() >= MAX_UNSYNCED_LOGS
     }
 
     /// Syncs everything and saves the index, on this thread. No commit may be running.
@@ -243,6 +253,7 @@ impl Store {
             files: take(&mut self.progress.files),
             index: None,
             unlinked: Vec::new(),
+            unerased: Vec::new(),
             logs,
             dirs,
             linked,
@@ -278,6 +289,7 @@ impl Store {
         if let Some(checkpoint) = flush.checkpoint {
             self.ledger.index.end_checkpoint(checkpoint);
         }
+        flush.unerased.into_iter().for_each(|(place, len)| self.erase_later(place, len));
         flush.index.map_or(Ok(()), |(index, _)| self.start_afresh(index))
     }
 

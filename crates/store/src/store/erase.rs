@@ -20,6 +20,7 @@ impl Store {
     /// The last seal or rewrap of a capsule is not erased.
     pub fn erase(&mut self, reader_seals: &[CapsuleId], notes: &[NoteId]) -> Result<usize> {
         self.check_writable()?;
+        self.read_again()?;
         let notes = notes.iter().map(|id| Tag::Note.key(&[id.as_bytes()]));
         let mut erased = 0;
         for key in reader_seals.iter().map(|id| Kind::ReaderSeal(*id).key()).chain(notes) {

@@ -40,9 +40,13 @@ impl Store {
 
 /// Replaces a file atomically. Blocks until it is durable.
 pub fn save(disk: &dyn Disk, name: &str, contents: &[u8]) -> Result<()> {
+    save_parts(disk, name, &[contents])
+}
+
+fn save_parts(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
     let draft = format!("{}.new", path(name)?);
     disk.create_dir(FILES)?;
-    replace(disk, name, (&draft, &*disk.create(&draft)?), &[contents])
+    replace(disk, name, (&draft, &*disk.create(&draft)?), parts)
 }
 
 pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) {
@@ -56,12 +60,23 @@ pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) {
 pub fn save_into_reserve(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
     let reserve = reserve_path(name)?;
     disk.create_dir(FILES)?;
-    let file = disk.open(&reserve).or_else(|_| disk.create(&reserve))?;
-    replace(disk, name, (&reserve, &*file), parts)?;
+    let file = disk.open(&reserve).or_else(|_| disk.create(&reserve)).map_err(Error::from);
+    match file.and_then(|file| replace(disk, name, (&reserve, &*file), parts)) {
+        // The blocks that were set aside may be bad ones.
+        Err(Error::Io(_) | Error::Damaged) => save_parts(disk, name, parts)?,
+        replaced => replaced?,
+    }
     if let Err(error) = set_aside(disk, &reserve, 2 * total_len(parts) + RESERVED_GROWTH_BYTES) {
         tracing::debug!(%error, name, "less room than usual is set aside for the next save");
     }
     Ok(())
+}
+
+/// Frees the room that was set aside for a file, until its next save.
+pub fn give_up_reserve(disk: &dyn Disk, name: &str) -> Result<()> {
+    let file = disk.open(&reserve_path(name)?)?;
+    file.truncate(0)?;
+    Ok(file.sync()?)
 }
 
 /// Whether room was ever set aside for a file.

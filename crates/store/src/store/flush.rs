@@ -1,6 +1,7 @@
 //! The disk's part of a commit, which runs on another thread.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use blindmesh_seal::BatchId;
 use super::files;
 use super::rotten::RottenFiles;
 use crate::disk::NonBlocking;
+use crate::index::rows::Place;
 use crate::index::{Checkpoint, Index, IndexLocation};
 use crate::key_record::{CAPSULE, ERASED, KEYS};
 use crate::log::{Log, LogName};
@@ -27,6 +29,8 @@ pub(super) struct Flush {
     /// Until it is saved. A full disk must not fail a commit for this: the next one tries again.
     pub rotten_files: Option<RottenFiles>,
     pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
+    /// Those of them that lie where the disk cannot be read.
+    pub unerased: Vec<(Place, usize)>,
     pub remnants: Vec<(LogName, Range<u64>)>,
     pub files: BTreeMap<&'static str, Vec<u8>>,
     /// An index that is broken, and then the empty one that takes its place.
@@ -55,7 +59,7 @@ impl Flush {
         }
         // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
         self.logs.clear();
-        self.blanks.iter().try_for_each(|(&name, records)| self.erase(name, records))?;
+        take(&mut self.blanks).into_iter().try_for_each(|(name, records)| self.erase(name, &records))?;
         self.tidy();
         if let Some((broken, location)) = self.index.take() {
             self.index = Some((broken.replace(&location)?, location));
@@ -98,14 +102,27 @@ impl Flush {
     }
 
     /// Overwrites records of a key log, given their offsets and lengths.
-    fn erase(&self, name: LogName, records: &[(u64, usize)]) -> Result<()> {
+    fn erase(&mut self, name: LogName, records: &[(u64, usize)]) -> Result<()> {
+        let unerased = |&(offset, len)| (Place { log: name, offset }, len);
         let log = match Log::open(&*self.disk, KEYS, name) {
             Err(Error::Missing) => return Ok(()),
+            Err(Error::Damaged) => {
+                self.unerased.extend(records.iter().map(unerased));
+                return Ok(());
+            }
             log => log?,
         };
         let size = log.file().size()?;
-        let mut present = records.iter().filter(|&&(offset, _)| offset < size);
-        present.try_for_each(|&(offset, len)| log.blank(offset, len, ERASED))?;
+        for record @ &(offset, len) in records.iter().filter(|&&(offset, _)| offset < size) {
+            match log.blank(offset, len, ERASED) {
+                // Linux reads a page before it changes a part of it. To write it whole would cost the other records there.
+                Err(_) if matches!(log.read_unchecked(offset, len), Err(Error::Damaged)) => {
+                    log.blank_in_part(offset, len);
+                    self.unerased.push(unerased(record));
+                }
+                blanked => blanked?,
+            }
+        }
         Ok(log.file().sync()?)
     }
 }

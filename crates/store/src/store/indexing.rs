@@ -3,6 +3,7 @@
 //! A store that does not block does it in steps, one with each commit, and serves what it has found so far.
 
 use std::mem::{replace, take};
+use std::ops::Range;
 
 use super::Store;
 use super::read::is_rot;
@@ -41,8 +42,7 @@ impl Store {
             self.replace_index()?;
         }
         self.index_logs(if self.is_blocking { self.options.start_bytes } else { STEP_BYTES })?;
-        // A segment cannot be dropped before it is known which large files are its own.
-        if self.is_indexing() { Ok(()) } else { self.keep_budget() }
+        self.keep_room()
     }
 
     /// Blocks.
@@ -78,6 +78,8 @@ impl Store {
                 (None, Some((name, extent))) => self.read_segment(name, extent, &mut allowance)?,
                 (None, None) => break,
             }
+            // A log may have no record at all.
+            self.may_read_on(&mut allowance, 0)?;
             // So that a commit follows, and with it the next step.
             self.progress.wrote(0);
         }
@@ -86,11 +88,11 @@ impl Store {
 
     fn read_key_log(&mut self, name: LogName, extent: Extent, allowance: &mut u64) -> Result<()> {
         let log = self.key_logs.adopt(name);
+        let mut intact_to = extent.indexed;
         if !is_rot(&log) {
-            let mut intact_to = extent.indexed;
             for record in log?.reader(extent.indexed, extent.size) {
                 let record = record?;
-                self.wipe_remnants(name, replace(&mut intact_to, record.end())..record.offset);
+                self.step_over(name, replace(&mut intact_to, record.end())..record.offset);
                 if let Some(key) = KeyRecord::parse(self.mesh, &record) {
                     self.file_key(&key, Place { log: name, offset: record.offset }, record.payload.len())?;
                 }
@@ -99,10 +101,16 @@ impl Store {
                     return Ok(());
                 }
             }
-            self.wipe_remnants(name, intact_to..extent.size);
         }
+        self.step_over(name, intact_to..extent.size);
         self.key_logs.update(name, |extent| extent.indexed = extent.size);
         Ok(())
+    }
+
+    /// What lies between two intact records has either rotted, or could not be read just now.
+    fn step_over(&mut self, name: LogName, gap: Range<u64>) {
+        self.wipe_remnants(name, gap.clone());
+        self.set_aside(name, gap);
     }
 
     fn read_segment(&mut self, name: LogName, extent: Extent, allowance: &mut u64) -> Result<()> {

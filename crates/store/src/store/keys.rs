@@ -8,8 +8,8 @@ use minicbor::{Decode, Encode};
 use super::Store;
 use super::read::is_rot;
 use crate::index::rows::{Filed, Place, Row, Tag, after, at_most};
-use crate::key_record::KeyRecord;
-use crate::log::MAX_PAYLOAD_BYTES;
+use crate::key_record::{ERASED, KeyRecord};
+use crate::log::{HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use crate::{Error, Result};
 
 const KEY_LOG_BYTES: u64 = 64 << 20;
@@ -51,7 +51,7 @@ pub(super) enum Kind {
 }
 
 impl Kind {
-    fn of(record: &KeyRecord) -> Self {
+    pub fn of(record: &KeyRecord) -> Self {
         match record {
             KeyRecord::Capsule(capsule) => {
                 Self::Capsule(capsule.id(), capsule.producer(), capsule.generation())
@@ -88,6 +88,13 @@ impl Kind {
             Self::Envelope(_) => None,
         }
     }
+}
+
+/// What lies where a row says.
+pub(super) enum Found {
+    Intact(KeyRecord),
+    Erased,
+    Damaged,
 }
 
 impl Store {
@@ -288,11 +295,16 @@ impl Store {
         self.rekey(using(capsule.id, rows)?)
     }
 
-    /// Forgets a key log's record, and takes the batches that needed it off the held shelf.
+    /// Forgets a key log's record, and has it overwritten.
     pub(super) fn forget_key(&mut self, row: KeyRow) -> Result<()> {
+        self.blank(row);
+        self.unfile_key(row)
+    }
+
+    /// Takes a record out of the index, and the batches that needed it off the held shelf.
+    fn unfile_key(&mut self, row: KeyRow) -> Result<()> {
         let whole = row.kind.capsule().map(|id| self.whole_capsule(&id)).transpose()?.flatten();
         self.progress.corrected();
-        self.blank(row);
         self.ledger.index.delete(row.kind.key());
         if let Kind::Envelope(id) = row.kind {
             self.envelopes.remove(&id);
@@ -320,15 +332,42 @@ impl Store {
         let Some(row) = self.ledger.index.get::<KeyRow>(key)? else {
             return self.check_keys_are_indexed().map(|()| None);
         };
-        let read = self.key_logs.log(row.place.log).and_then(|log| {
-            let record = KeyRecord::parse(self.mesh, &log.read(row.place.offset, row.len)?);
-            record.filter(|record| Kind::of(record) == row.kind).ok_or(Error::Damaged)
+        match self.read_row(row)? {
+            Found::Intact(record) => Ok(Some(record)),
+            Found::Erased | Found::Damaged => Ok(None),
+        }
+    }
+
+    /// Reads the record that a row names. Unless it is intact, the row is forgotten.
+    pub(super) fn read_row(&mut self, row: KeyRow) -> Result<Found> {
+        let KeyRow { place, len, kind } = row;
+        let read = self.key_logs.log(place.log).and_then(|log| {
+            let bytes = log.read_unchecked(place.offset, len)?;
+            Ok(log.check(place.offset, &bytes).ok())
         });
         if is_rot(&read) {
-            tracing::warn!(place = ?row.place, "a sealed key has rotted on this disk; an archive fetches it again from the others");
-            return self.forget_key(row).map(|()| None);
+            tracing::warn!(
+                ?place,
+                "a sealed key cannot be read from this disk; an archive fetches it again from the others"
+            );
+            self.set_aside(place.log, place.offset..place.offset + HEADER_BYTES + len as u64);
+            return self.unfile_key(row).map(|()| Found::Damaged);
         }
-        read.map(Some)
+        let record = read?;
+        // A power cut can keep an erasure from the index.
+        if record.as_ref().is_some_and(|record| record.kind == ERASED) {
+            return self.unfile_key(row).map(|()| Found::Erased);
+        }
+        match record.and_then(|it| KeyRecord::parse(self.mesh, &it)).filter(|it| Kind::of(it) == kind) {
+            Some(record) => Ok(Found::Intact(record)),
+            None => {
+                tracing::warn!(
+                    ?place,
+                    "a sealed key has rotted on this disk; an archive fetches it again from the others"
+                );
+                self.forget_key(row).map(|()| Found::Damaged)
+            }
+        }
     }
 }
 

@@ -10,13 +10,16 @@ pub mod fuzz;
 mod holdings;
 mod indexing;
 mod keys;
+mod lost;
 mod open;
 mod put;
 mod queued_io;
 mod read;
+mod room;
 mod rotten;
 mod scrub;
 mod spool;
+mod unread;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -48,6 +51,8 @@ pub struct Options {
     pub keep_reader_seals: bool,
     /// If set, the oldest segments are dropped to stay within it. Never for an archive.
     pub budget_bytes: Option<u64>,
+    /// Whether all that it holds is replicated elsewhere, and so makes way when the disk is short of room.
+    pub is_spare: bool,
     /// Where the index lives.
     pub index: IndexLocation,
     /// The length at which a segment is finished.
@@ -67,6 +72,7 @@ impl Default for Options {
         Self {
             keep_reader_seals: true,
             budget_bytes: None,
+            is_spare: false,
             index: IndexLocation::Memory,
             segment_bytes: 128 << 20,
             reserve_bytes: 16 << 20,
@@ -101,6 +107,8 @@ pub struct Store {
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,
     spools: spool::Spools,
+    /// Large objects that there was no room for, with their sizes.
+    unfit: BTreeMap<BatchRef, u64>,
     /// There are few, and they are wanted at every change of the roster.
     envelopes: BTreeMap<NoteId, Note>,
     /// Capsules whose reader seals must not reach the disk.
@@ -205,18 +213,6 @@ impl Store {
     /// Why the store could not look after itself at its last commit. Until it can, it may refuse batches.
     pub fn upkeep_error(&self) -> Option<&Error> {
         self.upkeep_error.as_ref()
-    }
-
-    /// Whether batches are refused for want of room.
-    pub fn is_full(&self) -> bool {
-        !self.has_room(0)
-    }
-
-    fn has_room(&self, bytes: u64) -> bool {
-        // A disk that cannot say is left to refuse the write itself.
-        self.owners_disk
-            .free_bytes()
-            .map_or(true, |free| free >= self.options.reserve_bytes.saturating_add(bytes))
     }
 
     fn check_writable(&self) -> Result<()> {

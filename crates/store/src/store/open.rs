@@ -46,9 +46,12 @@ impl Store {
                 store.rotten_files.note(&row);
             }
         }
+        // The next scrub tries again.
+        store.read_again().ok();
         if !store.options.keep_reader_seals {
             store.erase_unwanted_seals()?;
         }
+        store.upkeep_error = store.keep_room().err();
         store.checkpoint()?;
         store.ledger.unreported.clear();
         Ok(store)
@@ -76,6 +79,7 @@ impl Store {
             batches_lost: 0,
             upkeep_error: None,
             last_read: None,
+            unfit: BTreeMap::new(),
             envelopes: BTreeMap::new(),
         })
     }
@@ -86,12 +90,9 @@ impl Store {
 
     /// Goes on from the index's last checkpoint.
     fn resume(&mut self) -> Result<()> {
-        let exists = matches!(&self.options.index, IndexLocation::File(path) if path.exists());
-        let loaded = Index::open(&self.options.index).and_then(Ledger::load);
-        if exists && loaded.is_err() {
-            self.rotten_indexes += 1;
-        }
-        self.ledger = loaded?;
+        let loaded = Index::open(&self.options.index).and_then(|index| index.map(Ledger::load).transpose());
+        self.rotten_indexes += u64::from(loaded.is_err());
+        self.ledger = loaded?.ok_or(Error::Index)?;
         if self.ledger.index.get(&Tag::Head.key(&[]))? != Some(self.head()) {
             return Err(Error::Index);
         }
@@ -105,8 +106,7 @@ impl Store {
             return Err(self.ledger.index.distrust("a key log is missing or cut short"));
         }
         for segment in self.segments.load(&self.ledger.index)? {
-            tracing::warn!(%segment, "a file of stored objects is missing or cut short; an archive fetches them again from the others");
-            self.forget_segment(segment)?;
+            self.lose_segment(segment)?;
         }
         self.load_envelopes()?;
         self.read_tails()

@@ -1,4 +1,4 @@
-//! Taking batches in, and dropping the oldest when there is a budget.
+//! Taking batches in.
 
 use std::borrow::Borrow;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,9 +11,6 @@ use crate::log::LogName;
 use crate::log_set::Extent;
 use crate::segment::{BODIES, LISTED_BATCH, WHOLE_BATCH, large_path, uncommitted_path};
 use crate::{Error, Result, VerifiedFile};
-
-/// A budget is split into this many segments, so that dropping one costs only a part of it.
-const SEGMENTS_IN_BUDGET: u64 = 8;
 
 /// What comes with a batch.
 pub enum Bodies {
@@ -66,6 +63,7 @@ impl Store {
             self.file(batch, old, place, condition).map_err(|error| self.ledger.index.distrust(error))?;
         }
         if let Bodies::Large(VerifiedFile { file, claim: Some(len) }) = bodies {
+            self.unfit.remove(&batch.reference());
             len.store(0, Relaxed);
             // If this fails, the spool is only a spare name for the file.
             self.owners_disk.remove(file.path()).ok();
@@ -84,7 +82,7 @@ impl Store {
             Bodies::Small(_) => &[(WHOLE_BATCH, batch.bytes()), (BODIES, small)],
             Bodies::Large(_) => &[(WHOLE_BATCH, batch.bytes())],
         };
-        let share = self.options.budget_bytes.map_or(u64::MAX, |budget| budget / SEGMENTS_IN_BUDGET);
+        let share = self.droppable_bytes();
         let limit = self.options.segment_bytes;
         let is_full = |extent: &Extent| extent.size >= limit || extent.size + extent.large_bytes > share;
         let place = self.segments.append(records, is_full)?;
@@ -167,31 +165,13 @@ impl Store {
         self.ledger.update(old, new)
     }
 
-    /// Drops the oldest segments, with their large files, until the rest fit the budget.
-    pub(super) fn keep_budget(&mut self) -> Result<()> {
-        while self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() > budget) {
-            let Some(&oldest) = self.segments.extents().keys().next() else { break };
-            if self.segments.active_name() == Some(oldest) {
-                break;
-            }
-            // Large files go first: without their segment, nothing would name them again.
-            for row in self.rows_in(oldest)?.iter().filter(|row| row.filed.large) {
-                self.owners_disk.remove(&uncommitted_path(row.batch.id))?;
-                self.owners_disk.remove(&large_path(row.batch.id))?;
-            }
-            self.forget_segment(oldest)?;
-            self.segments.remove(oldest)?;
-        }
-        Ok(())
-    }
-
     /// Takes all of a segment's batches off the shelves.
     pub(super) fn forget_segment(&mut self, segment: LogName) -> Result<()> {
         self.progress.corrected();
         self.rows_in(segment)?.into_iter().try_for_each(|row| self.ledger.update(Some(row), None))
     }
 
-    fn rows_in(&self, log: LogName) -> Result<Vec<Row>> {
+    pub(super) fn rows_in(&self, log: LogName) -> Result<Vec<Row>> {
         self.ledger.rows_between(log, 0..u64::MAX)
     }
 }

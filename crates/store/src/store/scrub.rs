@@ -7,7 +7,7 @@ use blindmesh_seal::range::GROUP_BYTES;
 use minicbor::{Decode, Encode};
 
 use super::Store;
-use super::keys::KeyRow;
+use super::keys::{Found, KeyRow};
 use super::read::is_rot;
 use crate::index::rows::{Condition, Place, Row, Tag, after};
 use crate::segment::{Contents, Entries, Entry};
@@ -65,7 +65,7 @@ impl ScrubStep {
 
 impl Store {
     /// Checks about `max_bytes` more. What has rotted comes off the shelves, and what the index had
-    /// missed goes on them.
+    /// missed goes on them. After an error, the pass goes on beyond what caused that.
     pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {
         let mut step =
             ScrubStep { rotten_indexes: std::mem::take(&mut self.rotten_indexes), ..ScrubStep::default() };
@@ -85,20 +85,30 @@ impl Store {
         } else if let Some(&table) = [Tag::Capsule, Tag::Seal, Tag::Note].get(scrub.key_table) {
             self.scrub_key(table, scrub, step)
         } else if let Some((batch, offset)) = scrub.large.front_mut() {
-            match self.scrub_large(batch, *offset, &mut scrub.doubted, step)? {
-                Some(next) => *offset = next,
-                None => drop(scrub.large.pop_front()),
+            let next = self.scrub_large(batch, *offset, &mut scrub.doubted, step);
+            match next {
+                Ok(Some(next)) => *offset = next,
+                _ if must_wait(&next) => {}
+                _ => drop(scrub.large.pop_front()),
             }
-            Ok(())
+            next.map(drop)
         } else if let Some((from, size)) = self.next_stretch(scrub.next_place) {
-            self.scrub_segment(from, size, max_bytes, scrub, step)
+            let scrubbed = self.scrub_segment(from, size, max_bytes, scrub, step);
+            if scrubbed.is_err() && !must_wait(&scrubbed) {
+                scrub.next_place = Some(Place { offset: size, ..from });
+            }
+            scrubbed
         } else {
+            self.report_lost()?.into_iter().for_each(|batch| step.found_rotten(batch));
             (*scrub, step.done) = (Scrub::default(), true);
             Ok(())
         }
     }
 
     fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {
+        if (scrub.key_table, &scrub.next_key) == (0, &None) {
+            self.read_again()?;
+        }
         // The key comes from a file, and may be another version's.
         let first = table.key(&[]);
         let from = scrub.next_key.clone().filter(|key| key.starts_with(&first)).unwrap_or(first);
@@ -108,9 +118,12 @@ impl Store {
         };
         // An open handle would go on reading a file that has been deleted. The read below meets any error again.
         self.key_logs.reopen(row.place.log).ok();
-        step.damaged += u64::from(self.read_key(&key)?.is_none());
+        let found = self.read_row(row);
+        if !must_wait(&found) {
+            scrub.next_key = Some(after(key));
+        }
+        step.damaged += u64::from(matches!(found?, Found::Damaged));
         step.bytes += row.len as u64;
-        scrub.next_key = Some(after(key));
         Ok(())
     }
 
@@ -247,4 +260,8 @@ impl Store {
         step.checked += u64::from(row.batch.count);
         Ok(())
     }
+}
+
+fn must_wait<T>(outcome: &Result<T>) -> bool {
+    matches!(outcome, Err(Error::Cold | Error::Index))
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod crashes;
+mod failing;
 mod fixture;
 mod index;
 mod keys;

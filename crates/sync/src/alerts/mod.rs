@@ -39,13 +39,16 @@ pub struct Alert {
     /// The gateways that reported it, unless it is this node's own.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<String>,
+    /// The other archives that reported it, likewise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
 }
 
 impl Alert {
     /// An alert that says `message` in place of the fault's general cause.
     pub fn new(fault: Fault, message: impl Into<String>) -> Self {
         let (code, cure) = (fault.code().to_owned(), fault.cure().to_owned());
-        Self { code, message: message.into(), cure, gateways: Vec::new() }
+        Self { code, message: message.into(), cure, gateways: Vec::new(), archives: Vec::new() }
     }
 }
 

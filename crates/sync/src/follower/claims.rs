@@ -9,6 +9,7 @@ use blindmesh_store::Run;
 
 use super::HaveList;
 use crate::Now;
+use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR, STRANDED_RUNS};
 use crate::peers::Conn;
@@ -38,6 +39,8 @@ pub(crate) struct Claimant {
     pub is_discounted: bool,
     /// The room on its disk. This is for operators: no rule uses it.
     pub free_bytes: Option<u64>,
+    /// What it last said is wrong with it.
+    pub faults: Faults,
 }
 
 impl Claimant {
@@ -73,6 +76,7 @@ impl Claims {
                 known_since: now,
                 is_discounted: false,
                 free_bytes: None,
+                faults: Faults::default(),
             });
         }
         self.version += 1;
@@ -177,8 +181,10 @@ impl Claims {
         }
     }
 
-    pub fn set_room(&mut self, archive: MachineId, free_bytes: u64) {
-        self.holders.entry(archive).and_modify(|holder| holder.free_bytes = Some(free_bytes));
+    pub fn set_room(&mut self, archive: MachineId, free_bytes: u64, faults: Faults) {
+        self.holders
+            .entry(archive)
+            .and_modify(|holder| (holder.free_bytes, holder.faults) = (Some(free_bytes), faults));
     }
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {

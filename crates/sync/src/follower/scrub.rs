@@ -75,8 +75,8 @@ impl Scrubber {
                 note_damage(cx, step.damaged + step.rotten_indexes);
             }
             Err(error) => {
-                tracing::warn!(%error, "the routine check of this disk was cut short, and starts again");
-                (self.place, self.budget_bytes) = (Scrub::default(), -STEP_BYTES);
+                tracing::warn!(%error, "the routine check of this disk had to leave a file out");
+                self.budget_bytes -= max_bytes;
             }
         }
     }

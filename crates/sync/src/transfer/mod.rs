@@ -46,13 +46,15 @@ pub(crate) struct Transfer {
     spooler: Spooler,
     /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
     cold: Vec<(Arrival, Bodies, Now)>,
+    /// The size of the last upload that there was no room for, and when it was offered.
+    turned_away: Option<(u64, Now)>,
 }
 
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, spooler, cold) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), spooler, cold }
+        let (inbound, outbound, spooler, cold, turned_away) = Default::default();
+        Self { inbound, outbound, staging: Staging::new(store.spools()), spooler, cold, turned_away }
     }
 
     /// Goes on with whatever was waiting for the disk.

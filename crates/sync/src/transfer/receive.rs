@@ -1,9 +1,11 @@
 //! Receiving a parcel's bodies and capsules. Nothing is believed yet.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, MachineId, ObjectId};
+use blindmesh_seal::{BatchId, Capsule, MachineId, ObjectId};
+use blindmesh_store::{Error, Store};
 use bytes::Bytes;
 
 use super::WRITES;
@@ -14,11 +16,14 @@ use crate::cx::Cx;
 use crate::limits::FINISHING_PER_CONN;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Contents, Keyed, Lane};
+use crate::wire::{Contents, Keyed, Lane, Message};
 use crate::{ConnId, Keep, Now, Refusal};
 
 /// A batch needs at most its capsule and a cover, and they come just before it.
 const WAITING_CAPSULES: usize = 2;
+
+/// For this long, an upload that there was no room for is taken to be still waiting.
+const TURNED_AWAY_FOR: Duration = Duration::from_secs(3_600);
 
 /// Capsules, each with its rewraps.
 pub(crate) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
@@ -113,6 +118,11 @@ impl Transfer {
         self.inbound.get(&conn).map_or(0, |inbound| inbound.bulk_bytes)
     }
 
+    /// Whether there is still no room for an upload that was lately turned away.
+    pub fn lacks_room(&self, store: &Store, now: Now) -> bool {
+        self.turned_away.is_some_and(|(size, at)| now < at + TURNED_AWAY_FOR && !store.has_room_for(size))
+    }
+
     pub fn wants_input(&self, conn: ConnId) -> bool {
         self.inbound.get(&conn).is_none_or(|inbound| inbound.finishing < FINISHING_PER_CONN)
     }
@@ -197,6 +207,13 @@ impl Transfer {
             .and_then(|()| self.spooler.open(cx.store.writable(WRITES), sender.id, producer, (id, size)))
         {
             Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
+            Err(Error::Full) if !sender.is_archive() => {
+                self.turned_away = Some((size, cx.now));
+                // Its batch has yet to be named, but a publisher leaves at any `Decline`, and counts that as a setback.
+                let batch = BatchId::from_bytes([0; 32]);
+                cx.send(sender.conn, &Message::Decline { batch, takes_others: false });
+                Some(Place::Nowhere)
+            }
             Err(error) => {
                 tracing::warn!(%error, "a large object could not be spooled");
                 sender.is_archive().then_some(Place::Nowhere)

@@ -41,7 +41,7 @@ impl Archive {
     fn disk(&self, options: Options) -> Arc<TieredDisk> {
         let settings =
             self.server.environment().into_iter().map(|(name, value)| (name.to_lowercase(), value));
-        let options = Options { settings: settings.collect(), ..options };
+        let options = Options { settings: settings.chain(options.settings).collect(), ..options };
         Arc::new(TieredDisk::open(Arc::new(self.local.clone()), options).unwrap().unwrap())
     }
 
@@ -272,4 +272,40 @@ fn recovery_waits_for_the_bucket_and_says_so_if_it_is_down() {
     assert!(bodies.unwrap().iter().eq(archive.log.iter().map(|parcel| &parcel.bodies)));
     archive.server.stop();
     assert!(matches!(recover(&archive, Duration::from_millis(100)), Err(Error::Io(_))));
+}
+
+#[test]
+fn an_older_copy_of_the_disk_never_cuts_the_buckets_segment_short() {
+    let mut archive = Archive::with(&[]);
+    archive.log = archive.producer.log(&[&[100], &[200]]);
+    let mut store = fixture::open(&archive.local, &fixture::options());
+    archive.producer.fill(&mut store, &archive.log[..1]);
+    let backup = archive.local.snapshot();
+    archive.producer.fill(&mut store, &archive.log[1..]);
+    drop((store, archive.open_cold()));
+    let live = archive.local.snapshot();
+
+    archive.local.restore(&backup);
+    drop(archive.open_cold());
+    archive.local.restore(&live);
+    fs::remove_file(archive.index.path().join("index.db")).unwrap();
+    let (mut store, _) = archive.open();
+    wait_until(|| store.commit().is_ok() && !store.is_indexing());
+    archive.assert_all_readable(&mut store);
+}
+
+#[test]
+fn a_file_moves_and_is_read_however_long_its_bytes_take_to_cross_the_line() {
+    // Either takes over half a minute.
+    const BYTES_PER_S: usize = LARGE_BYTES / 36;
+    let (moving, reading) = (Archive::with(&[&[LARGE_BYTES]]), Archive::with(&[&[LARGE_BYTES]]));
+    drop(reading.open_cold());
+    let stores = [&moving, &reading].map(|archive| {
+        let settings = vec![("aws_endpoint".to_owned(), archive.server.thin_line(BYTES_PER_S))];
+        let disk = archive.disk(Options { local_bytes: Some(0), settings, ..Options::default() });
+        Store::open(disk, MESH, fixture::options_with_index(archive.index.path())).unwrap()
+    });
+    let [_moving, mut store] = stores;
+    reading.assert_all_readable(&mut store);
+    wait_until(|| moving.local_files().is_empty());
 }

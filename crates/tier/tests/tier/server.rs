@@ -1,7 +1,10 @@
 //! A real S3 server on loopback, which keeps its objects as files and can be taken down.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
@@ -56,6 +59,21 @@ impl Server {
         self.root.path().join("history/river")
     }
 
+    /// Another endpoint for it, which carries only so much each way on each connection.
+    #[allow(dead_code, reason = "each test crate uses a different part")]
+    pub fn thin_line(&self, bytes_per_s: usize) -> String {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let (endpoint, server) = (listener.local_addr().unwrap(), self.port.local_addr().unwrap());
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(server) else { continue };
+                trickle(near.try_clone().unwrap(), far.try_clone().unwrap(), bytes_per_s);
+                trickle(far, near, bytes_per_s);
+            }
+        });
+        format!("http://{endpoint}")
+    }
+
     /// The variables with which a client reaches it.
     pub fn environment(&self) -> Vec<(String, String)> {
         let endpoint = format!("http://{}", self.port.local_addr().unwrap());
@@ -67,6 +85,18 @@ impl Server {
         ];
         variables.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
     }
+}
+
+fn trickle(mut from: TcpStream, mut to: TcpStream, bytes_per_s: usize) {
+    thread::spawn(move || {
+        let mut piece = vec![0; bytes_per_s / 10];
+        while let Ok(len @ 1..) = from.read(&mut piece)
+            && to.write_all(&piece[..len]).is_ok()
+        {
+            thread::sleep(Duration::from_millis(100));
+        }
+        to.shutdown(Shutdown::Both).ok();
+    });
 }
 
 fn bind(address: SocketAddr) -> TcpSocket {

@@ -104,7 +104,7 @@ fn rare_messages() -> Vec<Message> {
                 .bytes()
                 .clone(),
         ),
-        Message::Room(1),
+        Message::Room(1, Default::default()),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),

@@ -130,6 +130,11 @@ impl NonBlocking {
         if state.is_stuck { 0 } else { state.weight() }
     }
 
+    /// The room that the disk last said it had, whatever is waiting for it.
+    pub fn measured_free_bytes(&self) -> Option<u64> {
+        self.state().free_bytes
+    }
+
     /// The changes that wait, numbered in the order in which they came.
     pub fn queued_changes(&self) -> Range<u64> {
         let state = self.state();

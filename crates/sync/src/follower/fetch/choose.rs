@@ -31,7 +31,10 @@ impl Fetcher {
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
         let mut gaps = Ours::of(cx, producer).gaps(&runs);
         self.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
-        if gaps.is_empty() && self.open_for(producer).next().is_none() {
+        let has_gaps = !gaps.is_empty();
+        // What there is no room for would only be sent again and again, and keep all that follows it waiting.
+        cx.store.unfit().filter(|(of, _)| *of == producer).for_each(|(_, positions)| gaps.remove(positions));
+        if !has_gaps && self.open_for(producer).next().is_none() {
             return self.choose_fork(cx, producer, claims).or_else(|| self.choose_offer(cx, view, producer));
         }
         let is_only_gap = gaps.len() == 1;

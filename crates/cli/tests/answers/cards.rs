@@ -1,0 +1,208 @@
+//! Disks that are short of room, or full, or have files that cannot be read.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::symlink;
+use std::process::{Command, Stdio};
+
+use crate::field::*;
+
+#[test]
+fn copies_of_what_is_replicated_make_way_for_new_readings() -> Result<()> {
+    for is_running in [true, false] {
+        let fleet = mesh()?;
+        let gateway = &fleet["gateway-0"];
+        let Some(_card) = move_to_card(gateway, 160 * MIB, 4096)? else { return Ok(()) };
+        gateway.start()?;
+        for number in 0..8 {
+            gateway.put_replicated(&format!("past/{number}"), &noise_bytes(number, 8 * MIB))?;
+        }
+        assert_eq!(gateway.status()?.objects.held, 8, "there is room for these");
+        fleet.of(Role::Archive).for_each(|archive| archive.kill());
+        if !is_running {
+            gateway.stop();
+        }
+        gateway.put("survey", &noise_bytes(9, 110 * MIB))?;
+        gateway.kill();
+        assert_eq!(exit_code(gateway, &["verify"])?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn copies_of_what_is_replicated_leave_room_for_the_logger() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let Some(_card) = move_to_card(gateway, 128 * MIB, 4096)? else { return Ok(()) };
+    gateway.start()?;
+    for number in 0..24 {
+        gateway.put_replicated(&format!("past/{number}"), &noise_bytes(number, 4 * MIB))?;
+    }
+    gateway.stop();
+    assert!(gateway.status()?.objects.held > 0);
+    Ok(fs::write(gateway.dir().join("logger.dat"), vec![1; 48 * MIB])?)
+}
+
+#[test]
+fn archives_with_no_room_for_an_upload_say_so_and_so_does_the_gateway() -> Result<()> {
+    let mut fleet = Fleet::found(BINARY)?;
+    let (archives, mut cards) = (fleet.enrol(Role::Archive, 3)?, Vec::new());
+    fleet.enrol(Role::Gateway, 1)?;
+    for archive in &archives {
+        let Some(card) = move_to_card(archive, 48 * MIB, 4096)? else { return Ok(()) };
+        cards.push(card);
+    }
+    let gateway = &fleet["gateway-0"];
+    fleet.start_all()?;
+    gateway.put("survey", &noise_bytes(0, 30 * MIB))?;
+    wait_for_alert(gateway, "not_replicating")?;
+    wait_until("an archive's alert", || {
+        Ok(archives.iter().any(|archive| archive.status().is_ok_and(|it| it.has_alert("disk_full"))))
+    })?;
+    archives.iter().for_each(|archive| archive.kill());
+    Ok(())
+}
+
+#[test]
+fn an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_one_later() -> Result<()> {
+    let mut fleet = Fleet::found(BINARY)?;
+    let archives = fleet.enrol(Role::Archive, 4)?;
+    fleet.enrol(Role::Gateway, 1)?;
+    let (gateway, small) = (&fleet["gateway-0"], &archives[3]);
+    let Some(_card) = move_to_card(small, 64 * MIB, 4096)? else { return Ok(()) };
+    let other_file = small.dir().join("other");
+    fs::write(&other_file, vec![1; 28 * MIB])?;
+    archives[..3].iter().try_for_each(|archive| archive.start())?;
+    gateway.put_replicated("survey", &noise_bytes(0, 20 * MIB))?;
+    gateway.put_replicated("level.csv", b"1.42")?;
+
+    small.start()?;
+    wait_for_alert(small, "disk_full")?;
+    small.wait_for("what fits", |status| status.objects.held == 1)?;
+    fs::remove_file(other_file)?;
+    small.wait_for("the rest", |status| status.objects.held == 2)?;
+    wait_for_no_alert(small, "disk_full")?;
+    small.kill();
+    Ok(())
+}
+
+#[test]
+fn an_archives_full_disk_is_an_alert_on_the_others_until_it_has_room() -> Result<()> {
+    let fleet = mesh()?;
+    let (full, other, analyst) = (&fleet["archive-0"], &fleet["archive-1"], &fleet["analyst-0"]);
+    full.stop();
+    let Some(_card) = move_to_card(full, 48 * MIB, 4096)? else { return Ok(()) };
+    full.start()?;
+    fill(&full.dir().join("other"))?;
+    assert!(wait_for_alert(other, "archive_disk_full")?.contains("archive-0"));
+    analyst.start()?;
+    wait_for_alert(analyst, "archive_disk_full")?;
+    fs::remove_file(full.dir().join("other"))?;
+    [other, analyst].into_iter().try_for_each(|node| wait_for_no_alert(node, "archive_disk_full"))?;
+    full.kill();
+    Ok(())
+}
+
+#[test]
+fn a_gateway_sends_its_backlog_from_a_card_of_small_blocks_that_it_has_filled() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let Some(_card) = move_to_card(gateway, 16 * MIB, 1024)? else { return Ok(()) };
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    let mut saved = 0;
+    for size in [3 * MIB, 200_000, 10_000, 500] {
+        while gateway.put(&saved.to_string(), &noise_bytes(saved, size)).is_ok() {
+            saved += 1;
+        }
+    }
+    gateway.stop();
+    gateway.set_flags([""; 0]);
+    gateway.sync()?;
+    fleet["archive-0"].wait_for("the backlog", |status| status.objects.held >= saved).map(drop)
+}
+
+#[test]
+fn a_laptop_whose_envelopes_cannot_be_read_starts_reads_and_keeps_them_again() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    let envelopes = analyst.dir().join("identity/envelopes");
+    let sorted = |text: String| text.lines().map(str::to_owned).collect::<std::collections::BTreeSet<_>>();
+    let intact = sorted(fs::read_to_string(&envelopes)?);
+    fs::remove_file(&envelopes)?;
+    // It opens, and reading it gives EIO.
+    symlink("/proc/self/mem", &envelopes)?;
+    assert_eq!(analyst.get("gateway-0/level.csv")?, b"1.42");
+    assert_eq!(sorted(fs::read_to_string(&envelopes)?), intact);
+    Ok(())
+}
+
+#[test]
+fn verify_counts_what_a_shortened_segment_has_lost_until_that_is_fetched_again() -> Result<()> {
+    let fleet = mesh()?;
+    let archive = &fleet["archive-0"];
+    for number in 0..4 {
+        fleet["gateway-0"].put_replicated(&number.to_string(), &noise_bytes(number, 3000))?;
+    }
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    let segment = files_under(&archive.data_dir().join("segments")).remove(0);
+    fs::File::options().write(true).open(&segment)?.set_len(segment.metadata()?.len() / 2)?;
+    // Any command opens the store, and must not use the finding up.
+    assert!(archive.status()?.has_alert("damaged"));
+    assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY);
+
+    fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    archive.wait_for("its repair", |status| status.objects.held == 4 && !status.has_alert("damaged"))?;
+    assert_eq!(exit_code(archive, &["verify"])?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_bad_inode_costs_its_own_file_and_stops_neither_a_node_nor_a_rescue() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, archive) = (&fleet["gateway-0"], &fleet["archive-0"]);
+    gateway.put_replicated("old.csv", b"1.42")?;
+    archive.stop();
+    archive.start()?;
+    gateway.put_replicated("new.csv", b"1.57")?;
+    archive.stop();
+    let mut cards = Vec::new();
+    for node in [gateway, archive] {
+        let oldest = files_under(&node.data_dir().join("segments")).into_iter().min().expect("a segment");
+        let Some(card) = move_to_card(node, 128 * MIB, 4096)? else { return Ok(()) };
+        card.spoil_inode(&oldest).expect("the disk is mounted");
+        cards.push(card);
+    }
+
+    let rescued = fleet.root().join("rescued");
+    let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
+    let mut rescue = rescue.arg(archive.dir()).arg("-o").arg(&rescued).stdin(Stdio::piped()).spawn()?;
+    rescue.stdin.take().expect("it is piped").write_all(fleet.recovery_phrase().as_bytes())?;
+    assert_eq!(rescue.wait()?.code(), Some(UNHEALTHY));
+    assert_eq!(fs::read(rescued.join("gateway-0/new.csv"))?, b"1.57");
+
+    archive.start()?;
+    gateway.put_replicated("later.csv", b"1.61")?;
+    archive.wait_for("its repair", |status| status.objects.held == 3)?;
+    archive.kill();
+    Ok(())
+}
+
+#[test]
+fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
+    let fleet = mesh()?;
+    fleet["gateway-0"].put_replicated("level.csv", b"1.57")?;
+    let (analyst, path) = (&fleet["analyst-0"], fleet.root().join("level.csv"));
+    analyst.start()?;
+    fs::write(&path, b"1.42")?;
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=fsync,fdatasync:error=EIO", BINARY, "--dir"]);
+    let get = strace.arg(analyst.dir()).args(["get", "gateway-0/level.csv", "-o"]).arg(&path).output()?;
+    if String::from_utf8_lossy(&get.stderr).starts_with("strace:") {
+        blindmesh_links::skip_test("strace cannot trace here");
+        return Ok(());
+    }
+    assert_eq!((get.status.code(), &fs::read(&path)?[..]), (Some(1), &b"1.42"[..]));
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! Batches whose segment was found missing or cut short at a start. They count as damage until they are back.
+
+use blindmesh_seal::BatchRef;
+
+use super::Store;
+use crate::index::rows::Tag;
+use crate::log::LogName;
+use crate::{Result, Run, Shelf};
+
+impl Store {
+    /// The batches that went with their segment, and whose objects have not been stored again.
+    pub fn lost(&self) -> Vec<BatchRef> {
+        // What is left of a segment is read again, and may yet have them.
+        if self.is_indexing() {
+            return Vec::new();
+        }
+        let noted = self.ledger.index.values(Tag::Lost.key(&[])).map_while(Result::ok);
+        noted.filter(|batch| !self.is_back(batch)).collect()
+    }
+
+    /// Takes the batches of a segment that is not as the index knew it off the shelves.
+    pub(super) fn lose_segment(&mut self, segment: LogName) -> Result<()> {
+        let was_dropped = self.drops_segments() && !self.segments.extents().contains_key(&segment);
+        if !was_dropped {
+            tracing::warn!(%segment, "a file of stored objects is missing or cut short; an archive fetches them again from the others");
+            for row in self.rows_in(segment)? {
+                self.ledger.index.set(Tag::Lost.key_of(&row.batch), &row.batch);
+            }
+        }
+        self.forget_segment(segment)
+    }
+
+    /// The same as [`lost`](Self::lost), at the end of a scrub. Only an archive is sure to fetch them again, so any
+    /// other store then forgets them.
+    pub(super) fn report_lost(&mut self) -> Result<Vec<BatchRef>> {
+        if self.is_indexing() {
+            return Ok(Vec::new());
+        }
+        let lost = self.lost();
+        for batch in self.ledger.index.values(Tag::Lost.key(&[])).collect::<Result<Vec<_>>>()? {
+            if !self.options.keep_reader_seals || self.is_back(&batch) {
+                self.ledger.index.delete(Tag::Lost.key_of(&batch));
+                self.progress.corrected();
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Twins in other batches will do.
+    fn is_back(&self, batch: &BatchRef) -> bool {
+        let runs = self.runs(Shelf::Listed, batch.producer);
+        let reach = |to: u64, run: &Run| if run.start <= to { to.max(run.end) } else { to };
+        runs.iter().fold(batch.first, reach) >= batch.end()
+    }
+}

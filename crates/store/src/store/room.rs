@@ -1,0 +1,115 @@
+//! Room on the disk: dropping copies for a budget or for new saves, and knowing what did not fit.
+
+use std::ops::Range;
+
+use blindmesh_seal::{Batch, MachineId};
+
+use super::Store;
+use super::commit::CommitState;
+use crate::large::file_bytes;
+use crate::log::LogName;
+use crate::segment::{large_path, uncommitted_path};
+use crate::{Error, Result};
+
+/// A budget is split into this many segments, so that dropping one costs only a part of it.
+const SEGMENTS_IN_BUDGET: u64 = 8;
+/// Spare copies leave this many reserves free, since a logger may write to the same card.
+const RESERVES_BESIDE_SPARES: u64 = 4;
+/// Beyond this, a batch that did not fit is forgotten, and so is fetched again.
+const MAX_UNFIT_BATCHES: usize = 16_384;
+
+impl Store {
+    /// Whether batches are refused for want of room.
+    pub fn is_full(&self) -> bool {
+        !self.has_room(0)
+    }
+
+    /// Whether a large object of this size could be taken.
+    pub fn has_room_for(&self, object_bytes: u64) -> bool {
+        self.has_room(file_bytes(object_bytes))
+    }
+
+    fn has_room(&self, bytes: u64) -> bool {
+        // A disk that cannot say is left to refuse the write itself.
+        self.owners_disk
+            .free_bytes()
+            .map_or(true, |free| free >= self.options.reserve_bytes.saturating_add(bytes))
+    }
+
+    /// Remembers a large object that was turned away, if that was for want of room.
+    pub fn note_unfit(&mut self, batch: &Batch) {
+        if !self.has_room_for(batch.body_bytes()) && self.unfit.len() < MAX_UNFIT_BATCHES {
+            self.unfit.insert(batch.reference(), batch.body_bytes());
+        }
+    }
+
+    /// Whose objects those are, and at what positions, for as long as they would still not fit.
+    pub fn unfit(&self) -> impl Iterator<Item = (MachineId, Range<u64>)> {
+        let unfit = self.unfit.iter().filter(|&(_, &bytes)| !self.has_room_for(bytes));
+        unfit.map(|(batch, _)| (batch.producer, batch.first..batch.end()))
+    }
+
+    /// Drops the oldest spare copies, and says whether there were any. The room is there once the queue has been
+    /// written out. It is [`Error::Cold`] while a commit runs, since that may be syncing them.
+    pub fn drop_spare_copies(&mut self) -> Result<bool> {
+        let oldest = self.segments.extents().keys().next().copied();
+        match oldest.filter(|_| self.options.is_spare && !self.is_indexing()) {
+            None => Ok(false),
+            Some(_) if matches!(self.progress.state, CommitState::Running) => Err(Error::Cold),
+            Some(oldest) => self.drop_segment(oldest).map(|()| true),
+        }
+    }
+
+    /// Whether segments may be missing because they were dropped.
+    pub(super) fn drops_segments(&self) -> bool {
+        self.options.is_spare || self.options.budget_bytes.is_some()
+    }
+
+    /// The most that is to be dropped at once.
+    pub(super) fn droppable_bytes(&self) -> u64 {
+        let of_budget = self.options.budget_bytes.map_or(u64::MAX, |budget| budget / SEGMENTS_IN_BUDGET);
+        if self.options.is_spare { of_budget.min(self.options.reserve_bytes) } else { of_budget }
+    }
+
+    /// Drops the oldest segments until the rest fit the budget and, if they are spare, leave enough room.
+    pub(super) fn keep_room(&mut self) -> Result<()> {
+        // A segment cannot be dropped before it is known which large files are its own.
+        if self.is_indexing() {
+            return Ok(());
+        }
+        let spares_limit = self.spares_limit();
+        while let Some(&oldest) = self.segments.extents().keys().next() {
+            let is_over_budget = self.options.budget_bytes.is_some_and(|budget| self.stored_bytes() > budget)
+                && self.segments.active_name() != Some(oldest);
+            if !is_over_budget && spares_limit.is_none_or(|limit| self.stored_bytes() <= limit) {
+                break;
+            }
+            self.drop_segment(oldest)?;
+        }
+        Ok(())
+    }
+
+    /// How much may stay, if spare copies are in the way. It is worked out once, since removals may wait in the queue.
+    fn spares_limit(&self) -> Option<u64> {
+        if !self.options.is_spare {
+            return None;
+        }
+        let free =
+            if self.is_blocking { self.disk.free_bytes().ok() } else { self.queue.measured_free_bytes() };
+        let lacking = (RESERVES_BESIDE_SPARES * self.options.reserve_bytes).checked_sub(free?)?;
+        Some(self.stored_bytes().saturating_sub(lacking))
+    }
+
+    fn drop_segment(&mut self, segment: LogName) -> Result<()> {
+        // Large files go first: without their segment, nothing would name them again.
+        for row in self.rows_in(segment)?.iter().filter(|row| row.filed.large) {
+            self.owners_disk.remove(&uncommitted_path(row.batch.id))?;
+            self.owners_disk.remove(&large_path(row.batch.id))?;
+        }
+        self.forget_segment(segment)?;
+        if let CommitState::Postponed(commit) = &mut self.progress.state {
+            commit.leave_out(segment);
+        }
+        self.segments.remove(segment)
+    }
+}

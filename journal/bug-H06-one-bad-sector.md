@@ -1,0 +1,21 @@
+# H06: one unreadable sector stopped a node for good
+
+**How it showed.** With a bad sector in `data/keys`, an archive stored nothing more, or never started. With one in
+`identity/envelopes`, a laptop never started.
+
+**Cause.** Linux reads a page before it changes a part of it. The store overwrote each key record that it could not read, and took
+the failure of that for a failed fsync. The roster is written over blocks that were set aside, with no other way to save it. Any
+error in reading the envelopes ended the start.
+
+**Fix.** A key record that cannot be read is fetched again, and its place is noted in the index and left alone
+(`store/unread.rs`). An erasure that meets such a sector zeroes what it can, and is finished when the sector can be read. Writing
+the whole page would have been simpler, but would destroy the records beside it whenever the error was a passing one. A roster
+that cannot be written into its reserve goes to a new file. `identity/envelopes` is read sector by sector, set aside as
+`envelopes.unread-N`, and written again from what is left and from the store; what was set aside goes on being read.
+
+**Test.** In the store's `failing.rs`, `a_bad_sector_among_the_keys_stops_neither_a_start_nor_new_batches` and
+`an_erasure_that_the_disk_refuses_stops_nothing_and_is_made_up_for` got `Failed`, and
+`a_roster_is_saved_though_the_room_that_was_set_aside_for_it_is_bad` an I/O error.
+`a_laptop_whose_envelopes_cannot_be_read_starts_reads_and_keeps_them_again` failed with "Input/output error".
+
+**Cost.** The index has a new kind of row, and `identity` may have files that were set aside.

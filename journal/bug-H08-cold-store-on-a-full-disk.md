@@ -1,0 +1,13 @@
+# H08: `--cold-store` never started on a full disk
+
+**How it showed.** The cure for `disk_full` ended with "No space left on device", even with a bucket that had been in use all
+along.
+
+**Cause.** Each start wrote `cold/location` again. And before the first file can be removed, its stub needs a block.
+
+**Fix.** The location is written only if it has changed. With under 64 KiB free, `run` gives up the room that was set aside for
+the roster, which is enough for the settings and the first stub.
+
+**Test.** `a_bucket_cures_a_disk_that_is_full_to_its_last_block`: the archive did not start.
+
+**Cost.** Such an archive has no reserve until it next saves its roster.

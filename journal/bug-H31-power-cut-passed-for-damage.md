@@ -1,0 +1,16 @@
+# H31: a power cut passed for damage to the index
+
+**How it showed.** After a cut soon after an index was made, or just after an erasure, `verify` failed on a sound disk.
+
+**Cause.** SQLite may lose its last transactions. That left a table without its first row, or a row that named a record which had
+been erased.
+
+**Fix.** A table with no row at all counts as no index. A row that leads to an intact erased record is forgotten, and is no
+damage. Neither needs a further fsync.
+
+**Test.** `an_index_whose_first_row_a_power_cut_took_is_not_damage` and
+`an_erasure_that_a_power_cut_kept_from_the_index_is_not_damage` each counted damage.
+
+**Cost.** None.
+
+**Still open.** A cut that tears the overwriting of one record still counts once as damage, since nothing tells that from rot.
