@@ -103,6 +103,15 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 /// The number of the error with which a read of a bad sector fails.
 pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
 
+/// Whether a file failed to open because its inode cannot be read, or has been found corrupt.
+pub fn is_bad_inode(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    const CORRUPT: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    #[cfg(not(target_os = "linux"))]
+    const CORRUPT: [Errno; 2] = [Errno::IO, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|errno| CORRUPT.contains(&errno))
+}
+
 pub(crate) fn is_unsupported(error: &io::Error) -> bool {
     const UNSUPPORTED: [Errno; 5] = [Errno::INVAL, Errno::NOSYS, Errno::OPNOTSUPP, Errno::NOLCK, Errno::PERM];
     Errno::from_io_error(error).is_some_and(|errno| UNSUPPORTED.contains(&errno))
@@ -124,3 +133,7 @@ pub fn attribute<const BYTES: usize>(path: &Path, name: &str) -> Option<[u8; BYT
 pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
     OsString::from_vec(bytes).into()
 }
+
+/// How SQLite is to reach a database that only this process uses. This one maps no file into memory, where a full disk
+/// or a bad sector would end the process with SIGBUS.
+pub const SQLITE_VFS: &str = "unix-excl";
