@@ -5,13 +5,15 @@ Honest archives signed for the batch, the gateway let go, and only the phrase op
 
 **Cause.** A receipt needed the capsule's seal or any rewrap, and an archive cannot check a rewrap.
 
-**Fix.** No receipt is signed without the reader seal that the capsule's id commits to (`keys::has_seal`), whether the batch arrives, is
-carried, or is only asked about. The archive says that it lacks the batch, and the gateway sends it with its seal, which is stored even if
-it had been erased. It is erased again after a grace period. Refusing only stale rewraps would have left the same attack to a laptop that is
-not yet removed.
+**Fix.** A receipt needs the reader seal that the capsule's id commits to, or live rewraps that would be enough to erase it (L17), whether
+the batch arrives, is carried, or is only asked about (`keys::has_sure_keys`). Otherwise the archive says that it lacks the batch, and the
+gateway sends it with its seal. Insisting on the seal in every case was tried first. The simulator's search with erasure then found a
+gateway that never drained.
 
-**Test.** `a_batch_that_is_held_with_only_a_rewrap_is_not_signed_for` and `a_first_copy_is_not_taken_on_the_strength_of_a_rewrap`. Without
-the fix, the first was signed for and the second stored.
+**Test.** `a_batch_that_is_held_with_only_a_doubtful_rewrap_is_not_signed_for` and
+`a_first_copy_is_not_taken_on_the_strength_of_a_doubtful_rewrap`. Without the fix, the first was signed for and the second stored.
 
-**Cost.** A gateway that is restored with a backlog which was replicated before, and whose seals have been erased since, sends it again. A
-seal that late backlog brings back stays for one more grace period.
+**Cost.** A restored gateway sends a replicated backlog again if its seals were erased and a later removal has made their rewraps stale.
+
+**Still open.** A hostile archive can still do it with an admin's laptop that has not been removed yet, which has the same power over
+erasure (L17).

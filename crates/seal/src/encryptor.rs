@@ -4,8 +4,9 @@ use crate::{
     Cipher, Entropy, Error, Label, LabelCipher, LabelVersion, MAX_OBJECT_BYTES, MachineId, MeshId, ObjectId,
     ObjectKey, OwnedItem,
     object::{CHUNK_BYTES, HEADER_BYTES, TAG_BYTES, chunk_nonce},
-    secret::{CIPHER_STACK_BYTES, leaving_no_trace},
+    secret::{CIPHER_STACK_BYTES, leaving_no_plaintext, leaving_no_trace},
     small::{self, SmallCipher},
+    synthetic::SyntheticCipher,
 };
 
 /// Encrypts one object under a new key, as a stream. It holds at most one chunk.
@@ -17,6 +18,8 @@ pub struct Encryptor {
     cipher: Cipher,
     /// Whether a short enough payload is sealed by the small suite, and not as a chunk.
     may_be_small: bool,
+    /// Whether it takes care that a clone of this process, which goes on with other bytes, uses no key stream of ours.
+    resists_cloning: bool,
     /// A chunk waits here until more payload, or the end, shows whether it is the last.
     pending: Vec<u8>,
     chunks: u64,
@@ -35,14 +38,32 @@ pub struct Sealed {
 impl Encryptor {
     /// Starts an object, in the suite that best fits its size and this processor.
     pub fn new(mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
-        Self { may_be_small: true, ..Self::with_cipher(Cipher::fastest(), mesh, producer, entropy) }
+        Self {
+            resists_cloning: true,
+            ..Self::with_cipher(Cipher::fastest(), mesh, producer, entropy).or_small()
+        }
+    }
+
+    /// Takes the small suite if the payload turns out short enough, as suits a label of version 2.
+    pub fn or_small(self) -> Self {
+        Self { may_be_small: true, ..self }
     }
 
     /// Starts an object in chunks of a chosen cipher, however short, as suits a label of version 1.
     pub fn with_cipher(cipher: Cipher, mesh: MeshId, producer: MachineId, entropy: &mut dyn Entropy) -> Self {
         let key = leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| ObjectKey::generate(entropy));
         let hasher = blake3::Hasher::new();
-        Self { mesh, producer, key, cipher, may_be_small: false, pending: Vec::new(), chunks: 0, hasher }
+        Self {
+            mesh,
+            producer,
+            key,
+            cipher,
+            may_be_small: false,
+            resists_cloning: false,
+            pending: Vec::new(),
+            chunks: 0,
+            hasher,
+        }
     }
 
     /// Takes more payload, and appends to `out` whatever ciphertext is now settled.
@@ -60,6 +81,10 @@ impl Encryptor {
     /// Appends the last of the ciphertext to `out`, and seals the label.
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
         let start = out.len();
+        if self.resists_cloning && self.chunks == 0 {
+            // Nothing is sealed yet, so two payloads can still be given two keys.
+            self.key = leaving_no_plaintext(|| self.key.for_payload(&self.pending));
+        }
         if self.may_be_small && self.chunks == 0 && self.pending.len() <= small::MAX_PAYLOAD_BYTES {
             out.reserve_exact(HEADER_BYTES + self.pending.len());
             let payload = std::mem::take(&mut self.pending);
@@ -81,23 +106,28 @@ impl Encryptor {
 
     /// Seals what is pending, and `more`, as the next chunk.
     fn seal_chunk(&mut self, more: &[u8], is_last: bool, out: &mut Vec<u8>) {
-        leaving_no_trace::<CIPHER_STACK_BYTES, _>(|| {
-            let (header, key) = self.key.body(self.mesh, self.producer, self.cipher);
-            if self.chunks == 0 {
-                out.extend_from_slice(&header);
-            }
-            let start = out.len();
-            out.append(&mut self.pending);
-            out.extend_from_slice(more);
-            let tag = key
-                .seal_in_place_separate_tag(
-                    chunk_nonce(self.chunks, is_last),
-                    Aad::empty(),
-                    &mut out[start..],
-                )
-                .expect("a chunk is far below the cipher's limit");
-            out.extend_from_slice(tag.as_ref());
-        });
+        let (index, start) = (self.chunks, out.len());
+        out.resize(start + if index == 0 { HEADER_BYTES } else { 0 }, 0);
+        let payload_start = out.len();
+        out.append(&mut self.pending);
+        out.extend_from_slice(more);
+        let (header, tag) = leaving_no_plaintext(|| self.encrypt(index, is_last, &mut out[payload_start..]));
+        out[start..payload_start].copy_from_slice(&header[..payload_start - start]);
+        out.extend_from_slice(&tag);
         self.chunks += 1;
+    }
+
+    /// Encrypts a chunk in place. Returns the object's header, and the chunk's tag.
+    fn encrypt(&self, index: u64, is_last: bool, chunk: &mut [u8]) -> ([u8; HEADER_BYTES], [u8; TAG_BYTES]) {
+        let is_only_chunk = index == 0 && is_last;
+        if self.resists_cloning && !is_only_chunk {
+            let (header, cipher) = SyntheticCipher::new(&self.key, self.mesh, self.producer);
+            return (header, cipher.seal(index, is_last, chunk));
+        }
+        let (header, key) = self.key.body(self.mesh, self.producer, self.cipher);
+        let tag = key
+            .seal_in_place_separate_tag(chunk_nonce(index, is_last), Aad::empty(), chunk)
+            .expect("a chunk is far below the cipher's limit");
+        (header, tag.as_ref().try_into().expect("both ciphers' tags are of that length"))
     }
 }

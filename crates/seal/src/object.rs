@@ -3,7 +3,7 @@
 //! The ciphertext is a header and then chunks, in the STREAM construction: a chunk's nonce is its
 //! index and whether it is the last, so chunks cannot be dropped or moved. The header commits to the
 //! key, which the ciphers alone do not: one AES-GCM ciphertext can open under two keys.
-//! A small object is laid out as in [`crate::small`] instead.
+//! A small object is laid out as in [`crate::small`] instead. One of several chunks is now sealed as in [`crate::synthetic`].
 //!
 //! What is encrypted is the object's *payload*: its plaintext, or that packed, as its label says.
 
@@ -104,11 +104,27 @@ impl ObjectKey {
         cipher: Cipher,
     ) -> ([u8; HEADER_BYTES], LessSafeKey) {
         let preamble = [VERSION, cipher as u8];
+        let (header, bound) = self.header(mesh, producer, preamble);
+        (header, cipher.key(&bound.derive(&[b"body", &preamble])))
+    }
+
+    /// The header of an object in chunks, and the secret from which its other keys follow.
+    pub(crate) fn header(
+        &self,
+        mesh: MeshId,
+        producer: MachineId,
+        preamble: [u8; 2],
+    ) -> ([u8; HEADER_BYTES], Secret) {
         let bound = self.bound(mesh, producer);
         let mut header = [0; HEADER_BYTES];
         header[..2].copy_from_slice(&preamble);
         header[2..].copy_from_slice(&*bound.derive(&[b"commit", &preamble]).0);
-        (header, cipher.key(&bound.derive(&[b"body", &preamble])))
+        (header, bound)
+    }
+
+    /// Another key, which differs with the payload.
+    pub(crate) fn for_payload(&self, payload: &[u8]) -> Self {
+        Self(Place::Locked(LockedSecret::new(blake3::keyed_hash(self.as_bytes(), payload).as_bytes())))
     }
 
     /// The key of the object's label, if that is of version 1.

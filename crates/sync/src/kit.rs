@@ -225,12 +225,12 @@ impl Sample {
         Self { batch, capsule: self.capsule.clone(), body: self.body.clone() }
     }
 
-    /// Puts garbage for a rewrap in the place of its capsule's reader seal.
+    /// Puts a removed laptop's garbage rewrap in the place of its capsule's reader seal.
     pub fn strip(&self, store: &mut Store) {
         let (subject, generation) =
             (Subject::Rewrap { capsule: self.capsule.id() }, self.capsule.generation());
         let garbage = vec![0; subject.payload_len()];
-        let note = Note::sign(&signer(ADMIN), ROSTER.heads(), generation.unwrap(), subject, &garbage);
+        let note = Note::sign(&signer("removed"), ROSTER.heads(), generation.unwrap(), subject, &garbage);
         store.put_capsule(&self.capsule).unwrap();
         store.put_note(&note.unwrap()).unwrap();
         store.erase(&[self.capsule.id()], &[]).unwrap();

@@ -13,6 +13,7 @@ use blindmesh_seal::{
     },
     saturating_usize,
     small::{self, SmallCipher},
+    synthetic::{self, SyntheticCipher},
 };
 use ring::aead::{Aad, LessSafeKey};
 
@@ -79,9 +80,15 @@ enum Body {
 
 #[derive(Clone, Debug)]
 struct Chunks {
-    cipher: LessSafeKey,
+    cipher: ChunkCipher,
     size: u64,
     payload_len: u64,
+}
+
+#[derive(Clone, Debug)]
+enum ChunkCipher {
+    Counted(Box<LessSafeKey>),
+    Synthetic(SyntheticCipher),
 }
 
 impl RangeDecryptor {
@@ -109,7 +116,13 @@ impl RangeDecryptor {
             let payload = SmallCipher::new(key, mesh, producer).open(start).ok_or(Error::WrongKey)?;
             return Ok(Self(Body::Opened(payload)));
         }
-        let (expected, cipher) = key.body(mesh, producer, Cipher::of(header)?);
+        let (expected, cipher) = if header.starts_with(&synthetic::PREAMBLE) {
+            let (expected, cipher) = SyntheticCipher::new(key, mesh, producer);
+            (expected, ChunkCipher::Synthetic(cipher))
+        } else {
+            let (expected, key) = key.body(mesh, producer, Cipher::of(header)?);
+            (expected, ChunkCipher::Counted(key.into()))
+        };
         let payload_len = chunked_payload_len(size).ok_or(FormatError::OutOfBounds("object size"))?;
         if *header != expected {
             return Err(Error::WrongKey);
@@ -171,13 +184,17 @@ impl Chunks {
 
     /// Appends one chunk's payload to `out`, or nothing.
     fn open(&self, index: u64, chunk: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
-        let nonce = chunk_nonce(index, index + 1 == chunk_count(self.payload_len));
-        let start = out.len();
+        let (is_last, start) = (index + 1 == chunk_count(self.payload_len), out.len());
         out.extend_from_slice(chunk);
-        let opened =
-            self.cipher.open_in_place(nonce, Aad::empty(), &mut out[start..]).map(|opened| opened.len());
+        let opened = match &self.cipher {
+            ChunkCipher::Counted(key) => key
+                .open_in_place(chunk_nonce(index, is_last), Aad::empty(), &mut out[start..])
+                .ok()
+                .map(|it| it.len()),
+            ChunkCipher::Synthetic(cipher) => cipher.open(index, is_last, &mut out[start..]),
+        };
         out.truncate(start + opened.unwrap_or(0));
-        opened.map(drop).map_err(|_| Error::BadChunk)
+        opened.map(drop).ok_or(Error::BadChunk)
     }
 }
 

@@ -13,6 +13,21 @@ MOST_SHORT_BYTES = HEADER_BYTES + 1024
 
 _CIPHERS = {1: AESGCM, 2: ChaCha20Poly1305}
 _SHORT_SUITE = 3
+_SYNTHETIC_SUITE = 5
+
+
+class _Synthetic:
+    """Suite 5, in the shape of the library's ciphers."""
+
+    def __init__(self, body_key, tag_key):
+        self._body_key, self._tag_key = body_key, tag_key
+
+    def decrypt(self, nonce, sealed, _associated_data):
+        encrypted, tag = sealed[:-TAG_BYTES], sealed[-TAG_BYTES:]
+        chunk = chacha20(keyed(self._body_key, tag), encrypted)
+        if keyed(keyed(self._tag_key, nonce), chunk)[:TAG_BYTES] != tag:
+            raise InvalidTag
+        return chunk
 
 
 def bind(key, mesh, producer):
@@ -54,7 +69,7 @@ class Payload:
     def __init__(self, bound, ciphertext, size):
         require(size >= HEADER_BYTES, "truncated")
         header = Fields(ciphertext.read(HEADER_BYTES))
-        suite = header.version_and_suite([*_CIPHERS, _SHORT_SUITE])
+        suite = header.version_and_suite([*_CIPHERS, _SHORT_SUITE, _SYNTHETIC_SUITE])
         kind, commitment = header.taken(), header.take(32)
         key = keyed(bound, b"body" + kind)
         if suite == _SHORT_SUITE:
@@ -65,7 +80,8 @@ class Payload:
         else:
             self.length, self._last = payload_length(size, 1), (None, None)
             require(commitment == keyed(bound, b"commit" + kind), "wrong-key")
-            self._cipher, self._file, self._start = _CIPHERS[suite](key), ciphertext, ciphertext.tell()
+            self._cipher = _CIPHERS[suite](key) if suite in _CIPHERS else _Synthetic(key, keyed(bound, b"tag" + kind))
+            self._file, self._start = ciphertext, ciphertext.tell()
 
     def pieces(self):
         return map(self._chunk, range(max(1, -(-self.length // CHUNK_BYTES))))

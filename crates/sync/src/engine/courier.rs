@@ -6,7 +6,7 @@ use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
-use crate::keys::has_seal;
+use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::{Now, Receipt};
 
@@ -134,6 +134,6 @@ impl Engine {
         let stored = self.store.put_afresh(&batch, &bodies);
         stored.inspect_err(|error| tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")).ok()?;
         self.follower.pay(batch.producer(), cost);
-        batch.capsules().all(|id| has_seal(&self.store, id)).then_some(())
+        has_sure_keys(cx!(self), &batch).ok()?.then_some(())
     }
 }

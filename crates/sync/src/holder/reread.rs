@@ -13,7 +13,7 @@ use super::{Asker, Holder, View};
 use crate::Now;
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
-use crate::keys::has_seal;
+use crate::keys::has_sure_keys;
 use crate::limits::{COLD_WAIT, REREADS};
 use crate::wire::Message;
 
@@ -88,8 +88,8 @@ impl Holder {
 
     /// With no time `since` which it has been waiting, it does not wait.
     fn read_back(&mut self, cx: &mut Cx, batch: BatchRef, since: Option<Now>) {
-        let is_sealed = cx.store.batch(&batch).map(|it| it.capsules().all(|id| has_seal(&cx.store, id)));
-        let read = is_sealed.and_then(|it| if it { cx.store.read_back(&batch) } else { Err(Error::Missing) });
+        let has_keys = cx.store.batch(&batch).and_then(|it| has_sure_keys(cx, &it));
+        let read = has_keys.and_then(|it| if it { cx.store.read_back(&batch) } else { Err(Error::Missing) });
         match (read, since) {
             (Ok(Some(large)), Some(_)) => {
                 self.rereads.large.push_back(Reread(batch, large));

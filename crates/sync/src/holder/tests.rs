@@ -279,7 +279,7 @@ fn only_the_push_to_a_partner_that_was_too_late_is_withdrawn() {
 }
 
 #[test]
-fn a_batch_that_is_held_with_only_a_rewrap_is_not_signed_for() {
+fn a_batch_that_is_held_with_only_a_doubtful_rewrap_is_not_signed_for() {
     let mut scene = Scene::new();
     scene.sample.strip(&mut scene.kit.store);
     let (partner, batch) = (scene.partners[0].0.conn, scene.sample.batch.reference());

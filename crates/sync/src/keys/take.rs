@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
-use blindmesh_store::Store;
+use blindmesh_seal::{Batch, Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
 use bytes::Bytes;
 
 use super::WRITES;
 
-use super::{is_live, slot};
+use super::{are_enough_to_erase, is_live, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
@@ -104,7 +103,7 @@ impl Keys {
     }
 
     /// Stores, on an archive, a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
-    /// only if nothing else here opens it. But a batch that we are to sign for [needs its seal](has_seal).
+    /// only if nothing else here opens it. For a batch that we are to sign for, that must be [sure](is_sure_to_open).
     pub fn take_capsule(
         &mut self,
         cx: &mut Cx,
@@ -123,7 +122,8 @@ impl Keys {
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
-        let keeps_seal = is_first_copy || is_missing || !is_stale;
+        let keeps_seal =
+            is_missing || !is_stale || is_first_copy && !matches!(is_sure_to_open(cx, id), Ok(true));
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
         let stored = cx.store.writable(WRITES).put_capsule(&capsule);
         stored.and_then(|()| self.store_notes(cx, rewraps).map(drop)).unwrap_or_else(warn_unstored);
@@ -252,10 +252,20 @@ pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
     cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()).unwrap_or_else(warn_unstored);
 }
 
-/// Whether a capsule is here with the seal that its id commits to. No receipt is signed without: the producer lets go of
-/// its own on the strength of one, and a rewrap may be garbage.
-pub(crate) fn has_seal(store: &Store, id: CapsuleId) -> bool {
-    matches!(store.capsule_summary(&id), Ok(Some(summary)) if summary.has_reader_seal)
+/// Whether a receipt may rest on what opens a capsule here: the seal that its id commits to, or live rewraps that would
+/// be enough to erase that seal. The producer lets go of its own on the strength of a receipt, and any other may be garbage.
+fn is_sure_to_open(cx: &mut Cx, id: CapsuleId) -> Stored<bool> {
+    if cx.store.capsule_summary(&id)?.is_some_and(|summary| summary.has_reader_seal) {
+        return Ok(true);
+    }
+    let mut rewraps = cx.store.rewraps(&id)?;
+    rewraps.retain(|note| is_live(cx.roster, note));
+    Ok(cx.store.has_capsule(&id) && are_enough_to_erase(cx.roster, &rewraps))
+}
+
+/// The same for all of a batch's capsules.
+pub(crate) fn has_sure_keys(cx: &mut Cx, batch: &Batch) -> Stored<bool> {
+    batch.capsules().try_fold(true, |all, id| Ok(all && is_sure_to_open(cx, id)?))
 }
 
 fn warn_unstored(error: blindmesh_store::Error) {

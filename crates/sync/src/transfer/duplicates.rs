@@ -16,6 +16,7 @@ use blindmesh_store::Shelf;
 use super::Transfer;
 use super::staging::{Place, Staged};
 use crate::cx::Cx;
+use crate::keys::has_sure_keys;
 use crate::limits::RESUME_HINTS;
 use crate::news::News;
 use crate::peers::Peer;
@@ -66,7 +67,10 @@ impl Transfer {
         batch: BatchRef,
         (id, size): (ObjectId, u64),
     ) -> Option<MachineId> {
-        if cx.store.contains(Shelf::Held, &batch)
+        // The seal that a receipt needs comes only behind the bodies.
+        let lacks_keys = lane != Lane::Bulk
+            && matches!(cx.store.batch(&batch).and_then(|it| has_sure_keys(cx, &it)), Ok(false));
+        if cx.store.contains(Shelf::Held, &batch) && !lacks_keys
             || self.is_finishing(batch.id)
             || !cx.is_writer(batch.producer)
         {

@@ -250,7 +250,7 @@ fn a_flood_of_offers_neither_pauses_nor_fills_the_store_for_others() {
 }
 
 #[test]
-fn a_first_copy_is_not_taken_on_the_strength_of_a_rewrap() {
+fn a_first_copy_is_not_taken_on_the_strength_of_a_doubtful_rewrap() {
     let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
     sample.strip(&mut scene.kit.store);
     scene.upload(&sample, 0, sample.body.len()).unwrap();

@@ -168,3 +168,20 @@ fn a_name_that_no_reader_would_take_is_not_saved() {
         assert!(matches!(refusal, Some(FormatError::BadName(_))), "{name:?}");
     }
 }
+
+#[test]
+fn two_clones_that_go_on_with_one_object_share_no_key_stream() {
+    // Cloned before a small object ends, before a first chunk does, and after it.
+    for (before, after) in [(0, 800), (100, 8_000), (3 * CHUNK_BYTES, 8_000)] {
+        let [one, other] = [0x00, 0x5A].map(|byte| {
+            let mut encryptor = Encryptor::new(MESH, PRODUCER, &mut SeededEntropy::new([1; 32]));
+            let (payload, mut out) = ([vec![1; before], vec![byte; after]].concat(), Vec::new());
+            encryptor.update(&payload, &mut out);
+            let sealed = encryptor.finish(&Label::new("log.csv", 0), &mut out).unwrap();
+            assert_eq!(decrypt(MESH, PRODUCER, &sealed.key, &out).unwrap(), payload);
+            out
+        });
+        let given_away = one.iter().zip(&other).filter(|&(one, other)| one ^ other == 0x5A).count();
+        assert!(given_away < after / 10, "{given_away} of {after} bytes");
+    }
+}

@@ -4,7 +4,7 @@ use std::{error::Error, fs, path::Path, sync::Arc};
 
 use blindmesh_roster::{Roster, Tip, Trust};
 use blindmesh_seal::{
-    Batch, Chain, Cipher, Dot, Draft, Encryptor, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
+    Batch, Chain, Cipher, Dot, Draft, Era, LARGE_OBJECT_BYTES, Label, Part, Point, SealingKey,
 };
 use blindmesh_store::{Bodies, Disk, FsDisk, LargeWriter, Options, Store};
 use serde_json::{Value, json};
@@ -136,7 +136,7 @@ impl Archive {
         let (mut draft, mut bytes) =
             (Draft { era, ..Draft::new(first, self.chain.capsule().id(), self.chain.next_link()) }, vec![]);
         for (label, plaintext) in objects {
-            let mut encryptor = Encryptor::new(self.mesh.id, self.mesh.gateway.id(), &mut self.mesh.entropy);
+            let mut encryptor = self.mesh.encryptor();
             encryptor.update(plaintext, &mut bytes);
             let sealed = encryptor.finish(label, &mut bytes)?;
             draft.records.push(self.chain.wrap(&sealed.key, &sealed.item.id).1);

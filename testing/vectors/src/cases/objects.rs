@@ -10,6 +10,11 @@ use super::{Cases, Mesh, OTHER_MESH, flipped, lengthened, patched, shortened};
 pub(super) const ROW: &[u8] = b"2027-01-04 12:00:00,1.25\n";
 
 impl Mesh {
+    /// One that uses its key just as it is drawn, so that the frozen objects stay as they are.
+    pub(super) fn encryptor(&mut self) -> Encryptor {
+        Encryptor::with_cipher(Cipher::Aes256Gcm, self.id, self.gateway.id(), &mut self.entropy).or_small()
+    }
+
     /// An object whose label is of version 1.
     pub(super) fn encrypt(&mut self, cipher: Cipher, plaintext: &[u8], label: &Label) -> (Vec<u8>, Sealed) {
         let mut encryptor = Encryptor::with_cipher(cipher, self.id, self.gateway.id(), &mut self.entropy);

@@ -1,6 +1,7 @@
 //! Packed payloads, the suite for small objects, and reading both.
 
 use blindmesh_pack::{BLOCK_BYTES, Effort, pack, unpack_block, wild_block};
+use blindmesh_seal::object::{CHUNK_BYTES, HEADER_BYTES, SEALED_CHUNK_BYTES};
 use blindmesh_seal::{Cipher, Draft, Encryptor, Entropy, Label, Sealed, SeededEntropy, small};
 use hex::encode as hex;
 use serde_json::{Value, json};
@@ -113,7 +114,7 @@ fn seal(mut encryptor: Encryptor, payload: &[u8], packed: Option<u64>) -> (Vec<u
 
 impl Mesh {
     fn seal_small(&mut self, payload: &[u8], packed: Option<u64>) -> (Vec<u8>, Sealed) {
-        seal(Encryptor::new(self.id, self.gateway.id(), &mut self.entropy), payload, packed)
+        seal(self.encryptor(), payload, packed)
     }
 }
 
@@ -142,6 +143,13 @@ pub(super) fn small_objects() -> Cases {
         cases.refuse(reason, name, json!({ "ciphertext": hex(bytes) }));
     }
     cases.refuse("wrong-key", "claimed by another producer", json!({ "producer": mesh.machine().id() }));
+
+    let encryptor = Encryptor::new(mesh.id, mesh.gateway.id(), &mut mesh.entropy);
+    let (long, Sealed { key, .. }) = seal(encryptor, &[7; CHUNK_BYTES + 100], None);
+    let given = |bytes: &[u8]| json!({ "key": hex(key.as_bytes()), "ciphertext": hex(bytes) });
+    cases.accept("two chunks of suite 5", given(&long));
+    let second_alone = [&long[..HEADER_BYTES], &long[HEADER_BYTES + SEALED_CHUNK_BYTES..]].concat();
+    cases.refuse("bad-chunk", "suite 5, without its first chunk", given(&second_alone));
     cases
 }
 
