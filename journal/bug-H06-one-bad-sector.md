@@ -18,4 +18,7 @@ that cannot be written into its reserve goes to a new file. `identity/envelopes`
 `a_roster_is_saved_though_the_room_that_was_set_aside_for_it_is_bad` an I/O error.
 `a_laptop_whose_envelopes_cannot_be_read_starts_reads_and_keeps_them_again` failed with "Input/output error".
 
+**The watcher's cursors** had the same fault. When a slot of `data/watch/cursors` cannot be read, written or synced, all cursors are
+written to a new file that is renamed over it, and a lost slot's file is saved again (`cursors_whose_file_can_no_longer_be_written_move_to_a_new_one`).
+
 **Cost.** The index has a new kind of row, and `identity` may have files that were set aside.

@@ -62,5 +62,5 @@ pub use store::files;
 pub use store::fuzz;
 pub use store::{
     Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Options, Scrub,
-    ScrubStep, Spool, Store, WriteNumber,
+    ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
 };

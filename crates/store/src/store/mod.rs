@@ -42,7 +42,7 @@ pub use keys::CapsuleSummary;
 pub use put::Bodies;
 pub use read::LargeRead;
 pub use scrub::{Scrub, ScrubStep};
-pub use spool::Spool;
+pub use spool::{Spool, SpoolSummary};
 
 /// How a store is kept.
 #[derive(Clone, Debug)]

@@ -1,8 +1,6 @@
 //! Room on the disk: dropping copies for a budget or for new saves, and knowing what did not fit.
 
-use std::ops::Range;
-
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef};
 
 use super::Store;
 use super::commit::CommitState;
@@ -43,10 +41,12 @@ impl Store {
         }
     }
 
-    /// Whose objects those are, and at what positions, for as long as they would still not fit.
-    pub fn unfit(&self) -> impl Iterator<Item = (MachineId, Range<u64>)> {
-        let unfit = self.unfit.iter().filter(|&(_, &bytes)| !self.has_room_for(bytes));
-        unfit.map(|(batch, _)| (batch.producer, batch.first..batch.end()))
+    /// Those batches, with their objects' sizes, for as long as they would still not fit.
+    pub fn unfit(&self) -> impl Iterator<Item = (BatchRef, u64)> {
+        self.unfit
+            .iter()
+            .map(|(&batch, &bytes)| (batch, bytes))
+            .filter(|&(_, bytes)| !self.has_room_for(bytes))
     }
 
     /// Drops the oldest spare copies, and says whether there were any. The room is there once the queue has been

@@ -222,3 +222,18 @@ fn a_power_cut_at_any_moment_leaves_no_large_file_that_no_batch_names() {
         assert!(files.len() == 1 || !is_committed);
     }
 }
+
+#[test]
+fn a_spool_counts_against_its_sender_after_a_restart_too() {
+    let (producer, sender, disk) = (Producer::new(0).id(), Producer::new(1).id(), MemDisk::new());
+    let mut store = open(&disk, &options());
+    store.spool(producer, ObjectId::of(b""), SIZE).unwrap().append(b"s").unwrap();
+    store
+        .spool_from(sender, producer, (ObjectId::of(b"rubbish"), SIZE), 0)
+        .unwrap()
+        .append(b"start")
+        .unwrap();
+    let mut store = open(&disk, &options());
+    assert_eq!(store.discard_spools_from(sender).unwrap(), 5);
+    assert_eq!(disk.list("spool").unwrap().len(), 1);
+}

@@ -91,7 +91,9 @@ impl Transfer {
                 return None;
             }
         }
-        if proposed.has_had_producers_spool && (proposed.has_begun || rival.is_some()) {
+        if proposed.has_had_producers_spool && (proposed.has_begun || rival.is_some())
+            || self.spooler.is_spoiled(id)
+        {
             return Some(sender.id);
         }
         proposed.has_had_producers_spool = true;

@@ -11,6 +11,7 @@ use blindmesh_store::Error;
 use bytes::Bytes;
 
 use super::WRITES;
+use super::spooler::bytes_by_archive;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
 use crate::cx::Cx;
@@ -118,8 +119,17 @@ impl Transfer {
         object: (ObjectId, u64),
         forward: &Forward,
     ) -> Option<u64> {
+        let their_bytes = bytes_by_archive(cx).get(&sender).copied().unwrap_or(0);
+        if self.spooler.is_spoiled(object.0)
+            || !cx.store.has_room_for(their_bytes + forward.bytes.len() as u64)
+        {
+            return None;
+        }
         let mut spool =
-            self.spooler.open(cx.store.writable(WRITES), sender, forward.producer, object).ok()?;
+            self.spooler.open(cx.store.writable(WRITES), sender, forward.producer, object, 0).ok()?;
+        if spool.is_empty() {
+            self.staging.forget_discarded(&cx.store);
+        }
         spool.append(beyond(spool.len(), forward.offset, &forward.bytes)).ok()?;
         self.staging.keep_spool(forward.producer, object.0, &spool);
         Some(spool.len())

@@ -161,7 +161,10 @@ impl Transfer {
                 }
                 // If someone else is writing the producer's spool, the sender gets one under its own name.
                 // That one may never finish. An offer that resumes names the owner that our `Resume` did.
-                if offset == 0 && !(cx.is_writer(producer) && self.claim_spool(cx, sender, producer, id)) {
+                if offset == 0
+                    && !(self.may_begin_afresh(cx, sender, producer, id)
+                        && self.claim_spool(cx, sender, producer, id))
+                {
                     producer = sender.id;
                 }
                 self.place_large(cx, sender, producer, (id, size), offset)
@@ -187,6 +190,12 @@ impl Transfer {
         Ok(())
     }
 
+    /// Only the producer may throw away what it has sent itself.
+    fn may_begin_afresh(&self, cx: &Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
+        let has_sent_some = || cx.store.spool_summaries().any(|it| (it.sender, it.id) == (producer, id));
+        sender.id == producer || cx.is_writer(producer) && !self.spooler.is_spoiled(id) && !has_sent_some()
+    }
+
     fn place_large(
         &mut self,
         cx: &mut Cx,
@@ -196,17 +205,28 @@ impl Transfer {
         offset: u64,
     ) -> Option<Place> {
         let is_hashing = self.staging.finishing.values().any(|&(_, hashing)| hashing == id);
-        if is_hashing || !self.claim_spool(cx, sender, producer, id) {
+        let is_barred = sender.id != producer && self.spooler.is_spoiled(id);
+        if is_hashing || is_barred || !self.claim_spool(cx, sender, producer, id) {
             return Some(Place::Nowhere);
         }
         self.staging.take_spool(id);
         // Any archive may have forwarded what is there, and could spoil every new attempt in the same way.
         let cleared =
             if offset == 0 { cx.store.writable(WRITES).discard_spool(producer, id) } else { Ok(()) };
-        match cleared
-            .and_then(|()| self.spooler.open(cx.store.writable(WRITES), sender.id, producer, (id, size)))
-        {
-            Ok(spool) => (offset <= spool.len()).then_some(Place::Spool(spool)),
+        let freed_bytes = if sender.is_archive() || offset > 0 { 0 } else { self.make_way(cx, size) };
+        let spool = cleared.and_then(|()| {
+            self.spooler.open(cx.store.writable(WRITES), sender.id, producer, (id, size), freed_bytes)
+        });
+        self.staging.forget_discarded(&cx.store);
+        match spool {
+            Ok(spool) if offset <= spool.len() => Some(Place::Spool(spool)),
+            Ok(_) => {
+                // It was told of more than there is, as when an archive has forwarded that id with another size.
+                if !sender.is_archive() {
+                    self.spooler.note_spoiled(id);
+                }
+                None
+            }
             Err(Error::Full) if !sender.is_archive() => {
                 self.turned_away = Some((size, cx.now));
                 // Its batch has yet to be named, but a publisher leaves at any `Decline`, and counts that as a setback.

@@ -1,12 +1,12 @@
 //! Bodies that have arrived without their batch, and what a cut leaves of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use blindmesh_seal::{BatchId, MachineId, ObjectId, VerifiedBodies, saturating_usize};
-use blindmesh_store::Spool;
+use blindmesh_store::{Spool, Store};
 use bytes::Bytes;
 
 use super::Transfer;
@@ -157,6 +157,12 @@ impl Staging {
         self.idle_spools.retain(|&(_, idle), _| idle != id);
     }
 
+    /// Spools that have been discarded must not keep the places of those that could be resumed.
+    pub fn forget_discarded(&mut self, store: &Store) {
+        let present: BTreeSet<_> = store.spool_summaries().map(|it| (it.producer, it.id)).collect();
+        self.idle_spools.retain(|spool, _| present.contains(spool));
+    }
+
     /// A large object is whole, so what other senders left of it is of no use.
     pub fn discard_spools(&mut self, cx: &mut Cx, id: ObjectId) {
         self.take_spool(id);
@@ -239,7 +245,11 @@ impl Transfer {
 
     /// Tells a peer where to resume large objects: one producer's, or anyone's.
     pub fn hint_spools(&self, cx: &mut Cx, conn: ConnId, producer: Option<MachineId>) {
+        let is_archive = cx.conns.get(conn).is_some_and(|open| open.is_archive());
         let hint = |(&(owner, id), &offset)| {
+            if is_archive && self.spooler.is_spoiled(id) {
+                return;
+            }
             let contents = Contents::Large { id, size: 0 };
             cx.send(conn, &Message::Resume { contents, offset, owner: Some(owner) });
         };
@@ -252,7 +262,15 @@ impl Transfer {
     /// Tells a publisher where to resume whatever it was sending.
     pub fn hint_publisher(&self, cx: &mut Cx, conn: ConnId) {
         let Some(producer) = cx.conns.get(conn).map(|open| open.peer) else { return };
-        self.hint_spools(cx, conn, Some(producer));
+        let mut offsets: BTreeMap<_, _> =
+            self.staging.spools_of(producer).map(|(&(_, id), &len)| (id, len)).collect();
+        // What it has sent itself counts, whatever archives have offered or forwarded under that id since.
+        let its_own = cx.store.spool_summaries().filter(|it| it.sender == producer && !it.is_open);
+        offsets.extend(its_own.map(|it| (it.id, it.len)));
+        for (id, offset) in offsets {
+            let contents = Contents::Large { id, size: 0 };
+            cx.send(conn, &Message::Resume { contents, offset, owner: Some(producer) });
+        }
         self.hint_open_spools(cx, conn);
         for (_, (contents, kept)) in self.staging.cut_short.range(lanes_of(producer)) {
             let offset = kept.bytes.len() as u64;

@@ -1,3 +1,4 @@
+use blindmesh_seal::ObjectId;
 use blindmesh_store::Shelf;
 
 use super::*;
@@ -73,6 +74,31 @@ impl Scene {
             Forward { producer, lane: Lane::Urgent, contents, offset: 0, bytes },
         );
         self.transfer.on_forward(&mut self.kit.cx(), sender, forward).unwrap();
+    }
+
+    /// A hostile archive forwards zeros, as part of an upload of this size.
+    fn forward_zeros(&mut self, liar: Peer, (id, size): (ObjectId, usize), offset: usize, len: usize) {
+        let (contents, bytes) = (Contents::Large { id, size: size as u64 }, vec![0; len].into());
+        let forward = Forward {
+            producer: self.gateway.id,
+            lane: Lane::UrgentLarge,
+            contents,
+            offset: offset as u64,
+            bytes,
+        };
+        self.transfer.on_forward(&mut self.kit.cx(), liar, forward).unwrap();
+    }
+
+    /// Where the gateway is told to resume an object, when it has dialled again.
+    fn resume_point(&mut self, sample: &Sample) -> usize {
+        self.redial();
+        self.transfer.hint_publisher(&mut self.kit.cx(), self.gateway.conn);
+        let wanted = Contents::of(&sample.batch).resume_key();
+        let offsets = self.kit.sent(self.gateway.conn).into_iter().filter_map(|message| match message {
+            Message::Resume { contents, offset, .. } if contents.resume_key() == wanted => Some(offset),
+            _ => None,
+        });
+        offsets.max().unwrap_or(0) as usize
     }
 
     /// Sends the bodies from `offset` on, the capsule and the batch.
@@ -247,4 +273,85 @@ fn a_flood_of_offers_neither_pauses_nor_fills_the_store_for_others() {
     scene.finish(&sample).unwrap();
     assert!(scene.has_stored(&sample));
     assert!(offer(&mut scene, 0), "the disk has caught up, and the share is not given back");
+}
+
+#[test]
+fn no_archive_can_evict_or_erase_what_a_gateway_has_sent() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    let liar = scene.kit.peer(ARCHIVES[1]);
+    let flood = |scene: &mut Scene, numbers: std::ops::Range<u8>| {
+        numbers.for_each(|number| scene.forward_zeros(liar, (ObjectId::of(&[number]), LARGE), 0, 5_000));
+    };
+    flood(&mut scene, 0..100);
+    scene.upload(&sample, 0, 600).unwrap();
+    scene.redial();
+    flood(&mut scene, 100..200);
+    let start = ResumePoint { offset: 0, owner: Some(scene.gateway.id) };
+    scene
+        .transfer
+        .on_offer(&mut scene.kit.cx(), liar, Lane::Bulk, Contents::of(&sample.batch), start)
+        .unwrap();
+    scene.transfer.on_closed(liar.conn);
+
+    assert_eq!(scene.resume_point(&sample), 600);
+    scene.complete(&sample, 600);
+    assert!(scene.has_stored(&sample));
+}
+
+#[test]
+fn an_archive_can_spoil_an_upload_only_once() {
+    for lie_about_size in [0, 1] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+        let (liar, size) = (scene.kit.peer(ARCHIVES[1]), sample.body.len());
+        let is_stored = (0..20).any(|_| {
+            let offset = scene.resume_point(&sample);
+            let end = size.min(offset + size / 4);
+            let is_taken = scene.upload(&sample, offset, end).is_ok();
+            if is_taken && end == size {
+                scene.send_capsule(&sample);
+                scene.finish(&sample).unwrap();
+            }
+            scene.redial();
+            let object = (ObjectId::of(&sample.body), size + lie_about_size);
+            scene.forward_zeros(liar, object, 0, size.min(end + 1));
+            scene.has_stored(&sample)
+        });
+        assert!(is_stored);
+    }
+}
+
+#[test]
+fn what_an_archive_leaves_unfinished_makes_way_for_a_gateways_upload() {
+    for is_forwarded in [true, false] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 3 * LARGE));
+        let (liar, rubbish) = (scene.kit.peer(ARCHIVES[1]), (ObjectId::of(b"rubbish"), 4 * LARGE));
+        scene
+            .kit
+            .disk
+            .set_capacity(Some(blindmesh_store::Options::default().reserve_bytes + 5 * LARGE as u64));
+        if is_forwarded {
+            (0..40).for_each(|tenth| scene.forward_zeros(liar, rubbish, tenth * LARGE / 10, LARGE / 10));
+            assert!(scene.kit.store.has_room_for(2 * LARGE as u64), "it has taken over half of the room");
+        } else {
+            let (contents, cx) =
+                (Contents::Large { id: rubbish.0, size: rubbish.1 as u64 }, &mut scene.kit.cx());
+            scene.transfer.on_offer(cx, liar, Lane::Bulk, contents, ResumePoint::default()).unwrap();
+            scene.transfer.on_data(cx, liar, Lane::Bulk, &vec![0; rubbish.1 - 1]).unwrap();
+        }
+        scene.complete(&sample, 0);
+        assert!(scene.has_stored(&sample));
+    }
+}
+
+#[test]
+fn what_an_archive_leaves_unfinished_ends_with_its_removal() {
+    let mut scene = Scene::new();
+    let liar = scene.kit.peer(ARCHIVES[1]);
+    scene.forward_zeros(liar, (ObjectId::of(b"rubbish"), LARGE), 0, 5_000);
+    scene.transfer.keep_house(&mut scene.kit.cx());
+    assert_eq!(scene.kit.store.spools().len(), 1);
+    let trust = blindmesh_roster::Trust { machine: liar.id, tips: Vec::new() };
+    scene.kit.roster.remove(&crate::kit::signer(crate::kit::ADMIN), vec![trust]).unwrap();
+    scene.transfer.keep_house(&mut scene.kit.cx());
+    assert!(scene.kit.store.spools().is_empty());
 }

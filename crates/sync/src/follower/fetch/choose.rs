@@ -33,7 +33,9 @@ impl Fetcher {
         self.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
         let has_gaps = !gaps.is_empty();
         // What there is no room for would only be sent again and again, and keep all that follows it waiting.
-        cx.store.unfit().filter(|(of, _)| *of == producer).for_each(|(_, positions)| gaps.remove(positions));
+        for (batch, _) in cx.store.unfit().filter(|(batch, _)| batch.producer == producer) {
+            gaps.remove(batch.first..batch.end());
+        }
         if !has_gaps && self.open_for(producer).next().is_none() {
             return self.choose_fork(cx, producer, claims).or_else(|| self.choose_offer(cx, view, producer));
         }
