@@ -1,0 +1,804 @@
+"""Checks records against docs/PROMISES.md, by the promises as they are made.
+
+Exits 1 if any is breached, or a run did not finish.
+
+Times are the recorder's own monotonic clock: `t0` before a request, and `t1` after its answer.
+"""
+
+import argparse
+import gzip
+import json
+import re
+import sys
+from collections import Counter, defaultdict
+from functools import lru_cache
+from itertools import product
+from math import inf
+
+from .content import MARK, ROW, body, sha
+
+SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
+MILD = "You still have all that was replicated"
+HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
+MIB = {"gateway": 32, "archive": 256, "analyst": 512}
+
+
+@lru_cache(None)
+def digest(key, size, first=None, end=None):
+    return sha(body(key, size)[first:end])
+
+
+class Judge:
+    def __init__(self, events):
+        self.of, self.seen, self.breaches = defaultdict(list), Counter(), []
+        for event in events:
+            self.of[event["k"]].append(event)
+        self.roles = {name: role for mesh in self.of["mesh"] for name, role in mesh["roles"].items()}
+        self.phases = {event["phase"]: event["t0"] for event in self.of["phase"]}
+        self.faults, self.writes, self.hidings = defaultdict(list), defaultdict(list), defaultdict(list)
+        for fault in self.of["fault"]:
+            if fault["kind"] in ("any-rot", "bad-sector"):
+                kind = (
+                    "rot"
+                    if self.roles[fault["who"]] == "archive"
+                    else "card-rot"
+                    if "/outbox/" in fault.get("file", "")
+                    else "any-rot"
+                )
+                fault = {**fault, "kind": kind}
+            self.faults[fault["who"]].append(fault)
+        for hide in self.of["hide"]:
+            for id in hide["ids"]:
+                self.hidings[id].append(hide)
+        confirms, self.starts = defaultdict(list), defaultdict(list)
+        for start in self.of["start"]:
+            self.starts[start["who"]].append(start)
+        for confirm in sorted(self.of["confirm"], key=lambda each: each["t1"]):
+            if confirm["code"] == 0 or confirm.get("id"):
+                confirms[confirm["who"]].append(confirm)
+        for w in self.of["write"]:
+            self.writes[w["name"]].append(w)
+            is_watched, outlives_card = w["way"] == "watch", w["who"] == "logger1"
+            w["end"] = w["t1"] if w["id"] or is_watched else inf  # A save that was not answered may still take effect.
+            w["dropped"] = min(
+                (
+                    f["at"]
+                    for f in self.faults[w["who"]]
+                    if not outlives_card
+                    and w["t0"] < f.get("at", 0)
+                    and (
+                        "back_to" in f
+                        and w["t1"] + SCAN_S * 3 * is_watched > f["back_to"]
+                        or (w["who"], f["kind"]) == ("logger2", "power")
+                    )
+                ),
+                default=inf,
+            )
+            w["rotted"] = min(
+                (f["t0"] for f in self.faults[w["who"]] if f["kind"] == "card-rot" and w["t0"] < f["t1"]), default=inf
+            )
+            starts = [start["t0"] for start in self.starts[w["who"]] if start["t0"] < w["t0"]]
+            w["after_rot"] = [
+                f["t0"]
+                for f in self.faults[w["who"]]
+                if f["kind"] == "card-rot" and max(starts, default=0) < f["t1"] <= w["t0"]
+            ]
+            w["by"] = next((c for c in confirms[w["who"]] if self.covers(c, w)), None)
+            w["safe"] = w["by"]["t1"] if w["by"] else inf
+        self.cuts = defaultdict(list)  # By name and key: what the logger found of that file after a fault.
+        for name, writes in self.writes.items():
+            for before, w in zip(writes, writes[1:]):
+                if w.get("unsure"):
+                    self.cuts[name, before["key"]].append(w)
+        self.by_id = {w["id"]: w for w in self.of["write"] if w["id"]}
+
+    def covers(self, confirm, w):
+        if w.get("unsure") or not confirm.get("is_all", True):
+            return False
+        if (
+            (w["rotted"] < confirm["t1"] or w["after_rot"]) and w["who"] != "logger1" and w["id"] != confirm.get("id")
+        ):  # Until `write-off`, a loss must fail `sync` and `export`.
+            if confirm["way"] == "put --wait" or confirm["t1"] > self.phases.get("healed", inf):
+                return False
+        if w["way"] == "watch":
+            return (
+                w["t1"] + SCAN_S < confirm["t0"]
+                and confirm["t1"] < w["dropped"]
+                and not self.struck(w["who"], confirm["t0"] - SCAN_S - 1, confirm["t1"])
+            )
+        return w["id"] and (
+            w["id"] == confirm.get("id")
+            or w["t1"] <= confirm["t0"]
+            and confirm.get("packed", confirm["t1"]) < w["dropped"]
+        )
+
+    def struck(self, who, t0, t1, but=HARMLESS):
+        return any(f["t0"] <= t1 and t0 <= f["t1"] and f["kind"] not in but for f in self.faults[who])
+
+    def check(self, ids, holds, what, event=None, **more):
+        self.seen.update(ids.split())
+        if not holds:
+            self.breaches.append(
+                (
+                    ids,
+                    what,
+                    {
+                        **{k: v for k, v in (event or {}).items() if k not in ("files", "lines", "held", "opened")},
+                        **more,
+                    },
+                )
+            )
+
+    # Reads
+
+    def hidden(self, w, read):
+        """True, False, or None if either is right."""
+        hides = [h for h in self.hidings.get(w["id"], []) if h["t0"] <= read["t1"]]
+        if not hides:
+            return False
+        return (
+            not hides[-1]["undo"] if hides[-1]["synced"] and hides[-1]["t1"] < read.get("pinned", read["t0"]) else None
+        )
+
+    def matches(self, name, got, read):
+        """The writes that these bytes could be, each with the file's size."""
+        found, span = [], got.get("span") or [None, None]
+        for w in self.writes[name]:
+            if w["t0"] > read["t1"]:
+                continue
+            if w["way"] != "watch":
+                if (w["id"] or got.get("id")) != (got.get("id") or w["id"]):
+                    continue
+                sizes = [w["size"]]
+            else:
+                sizes = [got["size"]] * (got["size"] <= w["size"] and got["size"] % ROW == 0)
+                if got.get(
+                    "span"
+                ):  # A file that was renamed may be known by its new name before all its rows have come.
+                    sizes = range(w["size"], 0, -ROW) if w is self.writes[name][0] else [w["size"]]
+            for size in sizes:
+                if len(range(size)[span[0] : span[1]]) == got["size"] and (
+                    "sha" not in got or digest(w["key"], size, *span) == got["sha"]
+                ):
+                    found.append((w, size))
+        return found
+
+    def missed(self, name, match, read):
+        """A write that was replicated before the read began, and is later than what it gave."""
+        for new in self.writes[name]:
+            if new["safe"] < read.get("pinned", read["t0"]) and self.hidden(new, read) is False:
+                if match is None or (
+                    new["size"] > match[1] if new["key"] == match[0]["key"] else match[0]["end"] < new["t0"]
+                ):
+                    return new
+                if self.was_cut_off(new, match[0]["key"]):
+                    return new
+
+    def was_cut_off(self, write, key):
+        """Whether `key` is of a file that lost these rows in a fault. Only the logger's own rewriting may drop rows."""
+        return any(
+            key.startswith(cut["key"]) and write["size"] > cut["size"] for cut in self.cuts[write["name"], write["key"]]
+        )
+
+    def doubts(self, read, name):
+        """What the user was told that bears on this name, apart from the note that one or two archives are dark."""
+        lines = [line for line in read["said"].splitlines() if MILD not in line and line.strip()]
+        lines = [line for line in lines if not ("pinned" in read and "no archive in reach, so" in line)]
+        is_of_another = lambda line: (
+            (MARK in line and name not in line)
+            or (of := re.search(r"objects? of (\S+) ", line))
+            and of[1] != name.split("/")[0]
+        )
+        return [line for line in lines if not is_of_another(line) and "different contents" not in line] + ["..."] * (
+            len(read["said"]) >= 6000
+        )
+
+    def answer(self, name, got, read, ids):
+        """Judges what one read, listing or folder said of one name. `got` is None if it said that there is no "
+        "such file."""
+        station, doubts = name.split("/")[0], self.doubts(read, name)
+        is_watched = any(w["way"] == "watch" for w in self.writes[name][:1])
+        found = self.matches(name, got, read) if got else [None]
+        if got and not (read.get("stale") and "gap" in read["said"]):
+            truth = (
+                "P59 " * is_watched
+                + "P41 " * bool(read.get("stale"))
+                + "P57 " * (read["way"] == "python")
+                + "P16 " * (got["size"] > 2_500_000)
+            )
+            self.check(
+                truth + ("P30 P22 B14" if "sha" in got else "P33"),
+                found,
+                "bytes that were never saved under this name",
+                read,
+                name=name,
+                got=got,
+            )
+        if not found or read["code"] != 0 and not read.get("absent") or read["k"] == "read" and read.get("id"):
+            return
+        if read.get("absent") and not read.get("stale"):
+            doubts = []
+        if doubts:
+            return
+        missed = [self.missed(name, match, read) for match in found]
+        ids += (
+            " B14"
+            + " P32" * (got is None)
+            + " P34" * (MILD in read["said"])
+            + " P58 P60" * is_watched
+            + " P63" * (station == "deleter")
+        )
+        ids += (
+            " P45" * ("pinned" in read)
+            + " P53" * ("unchanged" in read)
+            + " P96" * (station == "stolen" and "heir" in self.roles)
+        )
+        recent = lambda whom, kinds: any(
+            f["kind"] in kinds and f["t0"] < read["t0"] < f["t1"] + 15 for who in whom for f in self.faults[who]
+        )
+        ids += " P29" * recent([station, read["who"]], ["clock"]) + " B15" * recent(
+            self.faults.keys(), ["wipe", "rollback"]
+        )
+        ids += " P38 P13" * (station == "twin" and "twin-copy" in self.roles) + " P61" * (
+            is_watched and recent([station], ["wipe", "rollback"])
+        )
+        self.check(
+            ids,
+            not all(missed),
+            "an older version, with no warning" if got else "not found, though it was replicated",
+            read,
+            name=name,
+            gave=got and found[-1][0],
+            lacks=missed[-1],
+        )
+        if got and any(self.hidings.get(w["id"]) for w in self.writes[name]) and not read.get("kept"):
+            self.check(
+                "P82 P83" if station == "stolen" else "P44",
+                not all(self.hidden(w, read) for w, _ in found),
+                "a retracted or suspect version, with no warning",
+                read,
+                name=name,
+                gave=found[-1][0],
+            )
+
+    def is_calm(self, read):
+        return read["t0"] > self.phases.get("final", inf)
+
+    def reads(self):
+        for read in self.of["read"]:
+            name, way, id = read["name"], read["way"], read.get("id")
+            if (
+                id
+                and read.get("absent")
+                and not read.get("stale")
+                and self.by_id[id]["safe"] < read["t0"]
+                and self.hidden(self.by_id[id], read) is False
+            ):
+                self.check("P32 P36", False, "a replicated id is not found", read)
+            elif "sha" in read or read.get("absent"):
+                self.seen.update(["P52" if way == "s3" else "P36"] * bool(id and "sha" in read))
+                self.answer(
+                    name, read if "sha" in read else None, read, {"get": "P31", "s3": "P50 P51", "python": "P56"}[way]
+                )
+            if read["code"] == 3 and way == "get" and not id:
+                others = re.findall(r"objects? of (\S+) ", read["said"])
+                self.check("P35", set(others) <= {name.split("/")[0]}, "refused over another station", read)
+            if self.is_calm(read) and any(w["safe"] < inf and self.hidden(w, read) is False for w in self.writes[name]):
+                is_told = "sha" in read or read["code"] in (409, 416) or id and self.by_id[id]["safe"] == inf
+                self.check(
+                    "P34 P14" if read["t0"] > self.phases.get("two dark", inf) else "P19 P94 B14",
+                    is_told,
+                    "no answer from a healed mesh",
+                    read,
+                )
+
+    def names_under(self, read):
+        return [name for name in list(self.writes) if name.startswith(read["prefix"]) and self.writes[name]]
+
+    def folders(self):
+        for read in self.of["folder"]:
+            is_rescue = read["way"] == "recover read"
+            ids = "P42" if not is_rescue else "P47" if read["damage"] else "P46"
+            # From a sound folder all must come back, whatever is said of old scars and of what was never sent.
+            strict = (
+                {**read, "code": 0, "said": "\n".join(line for line in read["said"].splitlines() if MARK in line)}
+                if ids == "P46"
+                else read
+            )
+            for name in set(self.names_under(read)) | set(read["files"]):
+                got = read["files"].get(name)
+                self.answer(name, got and {"size": got[0], "sha": got[1]}, strict, ids)
+            if is_rescue and read["damage"]:
+                self.check("P47 P108", read["code"] in (0, 3), "a damaged folder is not read at all", read)
+            elif "pinned" in read:
+                lacks = [
+                    name
+                    for name in self.names_under(read)
+                    if name not in read["files"] and self.missed(name, None, read)
+                ]
+                is_restarted = any(read["pinned"] < start["t0"] < read["t1"] for start in self.starts[read["who"]])
+                self.check(
+                    "P45",
+                    not lacks,
+                    "what was pinned cannot be read with no link" + ", after a restart" * is_restarted,
+                    read,
+                    count=len(lacks),
+                    lacks=lacks[:3],
+                )
+            elif self.is_calm(read) and not is_rescue:
+                self.check(f"{ids} P94", read["code"] == 0, "no whole answer from a healed mesh", read)
+
+    def listings(self):
+        for read in self.of["list"]:
+            ids = [line[1] for line in read["lines"]]
+            if read["view"] == "--names":
+                lines = {
+                    name: {"size": size}
+                    if self.writes[name][:1] and self.writes[name][0]["way"] == "watch"
+                    else {"size": size, "id": id}
+                    for name, id, size, _ in read["lines"]
+                }
+                for name in set(self.names_under(read)) | set(lines):
+                    self.answer(name, lines.get(name), read, "P33" if read["way"] == "ls" else "P50")
+                continue
+            self.check(
+                "P33 P13", len(ids) == len(set(ids)) or read["view"] == "--versions", "an object is listed twice", read
+            )
+            wrong = [
+                line
+                for line in read["lines"]
+                if line[0] and (w := self.by_id.get(line[1])) and (w["name"], w["size"]) != (line[0], line[2])
+            ]
+            self.check("P33 P84", not wrong, "an object is listed under another name or size", read, wrong=wrong[:3])
+            if read["code"] == 0:
+                listed = set(ids)
+                lacks = [
+                    w
+                    for w in self.by_id.values()
+                    if w["name"].startswith(read["prefix"])
+                    and w["safe"] < read["t0"]
+                    and w["id"] not in listed
+                    and not self.doubts(read, w["name"])
+                ]
+                self.check(
+                    "P33 P36",
+                    not lacks,
+                    "a listing lacks a replicated object, with no warning",
+                    read,
+                    lacks=lacks[:2],
+                    count=len(lacks),
+                )
+
+    def warnings(self):
+        """A conflict or a loss needs two disks. Kills, pauses, cuts and power cuts are no cause."""
+        since = defaultdict(lambda: inf)
+        for who, faults in list(self.faults.items()):
+            for f in faults:
+                if "back_to" in f or f["kind"] in ("clone", "upgrade", "card-rot", "any-rot"):
+                    station = {"twin-copy": "twin", "heir": "stolen"}.get(who, who)
+                    since[station] = min(since[station], f["t0"])
+        since["stolen"] = min([since["stolen"]] + [a["t0"] for a in self.of["admin"] if a["what"] == "remove stolen"])
+        for read in self.of["read"] + self.of["folder"] + self.of["list"]:
+            said = "" if read.get("damage") else read["said"] + read.get("error", "")
+            stations = re.findall(r"([\w-]+)/\S+ has a conflicting", said) + re.findall(
+                r"objects? of (\S+) (?:is|are) lost", said
+            )
+            if (
+                stations
+                and not self.is_calm(read)
+                and ("are dark" in said or "still on the way" in said or "no archive in reach, so" in said)
+            ):
+                continue  # What would prove the order has yet to arrive.
+            self.check(
+                "B14 P20",
+                all(since[station] < read["t1"] for station in stations),
+                "a conflict or a loss is told, and no disk was lost",
+                read,
+            )
+
+    # Saving, and copies
+
+    def saves(self):
+        for w in self.of["write"]:
+            if (
+                w["way"] != "watch"
+                and not w.get("wait")
+                and not self.struck(w["who"], w["t0"] - 10, w["t1"], HARMLESS[: 2 if w["way"] == "s3" else 9])
+            ):
+                self.check(
+                    "P2" if self.roles[w["who"]] == "gateway" else "P109",
+                    w["id"] and w["t1"] - w["t0"] < 30,
+                    "a save failed, or waited",
+                    w,
+                )
+            if w.get("again"):
+                self.check("P54", w["again"] == w["id"], "completing again saved another object", w)
+        for event in self.of["spoilt"]:
+            self.check("P53", not event["taken"], "an upload with a wrong checksum was taken", event)
+        for event in self.of["outcast"]:
+            self.check("P81", event["code"] != 0, "a removed machine can still send or fetch", event)
+        for event in self.of["verify"]:
+            if "damage" in event and not (
+                event["damage"] == "short" and event["is_newest"]
+            ):  # That looks just like a power cut.
+                self.check(
+                    "P23", event["code"] == (3 if event["damage"] else 0), "`verify` is wrong about a folder", event
+                )
+        for event in self.of["refill"]:
+            if not any(f["kind"] in ("rot", "hollow") for f in self.faults[event["who"]]) and not self.struck(
+                event["who"], event["t0"], event["t1"]
+            ):
+                held = set(event["held"])
+                lacks = [w for w in self.by_id.values() if w["safe"] < event["t0"] and w["id"] not in held]
+                self.check(
+                    "P4 B15",
+                    not lacks or event["said"],
+                    "`sync` succeeds on an archive that lacks what is replicated",
+                    event,
+                    count=len(lacks),
+                    lacks=lacks[:1],
+                )
+        for event in self.of["deleted"]:
+            self.check("P63", not event["early"], "a file was deleted before it was finished", event)
+
+    def keeps(self):
+        ends = [disk for disk in self.of["disk"] if disk["occasion"] == "end"]
+        black = [disk for disk in self.of["disk"] if disk["occasion"] == "blackout"]
+        held = {(disk["occasion"], disk["who"]): set(disk["held"]) for disk in self.of["disk"]}
+        special = {
+            "budget": "P10 P7",
+            "large": "P7",
+            "allowed": "P11",
+            "courier": "P66",
+            "elder": "P105 P107" * ("first-release" in self.of["mesh"][0]["on"]),
+        }
+        for id, w in self.by_id.items():
+            copies = sum(id in held["end", disk["who"]] for disk in ends)
+            if len(ends) == 7 and w["safe"] < inf:
+                self.check("B3 B16", copies, "a replicated object is lost", w)
+                self.check(
+                    "P19 B4 P15 P28",
+                    copies in (0, 7),
+                    "an archive lacks a replicated object at the end",
+                    w,
+                    lacking=[d["who"] for d in ends if id not in held["end", d["who"]]],
+                )
+            if len(ends) == 7 and w["dropped"] == w["rotted"] == inf and w["after_rot"]:
+                self.check("B16 P1 P9 P22", copies, "a save that was confirmed after the card's damage is lost", w)
+            elif len(ends) == 7 and w["dropped"] == inf and w["rotted"] < inf:
+                is_told = any(
+                    s["who"] == w["who"]
+                    and s["t1"] > w["rotted"]
+                    and any(a["code"] == "saved_lost" for a in s.get("alerts", []))
+                    for s in self.of["status"]
+                )
+                self.check("P9 P98", copies or is_told, "a saved object rotted, and no alert said so", w)
+            elif len(ends) == 7 and w["dropped"] == inf and w["who"] != "stolen":
+                self.check(
+                    f"B1 B16 P1 P6 {special.get(w['who'], '')}",
+                    copies,
+                    "a saved object is lost, though its disk was not",
+                    w,
+                )
+            if len(black) == 7 and w["safe"] < min(disk["t0"] for disk in black):
+                has = [disk["who"] for disk in black if id in held["blackout", disk["who"]]]
+                lost = [
+                    disk["who"]
+                    for disk in black
+                    if disk["who"] not in has
+                    and any(
+                        f["kind"] == "rot" or (f["kind"] == "hollow" or "back_to" in f) and f["t1"] > w["t0"]
+                        for f in self.faults[disk["who"]]
+                    )
+                ]
+                lost += [f["who"] for f in self.of["fault"] if f["kind"] == "retired" and w["t0"] < f["t1"]]
+                promise = {"sync": "P4", "put --wait": "P3", "import": "P67"}[w["by"]["way"]]
+                self.check(
+                    f"B2 P5 {promise}",
+                    len(has) + len(lost) >= 3,
+                    "called replicated, and on fewer than three disks",
+                    w,
+                    has=has,
+                    lost=lost,
+                )
+
+    # Secrecy
+
+    def secrets(self):
+        for event in self.of["search"]:
+            self.check(
+                {"archive": "B6 P68 P71", "gateway": "P69 P71", "analyst": "P71"}[
+                    self.roles.get(event["who"], "analyst")
+                ],
+                not event["found"],
+                "a name or plaintext is exposed",
+                event,
+            )
+        for event in self.of["message"]:
+            self.check("P71", MARK not in json.dumps(event), "a message has a file's name", event)
+        for event in self.of["confirm"]:
+            if "exposed" in event:
+                self.check("P65", not event["exposed"], "a courier's file has a name or plaintext", event)
+        if not any(a["what"] in ("remove dan", "restate") and a["code"] == 0 for a in self.of["admin"]):
+            return
+        opened = {id for disk in self.of["disk"] for id in disk["opened"]}
+        self.seen["(opened by the attack, as they may be)"] += len(opened)
+        sightings = defaultdict(list)
+        for status in self.of["status"]:
+            if "dan" in status.get("out", []):
+                sightings[status["who"]].append(status)
+        has_seen = lambda who, t0, t1: any(
+            s["t1"] < t0 and not any("back_to" in f and s["t0"] < f["t1"] and f["t0"] < t1 for f in self.faults[who])
+            for s in sightings[who]
+        )
+        for id, w in self.by_id.items():
+            if w["who"] == "courier":  # What counts is when it first left.
+                export = next((e for e in self.of["export"] if e["t1"] > w["t0"]), None)
+                if export and has_seen("courier", export["t0"], inf):
+                    self.check("B7 P65 P77", id not in opened, "a removed laptop opens what was exported later", w)
+            elif w["who"] == "late" or has_seen(w["who"], w["t0"], min(w["safe"], w["dropped"])):
+                self.check(
+                    "B7 P77" if w["who"] == "late" else "B7",
+                    id not in opened,
+                    "a removed laptop opens what was published later",
+                    w,
+                )
+        for disk in self.of["disk"]:
+            if disk["occasion"] == "end" and disk["who"] != "a4":
+                self.check(
+                    "P93",
+                    not disk["opened"],
+                    "a removed laptop opens objects after the erasure",
+                    disk,
+                    count=len(disk["opened"]),
+                )
+
+    # Alarms, convergence and bounds
+
+    def alarms(self):
+        outages = [
+            f
+            for who, role in self.roles.items()
+            if role == "archive"
+            for f in self.faults[who]
+            if f["kind"] in ("kill", "restart", "pause", "cut")
+        ]
+        stand_ins = self.of["mesh"][0]["losers"] + [
+            "a1",
+            "a7",
+        ]  # Commands are run on these, and dial for a node that is stopped.
+        for s in self.of["status"]:
+            role, alerts = self.roles[s["who"]], {alert["code"]: alert for alert in s.get("alerts", [])}
+            if "peak_kib" in s and not (s["who"] == "elder" and "first-release" in self.of["mesh"][0]["on"]):
+                self.check(
+                    "P111",
+                    s["peak_kib"] <= MIB[role] << 10,
+                    f"a {role} has taken too much memory",
+                    {"who": s["who"], "t0": s["t0"], "peak_kib": s["peak_kib"]},
+                )
+                if role == "gateway":
+                    self.check(
+                        "P112",
+                        s["threads"] <= 4,
+                        "a gateway has more than four threads",
+                        {"who": s["who"], "t0": s["t0"], "threads": s["threads"]},
+                    )
+            if (
+                any(f["kind"] == "stall" and f["t0"] + 0.5 < s["t0"] < f["t1"] - 3 for f in self.faults[s["who"]])
+                and role == "archive"
+            ):
+                self.check(
+                    "P113",
+                    "state" in s and s["polled"] - s["t0"] < 3,
+                    "an archive whose disk has stalled does not answer `status`",
+                    s,
+                )
+            if "state" not in s or s["code"] is None:
+                continue
+            self.check(
+                "P100 P108",
+                (s["code"] == 3) == bool(alerts or s["state"] == "stopped"),
+                "the exit code and the alerts disagree",
+                s,
+            )
+            if (
+                role == "gateway"
+                or s["state"] == "stopped"
+                or s["offline"]
+                or self.struck(s["who"], s["t0"] - 31, s["polled"], ("clock", "partition", "busy"))
+                or s["state"] == "removed"
+                or (s["who"] == "a7" and s["t0"] < self.starts["a7"][0]["t0"] + 31)
+            ):
+                continue
+            long = [f for f in outages if f.get("from", f["t0"]) + 30 < s["t0"] and s["polled"] < f["t1"]]
+            dark = {f["who"] for f in long if f["kind"] == "cut" or f["who"] not in stand_ins}
+            for name in dark - {f["who"] for f in self.of["fault"] if f["kind"] == "retired"}:
+                self.check(
+                    "P17 B12",
+                    name not in s["live"] and "holders_dark" in alerts,
+                    "a dark archive is not reported within 30 s",
+                    s,
+                    dark=name,
+                )
+            if len(long) >= 5 and len(s["live"]) < 3:
+                self.check("P18 B12", "below_three" in alerts, "objects are below three, and that is not reported", s)
+
+    def causes(self):
+        """What keeps data back must show as an alert, on the machine and on the archives."""
+        shown = lambda who, code: any(
+            alert["code"] in code for s in self.of["status"] if s["who"] in who for alert in s.get("alerts", [])
+        )
+        archives, healing = (
+            [who for who, role in self.roles.items() if role == "archive"],
+            self.phases.get("healing", 0),
+        )
+        for who, code, ids in [
+            ("budget", ["budget_spent"], "P10"),
+            ("allowed", ["batch_refused", "over_allowance"], "P11"),
+        ]:
+            waiting = [
+                s
+                for s in self.of["status"]
+                if s["who"] == who
+                and s["t1"] < healing
+                and s.get("state") == "ready"
+                and s["objects"]["unreplicated"] > 40
+            ]
+            if waiting and not self.struck(who, 0, healing, ("clock", "pause")):
+                self.check(f"{ids} P98", shown([who], code), "data is kept back, and no alert says so", waiting[-1])
+                self.check(
+                    "P99",
+                    shown(archives, [f"gateway_{each}" for each in code]),
+                    "a gateway's alert never shows on an archive",
+                    waiting[-1],
+                )
+        self.seen["P104"] += shown(["twin", "twin-copy"], ["cloned"])
+        self.seen["P28"] += shown(["a5"], ["cold_store_down"])
+
+    def convergence(self):
+        for calm in self.of["calm"]:
+            last = {s["who"]: s for s in self.of["status"] if calm["t0"] <= s["t0"] <= calm["t1"]}
+            if silent := [who for who in calm["who"] if "roster" not in last.get(who, {})]:
+                return self.check("P26", False, "a node does not answer in a healed mesh", calm, silent=silent)
+            for part, ids in (("roster", "B5 P21 P86 P76" + " B9" * ("heir" in self.roles)), ("objects", "B4 P21")):
+                common = Counter(s[part]["digest"] for s in last.values()).most_common(1)[0][0]
+                for s in last.values():
+                    self.check(
+                        ids, s[part]["digest"] == common, f"the digests of {part} differ ({calm['occasion']})", s
+                    )
+            for s in last.values():
+                self.check(
+                    "P26 P6",
+                    s["state"] in ("ready", "stopped") and not s["objects"]["unreplicated"],
+                    "a node never catches up, or never sends",
+                    s,
+                )
+                if s["roster"]["removed"] and self.roles[s["who"]] != "gateway":
+                    self.check("P92", not s["access"]["to_rewrap"], "the rewrap never ends", s)
+                if calm["occasion"] != "healed" and s["state"] != "stopped":
+                    s["alerts"] = [
+                        alert for alert in s["alerts"] if "list of pins is damaged" not in alert.get("message", "")
+                    ]  # That one is true.
+                    self.check(
+                        "P20 P99",
+                        not s["alerts"],
+                        "an alert stands in a healed mesh: " + " ".join(alert["code"] for alert in s["alerts"]),
+                        s,
+                    )
+        for members, rival in product(self.of["members"], self.of["rival"]):
+            has_both = rival["admitted"] in members["present"] and rival["removed"] not in members["present"]
+            self.check("P76 P86 B9", has_both, "what an admin did beside another has no effect", members, rival=rival)
+        for event in self.of[
+            "crash"
+        ]:  # `run` refuses a folder for which a command is standing in, and is then started again.
+            self.check(
+                "P26" if event["code"] == 1 else "P26 P97",
+                "is in use by another" in event["said"][-200:],
+                "a process ended by itself, or would not end",
+                event,
+            )
+        self.seen.update(
+            {
+                "P26": len(self.of["start"]),
+                "P97": sum(
+                    f["kind"] in ("rot", "any-rot", "bad-sector", "card-rot", "hollow", "catalog")
+                    for f in self.of["fault"]
+                ),
+            }
+        )
+
+    def messages(self):
+        if "final" not in self.phases:
+            return
+        by_id, standing, told = defaultdict(list), set(), set()
+        is_sound = not any("back_to" in f for f in self.faults["a0"])
+        for event in self.of["message"]:
+            by_id[event["message"]["id"]].append(event)
+        for attempts in by_id.values():
+            message = attempts[0]["message"]
+            self.check(
+                "P102",
+                all(each["message"] == message for each in attempts) and (attempts[-1]["taken"] or not is_sound),
+                "a message changed, or was dropped",
+                attempts[0],
+            )
+            if message and attempts[-1]["taken"]:
+                standing |= {(a["code"], name) for a in message["began"] for name in a["names"] or [""]}
+                standing -= {(a["code"], name) for a in message["ended"] for name in a["names"] or [""]}
+                told |= {a["code"] for a in message["began"]}
+        polls = [s for s in self.of["status"] if s["who"] == "a0" and s.get("state") == "ready"]
+        for first in polls:
+            later = [s for s in polls if first["t0"] <= s["t0"] <= first["t0"] + 15]
+            if (
+                later[-1]["t0"] > first["t0"] + 12
+                and len(later) > 6
+                and not self.struck("a0", first["t0"], first["t0"] + 15, ())
+            ):
+                for alert in first["alerts"]:
+                    if all(alert in s["alerts"] for s in later) and alert["code"] != "notify_failed":
+                        self.check(
+                            "P101",
+                            alert["code"] in told,
+                            "an alert stood, and was never told",
+                            first,
+                            code=alert["code"],
+                        )
+
+    def run(self):
+        for check in (
+            self.reads,
+            self.folders,
+            self.listings,
+            self.warnings,
+            self.saves,
+            self.keeps,
+            self.secrets,
+            self.alarms,
+            self.causes,
+            self.convergence,
+            self.messages,
+        ):
+            check()
+        return self
+
+
+def load(path):
+    return [json.loads(line) for line in (gzip.open if str(path).endswith(".gz") else open)(path, "rt")]
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", nargs="+")
+    parser.add_argument("--show", type=int, default=1, help="how many breaches of each kind to print in full")
+    parser.add_argument("--width", type=int, default=1500)
+
+    parser.add_argument("--tally", help="write the count of observations and breaches for each promise to this file")
+    options = parser.parse_args()
+
+    seen, broken, is_whole = Counter(), defaultdict(Counter), True
+    for path in options.records:
+        judge, kinds = Judge(load(path)).run(), defaultdict(list)
+        seen += judge.seen
+        is_whole &= "done" in judge.phases and not judge.of["harness"]
+        print(
+            f"== {path}: {len(judge.of['write'])} writes, "
+            f"{len(judge.of['read'] + judge.of['list'] + judge.of['folder'])} reads, {len(judge.of['fault'])} faults, "
+            f"{len(judge.breaches)} breaches"
+            + "; DID NOT FINISH" * ("done" not in judge.phases)
+            + f"; {len(judge.of['harness'])} errors of the recorder" * bool(judge.of["harness"])
+        )
+        for ids, what, event in judge.breaches:
+            kinds[what, f"({event['way']} {event['k']})" if "way" in event else ""].append((ids, event))
+            for id in ids.split():
+                broken[id][judge.of["mesh"][0]["seed"]] += 1
+        for (what, way), breaches in kinds.items():
+            print(
+                f"  {len(breaches)} x {what} {way} "
+                f"[{' '.join(sorted({id for ids, _ in breaches for id in ids.split()}))}] on "
+                f"{' '.join(sorted({str(e.get('who')) for _, e in breaches}))}"
+            )
+            for _, event in breaches[: options.show]:
+                print("     ", json.dumps(event)[: options.width])
+    if options.tally:
+        json.dump({"observations": seen, "breaches": broken}, open(options.tally, "w"), indent=1, sort_keys=True)
+    sys.exit(bool(broken) or not is_whole)

@@ -1,0 +1,916 @@
+"""Plays one seed on a mesh of real processes, and writes what happened as JSON lines, for judge.py."""
+
+import argparse
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, nullcontext, suppress
+from pathlib import Path
+
+from . import REPOSITORY
+from .clients import Clients
+from .content import MARK
+from .fleet import Fleet, Machine, Record, sh, spawn
+
+FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollow catalog bucket hook outage slow full
+    card-rot ambush any-rot stall glitch bad-sector nearly-full thin""".split()
+STORIES = "theft restate clone retract first-release retire refill rivals".split()
+ROTS = {"card-rot", "any-rot", "bad-sector"}
+
+
+def each(work, items):
+    with ThreadPoolExecutor(32) as pool:
+        return list(pool.map(work, list(items)))
+
+
+class Run:
+    def __init__(self, options, fleet):
+        self.options, self.fleet, self.record, self.do, self.m = (
+            options,
+            fleet,
+            fleet.record,
+            Clients(fleet),
+            fleet.machines,
+        )
+        self.dice, self.over, self.threads = random.Random(options.seed), threading.Event(), []
+        # Each seed leaves some things out, so that the rest meet more often.
+        drawn = {kind for kind in FAULTS + STORIES if self.dice.random() < 0.7} | {"kill"}
+        self.on = (set(options.only.split(",")) if options.only else drawn) - set(options.without.split(","))
+        self.on -= {"power"} if os.geteuid() else set()
+        self.on -= set() if os.environ.get("BLINDMESH_OLD") else {"first-release"}
+        self.most_down, self.is_split = self.dice.choice([2, 2, 2, 3]), False
+        self.on -= {"outage"} if "ambush" in self.on else set()
+
+    def build(self):
+        fleet, dice, power, host = self.fleet, self.dice, "power" in self.on, self.fleet.host
+        self.archives = []
+        for i in range(7):  # a0 sends messages, a4 keeps old seals for ever, a5 has a cold store, and a6 only dials.
+            config = {
+                "retire_after": "7d" if i == 4 else "4s",
+                "scrub_interval": "20s",
+                "audit_interval": "3s",
+                "uplink": "100mbit",
+            }
+            config |= {"listen": f"{host}:{7410 + i}"} if i < 6 else {}
+            config |= {
+                0: {"notify": f"{fleet.outside.url}/hook", "notify_after": "3s"},
+                5: {"cold_store": "s3://cold/archives", "hot_bytes": "0B"},
+            }.get(i, {})
+            self.archives.append(Machine(fleet, f"a{i}", "archive", own_disk=power, **config))
+            fleet.links.owners[7410 + i] = f"a{i}"
+        self.m["a5"].env |= {
+            "AWS_ACCESS_KEY_ID": "a",
+            "AWS_SECRET_ACCESS_KEY": "b",
+            "AWS_REGION": "x",
+            "AWS_ENDPOINT": fleet.outside.url,
+            "AWS_ALLOW_HTTP": "true",
+        }
+        self.losers = dice.sample(self.archives, 2)
+        ada, ben, cara, dan = (
+            Machine(fleet, "ada", "analyst", own_disk=power, s3=f"{host}:7430"),
+            Machine(fleet, "ben", "analyst", runs=False),
+            Machine(fleet, "cara", "analyst", own_disk=power, s3=f"{host}:7431"),
+            Machine(fleet, "dan", "analyst", runs=False),
+        )
+        watch = lambda name, **more: {
+            "watch": str(fleet.root / f"{name}.logger"),
+            "watch_interval": "200ms",
+            "watch_gather_for": f"{dice.choice([0, 2, 60])}s",
+            **more,
+        }
+        kinds = {
+            "plain": {},
+            "large": {"disk_budget": "2MB"},
+            "bucket": {"s3": f"{host}:7432"},
+            "courier": {},
+            "twin": {},
+            "elder": {},
+            "stolen": {},
+            "late": {},
+            "budget": {"monthly_budget": "400kB", "disk_budget": "50kB"},
+            "allowed": {},
+            "logger1": watch("logger1"),
+            "logger2": watch("logger2", disk_budget="50kB"),
+            "deleter": watch("deleter", watch_delete=True, watch_finished_after="3s"),
+        } | {f"more{i}": {} for i in range(self.options.gateways - 13)}
+        gateways = [
+            Machine(fleet, name, "gateway", own_disk=power and "more" not in name, **config)
+            for name, config in kinds.items()
+        ]
+        self.m["logger2"].config["watch"] = str(self.m["logger2"].dir.with_name("logger"))  # On the gateway's own card.
+        for name in ("logger1", "logger2", "deleter"):
+            os.mkdir(self.m[name].config["watch"])
+        self.record.add(
+            "mesh",
+            seed=self.options.seed,
+            on=sorted(self.on),
+            roles={m.name: m.role for m in self.m.values()},
+            losers=[m.name for m in self.losers],
+        )
+        self.m["elder"].program = os.environ["BLINDMESH_OLD"] if "first-release" in self.on else fleet.program
+        self.phrase = ada.call("init", "--json", "--name", "ada", must=True).lines()[0]["recovery_phrase"]
+        (fleet.root / "phrase").write_text(self.phrase)
+        ada.configure()
+        fleet.enrol(ada, self.archives)
+        each(Machine.start, self.archives)
+        ada.start()
+        fleet.enrol(ada, [ben], "--admin")
+        fleet.enrol(ada, [cara, dan])
+        fleet.enrol(ada, gateways)
+        if "rivals" in self.on:
+            fleet.enrol(ada, [Machine(fleet, f"spare-{name}", "gateway", runs=False) for name in ("ada", "ben")])
+            del self.m["spare-ada"], self.m["spare-ben"]  # They are only there to be removed.
+        ada.call("allow", "100kB", "allowed", must=True)
+        for name in ("courier", "late"):  # These have no link until the end.
+            fleet.links.cut(name, {name}, None, "reset")
+        each(Machine.start, [cara, *gateways])
+        each(lambda m: m.call("sync", "--timeout", "60s", must=True), [ada, ben, cara, dan])
+        self.do.put(self.m["plain"], dice, wait=True)
+        dan.call("ls")
+        each(self.do.s3, [ada, cara, self.m["bucket"]])
+        dan.copy_to(fleet.root / "loot")
+
+    def guarded(self, work, *arguments):
+        try:
+            work(*arguments)
+        except Exception:
+            self.record.add("harness", error=traceback.format_exc()[-1500:])
+
+    def client(self, name, pause, *steps):
+        def loop(dice):
+            while not self.over.wait(dice.expovariate(self.options.pace / pause)) and name not in self.retired:
+                self.guarded(dice.choice(steps), self.m[name], dice)
+
+        self.threads.append(spawn(loop, random.Random(f"{self.options.seed} {name} {len(self.threads)}")))
+
+    def writer(self, name, step=None, pause=0.5):
+        self.client(name, pause, step or self.do.put)
+        if name not in ("courier", "late", "ben"):
+            self.client(name, 3, self.do.sync)
+
+    def load(self):
+        do, self.retired = self.do, set()
+        for name in [
+            "plain",
+            "twin",
+            "elder",
+            "stolen",
+            "budget",
+            "allowed",
+            *(name for name in self.m if "more" in name),
+        ]:
+            self.writer(name)
+        for name in ("courier", "late"):
+            self.writer(name, lambda m, dice: do.put(m, dice, wait=False), 0.8)
+        self.writer("large", lambda m, dice: do.put(m, dice, large=True))
+        self.writer("bucket", do.s3_put)
+        self.writer("deleter", do.short_file)
+        self.writer("logger1", do.logger(self.m["logger1"]), 0.15)
+        self.writer("logger2", do.logger(self.m["logger2"]), 0.4)
+        self.writer("ada", pause=1)
+        self.writer("cara", do.s3_put, 1)
+        self.writer("ben", pause=3)
+        self.client("courier", 3, do.courier)
+        for name in ("ada", "cara"):
+            self.client(name, 0.1, do.get)
+            self.client(name, 0.1, do.s3_read)
+            self.client(name, 0.5, do.python, do.ls)
+            self.client(name, 0.6, do.mirror)
+        self.client("ben", 0.4, do.get, do.get, do.get, do.ls, do.mirror, do.python)
+        self.client("cara", 8, self.train)
+        for m in self.losers:
+            self.client(m.name, 5, do.refill)
+        if "retract" in self.on:
+            self.client("ada", 2, do.retract)
+        for m in list(self.m.values()):
+            if m.runs:
+                self.client(m.name, 3 if m.role == "gateway" else 1.5, do.status)
+
+    def train(self, m, dice):
+        with self.fault(m, "train"):
+            self.do.train(m, dice, dice.choice(["plain/", "logger1/", "twin/", "courier/"]))
+
+    @contextmanager
+    def fault(self, m, kind, **facts):
+        with m.trouble:
+            t0 = self.record.now()
+            try:
+                yield facts
+            finally:
+                self.record.add("fault", who=m.name, kind=kind, t0=t0, **facts)
+
+    def strike(self, m, kind, seconds, dice):
+        with self.fault(m, kind) as facts:
+            if kind in ("kill", "restart"):
+                m.stop(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
+                facts["from"] = self.record.now()
+                time.sleep(seconds)
+                m.start()
+            elif kind == "pause":
+                m.send(signal.SIGSTOP)
+                time.sleep(seconds)
+                m.send(signal.SIGCONT)
+            elif kind in ("cut", "partition"):
+                others = (
+                    None if kind == "cut" else {a.name for a in dice.sample(self.archives, dice.choice([1, 2, 2, 4]))}
+                )
+                facts |= {"how": dice.choice(["reset", "hang"]), "others": others and sorted(others)}
+                self.fleet.links.cut((m.name, kind), {m.name}, others, facts["how"])
+                time.sleep(seconds)
+                self.fleet.links.cuts.pop((m.name, kind))
+            elif kind == "clock":
+                facts["by"] = dice.choice(
+                    [300, -300, 2 * 86400, -2 * 86400, 40 * 86400, 3650 * 86400, 3600 - int(time.time())]
+                )
+                with m.shimmed(facts, clock_offset_s=facts["by"]):
+                    time.sleep(2 * seconds)
+            elif kind == "glitch":  # No read of its data works, and then all do again. Nothing is damaged.
+                with m.shimmed(facts, is_glitching=1):
+                    time.sleep(0.2 + seconds / 3)
+            elif kind == "bad-sector":
+                self.bad_sector(m, 2 + 2 * seconds, dice, facts)
+            elif kind == "nearly-full":
+                facts["room"] = dice.choice([64 << 10, 2 << 20, 17 << 20, 20 << 20])
+                with m.full(facts["room"]):
+                    time.sleep(5 + seconds)
+            elif kind == "thin":
+                with self.slowed(m, dice.choice([32e3, 64e3]), dice.choice([0.05, 0.3])):
+                    time.sleep(8 + 2 * seconds)
+            elif kind == "full":
+                with m.full():
+                    time.sleep(seconds / 2)
+                    if dice.random() < 0.4:
+                        m.stop()
+                        m.start()
+                    time.sleep(seconds / 2)
+            elif kind == "stall":
+                sh("fsfreeze", "-f", m.home)
+                time.sleep(seconds)
+                sh("fsfreeze", "-u", m.home)
+            elif kind == "card-rot":
+                for path in sorted((m.dir / "data/outbox").glob("0*"))[-2:]:
+                    spoil(path, dice, dice.random() < 0.2)
+            elif (
+                kind == "any-rot"
+            ):  # One sector or a few bits, of any one file, under a node that is running or is not.
+                with m.switched_off() if (is_stopped := dice.random() < 0.5) else nullcontext():
+                    path = any_file(dice, *m.dir.glob("data/**/*"), *m.dir.glob("monitor/*"))
+                    facts |= {"file": str(path.relative_to(m.dir)), "stopped": is_stopped, "zeros": dice.random() < 0.5}
+                    facts["where"] = spoil(path, dice, facts["zeros"], is_sector=True)
+            elif kind in ("rot", "hollow"):  # Under the running node, which goes on claiming what it cannot serve.
+                places = ["segments", "large"] + ["keys"] * (kind == "rot")
+                for path in sorted(path for place in places for path in (m.dir / "data" / place).glob("*")):
+                    if dice.random() < 0.5:
+                        spoil(path, dice, kind == "hollow")
+                for key in list(self.fleet.outside.objects) if m.name == "a5" else []:
+                    if not key.endswith("blindmesh") and dice.random() < 0.2:
+                        del self.fleet.outside.objects[key]
+            else:
+                with m.switched_off():
+                    facts["at"] = self.record.now()
+                    self.change_disk(m, kind, dice, facts)
+                    if m.name == "logger2":
+                        m.look_again()
+                    time.sleep(seconds / 3)
+
+    def bad_sector(self, m, seconds, dice, facts):
+        """One sector of any file cannot be read until it is overwritten. In the end the disk gives zeros for it."""
+        with suppress(FileNotFoundError, IndexError):
+            path = any_file(dice, *m.dir.glob("data/**/*"))
+            with open(path, "r+b", buffering=0) as file:  # While it is open, no other file can get its inode.
+                about = os.fstat(file.fileno())
+                at = dice.choice([0, dice.randrange(about.st_size + 1) // 4096 * 4096])
+                facts |= {"file": str(path.relative_to(m.dir)), "where": at}
+                os.pwrite(file.fileno(), bytes(min(4096, about.st_size - at)), at)
+                with m.shimmed(facts, bad_inode=about.st_ino, bad_offset=at):
+                    time.sleep(seconds)
+
+    @contextmanager
+    def slowed(self, m, rate, delay):
+        slow = self.fleet.links.slow
+        before, slow[m.name] = slow.get(m.name), (rate, delay)
+        yield
+        slow.pop(m.name, None)
+        if before:
+            slow[m.name] = before
+
+    def change_disk(self, m, kind, dice, facts):
+        image, logger = self.fleet.root / f"{m.name}.image", m.home / "logger"
+        if kind == "power":
+            m.cut_power()
+        elif kind == "wipe":
+            shutil.rmtree(m.dir / "data", ignore_errors=True)
+            m.image, facts["back_to"] = None, 0
+        elif kind == "rollback" and m.image is None:  # The first time, it only takes the image.
+            m.copy_to(image)
+            if logger.exists():
+                sh("cp", "-a", logger, image)
+            m.image, facts["imaged"] = facts["at"], True
+        elif kind == "rollback":
+            shutil.rmtree(m.dir)
+            sh("cp", "-a", image, m.dir)
+            m.configure()
+            if logger.exists():
+                shutil.rmtree(logger)
+                os.rename(m.dir / "logger", logger)
+            facts["back_to"], m.image = m.image, dice.choice([m.image, None])
+        elif kind == "catalog" and dice.random() < 0.5:  # A page's count of its rows, which no checksum covers.
+            path = m.dir / "data/catalog/catalog.sqlite"
+            if path.exists():
+                with closing(sqlite3.connect(path)) as catalog:
+                    catalog.execute("pragma wal_checkpoint(truncate)")
+                data = bytearray(path.read_bytes())
+                step = int.from_bytes(data[16:18], "big")
+                at = dice.choice(
+                    [at for at in range(step, len(data), step) if data[at] in (10, 13) and data[at + 4] > 1] or [step]
+                )
+                data[at + 4] &= data[at + 4] - 1
+                path.write_bytes(data)
+                facts.update(page=at // step)
+        elif kind == "catalog":
+            for path in sorted((m.dir / "data/catalog").glob("*")):
+                facts.setdefault("spoilt", []).append([path.name, spoil(path, dice, False)])
+
+    def faults(self):
+        dice, started = self.dice, []
+        common = [
+            "kill",
+            "kill",
+            "restart",
+            "pause",
+            "cut",
+            "partition",
+            "power",
+            "power",
+            "clock",
+            "full",
+            "stall",
+            "glitch",
+            "glitch",
+            "nearly-full",
+        ]
+        while not self.over.wait(dice.expovariate(1 / self.options.fault_every)):
+            m = dice.choice(
+                dice.choice(
+                    [self.archives, self.archives, self.losers, [self.m["ada"], self.m["ben"], self.m["cara"]]]
+                    + 3 * [self.gateways()]
+                )
+            )
+            kinds = (
+                common
+                + {
+                    "archive": ["wipe", "rollback", "rollback", "rollback", "rot", "hollow"] * (m in self.losers),
+                    "analyst": ["wipe", "rollback", "rollback", "catalog", "thin", "thin", "thin"],
+                    "gateway": ["wipe", "rollback", "rollback", "rollback"] * (m.station not in ("stolen", "late"))
+                    + ["card-rot"] * (m.name in ("more0", "courier", "large", "logger1", "budget")),
+                }[m.role]
+            )
+            kinds += ["any-rot", "any-rot", "any-rot", "bad-sector", "bad-sector"] * (
+                m in self.losers or m.role != "archive" and m.station not in ("stolen", "elder")
+            )
+            barred = set() if m.disk else {"power", "full", "nearly-full", "stall"}
+            barred |= {"full", "nearly-full"} if m.name == "logger2" else set()
+            barred |= {"glitch"} if m.program != self.fleet.program else set()  # The first release is not on trial.
+            kind = dice.choice([kind for kind in kinds if kind in self.on - barred])
+            seconds = dice.choice([0, 0.3, 1, 3, 6, 10])
+            is_too_many = m.role == "archive" and sum(a.trouble.locked() for a in self.archives) >= self.most_down * (
+                not self.is_split
+            )
+            if not m.trouble.locked() and not is_too_many:
+                started.append(spawn(self.guarded, self.strike, m, kind, seconds, random.Random(dice.random())))
+        for thread in started:
+            thread.join()
+
+    def gateways(self):
+        return [m for m in list(self.m.values()) if m.role == "gateway" and m.process and m.name not in self.retired]
+
+    def later(self, share, work, needs=None):
+        def wait():
+            time.sleep(share * self.options.seconds)
+            self.guarded(work, random.Random(f"{self.options.seed} {work.__name__}"))
+
+        if needs is None or needs in self.on:
+            self.threads.append(spawn(wait))
+            return self.threads[-1]
+
+    def admin(self, who, what, *words):
+        """Tries until the command succeeds, since its laptop is struck too."""
+        for _ in range(20):
+            answer = self.m[who].call(*words)
+            self.record.add("admin", who=who, what=what, **answer.facts)
+            if answer.code == 0:
+                return answer
+            time.sleep(1)
+
+    def theft(self, dice):
+        """A laptop is stolen, and then a gateway, whose thief writes on. Another admin admits two gateways "
+        "meanwhile."""
+        self.admin("ada", "remove dan", "remove", "dan", "--yes")
+        stolen, ada, ben = self.m["stolen"], self.m["ada"], self.m["ben"]
+        self.retired.add("stolen")
+        time.sleep(9)
+        honest = next(filter(None, (self.do.put(stolen, dice, wait=True) for _ in range(30))))
+        forged = [self.do.put(stolen, dice, wait=True, name=f"{MARK}-same-{i % 2}") for i in range(3)]
+        self.forged = [id[:16] for id in forged if id]
+        new = [Machine(self.fleet, f"new{i}", "gateway") for i in range(2)]
+        with self.fault(ada, "busy"), self.fault(ben, "busy"):
+            admitting = spawn(self.guarded, self.fleet.enrol, ben, new[:2])
+            t0, answer = (
+                self.record.now(),
+                self.admin("ada", "remove stolen", "remove", "--json", "stolen", "--trust-through", honest, "--yes"),
+            )
+            self.record.add(
+                "hide",
+                who="ada",
+                way="remove",
+                after=honest[:16],
+                ids=self.forged,
+                undo=False,
+                t0=t0,
+                code=answer and 0,
+                synced=bool(answer) and answer.lines()[0].get("synced", False),
+            )
+            new.append(Machine(self.fleet, "heir", "gateway", station="stolen"))
+            self.fleet.enrol(ada, new[2:], "--replaces", "stolen")
+            admitting.join()
+            self.do.sync(ada, seconds=20)
+            self.do.sync(ben, seconds=20)
+        self.record.add("mesh", roles={m.name: m.role for m in new})
+        for m in new:
+            m.start()
+            self.writer(m.name)
+
+    def restate(self, dice):
+        with self.fault(self.m["ben"], "busy"):
+            self.admin(
+                "ben",
+                "restate",
+                "recover",
+                "restate",
+                "--phrase-file",
+                self.fleet.root / "phrase",
+                "--without",
+                "dan",
+                "--yes",
+            )
+
+    def retire(self, dice):
+        """One of the two archives that may lose their disks is replaced, as the handbook says."""
+        old, ben = next((m for m in self.losers if m.name not in ("a0", "a4", "a5")), None), self.m["ben"]
+        if old:
+            new = Machine(
+                self.fleet,
+                "a7",
+                "archive",
+                own_disk=bool(old.disk),
+                retire_after="4s",
+                uplink="100mbit",
+                listen=f"{self.fleet.host}:7417",
+            )
+            self.fleet.links.owners[7417] = "a7"
+            self.record.add("mesh", roles={"a7": "archive"})
+            with self.fault(ben, "busy"):
+                self.fleet.enrol(ben, [new])
+            new.start()
+            self.do.sync(ben)
+            self.do.refill(new, dice)
+            self.client("a7", 1.5, self.do.status)
+            while not self.over.is_set():
+                if (answer := ben.call("remove", old.name, "--yes")).code == 0:
+                    break
+                self.record.add("admin", who="ben", what="retire", **answer.facts)
+                time.sleep(2)
+            else:
+                answer = self.admin("ben", "retire", "remove", old.name, "--yes", "--force")
+            self.retired.add(old.name)
+            self.archives, self.losers = (
+                [new if m is old else m for m in self.archives],
+                [m for m in self.losers if m is not old],
+            )
+            with self.fault(old, "retired"):
+                old.runs = False
+                old.stop()
+
+    def refill(self, dice):
+        """An archive loses its disk, and is paused, cut off or killed while it refills over a thin line."""
+        while not self.over.wait(dice.uniform(5, 20)):
+            m = dice.choice(self.losers)
+            with self.slowed(m, dice.choice([100e3, 300e3]), 0.02):
+                self.strike(m, "wipe", 0, dice)
+                time.sleep(dice.uniform(0.3, 3))
+                self.strike(m, dice.choice(["pause", "cut", "kill"]), dice.choice([1, 3, 12]), dice)
+                self.do.refill(m, dice)
+
+    def rivals(self, dice):
+        """With no network, each admin removes a gateway and admits another, whose ticket takes that to the archives."""
+        admins = ada, ben = self.m["ada"], self.m["ben"]
+
+        def act(admin):
+            removed, new = f"spare-{admin.name}", Machine(self.fleet, f"pick-{admin.name}", "gateway")
+            self.record.add("mesh", roles={new.name: new.role})
+            assert self.admin(admin.name, f"remove {removed}", "remove", removed, "--trust-nothing", "--yes")
+            self.fleet.enrol(admin, [new])
+            self.record.add("rival", who=admin.name, removed=removed, admitted=new.name)
+            new.start()
+            self.writer(new.name)
+
+        with self.fault(ada, "cut"), self.fault(ben, "cut"):
+            self.fleet.links.cut("rivals", {"ada", "ben"}, None, "reset")
+            try:
+                each(act, admins)
+                time.sleep(dice.uniform(2, 12))
+            finally:
+                self.fleet.links.cuts.pop("rivals")
+            each(lambda admin: self.do.sync(admin, seconds=20), admins)
+
+    def clone(self, dice):
+        twin, copy = self.m["twin"], Machine(self.fleet, "twin-copy", "gateway", station="twin")
+        with self.fault(twin, "clone"), twin.switched_off():
+            twin.copy_to(copy.dir)
+            copy.configure()
+        self.record.add("mesh", roles={copy.name: copy.role})
+        copy.start()
+        self.writer(copy.name)
+        self.client(copy.name, 3, self.do.status)
+
+    def upgrade(self, dice):
+        elder = self.m["elder"]
+        with self.fault(elder, "upgrade"), elder.switched_off(dice.choice([signal.SIGKILL, signal.SIGTERM])):
+            elder.program, elder.image = self.fleet.program, None
+
+    def outage(self, dice):
+        """Long enough for the 30 s alarm."""
+        each(
+            lambda m: self.strike(m, dice.choice(["kill", "pause", "cut"]), 38, dice),
+            dice.sample(self.archives, dice.choice([1, 2, 3, 5, 5])),
+        )
+
+    def ambush(self, dice):
+        """Three archives and some gateways are split off, so that writes have just three copies. Those three are "
+        "struck as the split ends."""
+        while not self.over.wait(dice.uniform(2, 12)):
+            trio = dice.sample(
+                [*self.losers, *dice.sample([a for a in self.archives if a not in self.losers], 3 - len(self.losers))],
+                3,
+            )
+            side, t0 = {m.name for m in trio + dice.sample(self.gateways(), 7)}, self.record.now()
+            self.fleet.links.cut("ambush", side, None, dice.choice(["reset", "reset", "hang"]))
+            self.is_split = True
+            time.sleep(dice.uniform(4, 9))
+            while any(a.trouble.locked() for a in self.archives):
+                time.sleep(0.1)
+            mild = [
+                kind
+                for kind in ("kill", "power", "wipe", "rollback")
+                if kind in self.on and (trio[0] in self.losers or kind in ("kill", "power"))
+            ]
+            blows = [(trio[0], dice.choice(mild), 0)] + [
+                (m, dice.choice(["kill", "pause", "cut"]), 9) for m in trio[1:]
+            ]
+            striking = [spawn(self.guarded, self.strike, *blow, random.Random(dice.random())) for blow in blows]
+            if dice.random() < 0.6:  # The gateways go out of reach too, so they cannot send anything again.
+                self.fleet.links.cut("ambushed", side - {m.name for m in trio}, None, "reset")
+            time.sleep(0.5)
+            self.fleet.links.cuts.pop("ambush")
+            self.record.add("fault", who="mesh", kind="split", side=sorted(side), t0=t0)
+            for thread in striking:
+                thread.join()
+            self.is_split = False
+            self.fleet.links.cuts.pop("ambushed", None)
+
+    def outside_down(self, what):
+        def down(dice):
+            t0 = self.record.now()
+            self.fleet.outside.down.add(what)
+            time.sleep(dice.uniform(5, 25))
+            self.fleet.outside.down.discard(what)
+            self.record.add("fault", who="a5" if what == "bucket" else "hook", kind=what, t0=t0)
+
+        return down
+
+    def play(self):
+        self.record.add("phase", phase="faults")
+        for m in self.m.values() if "slow" in self.on else []:
+            if self.dice.random() < (0.7 if m.role == "gateway" else 0.3):
+                rates = [30e3, 100e3] if m.role == "gateway" and m.name not in ("large", "bucket") else [1e6, 3e6]
+                self.fleet.links.slow[m.name] = (
+                    self.dice.choice(rates),
+                    self.dice.choice([0, 0.02, 0.06] + [0.15] * (m.role == "gateway")),
+                )
+        self.load()
+        luck = self.dice.uniform
+        self.later(luck(0.1, 0.4), self.theft, "theft")
+        self.later(luck(0.3, 0.9), self.restate, "restate")
+        self.later(luck(0.1, 0.5), self.clone, "clone")
+        self.later(luck(0.3, 0.8), self.upgrade, "first-release")
+        self.later(luck(0.1, 0.55), self.outage, "outage")
+        self.later(luck(0, 0.8), self.outside_down("bucket"), "bucket")
+        self.later(luck(0, 0.8), self.outside_down("hook"), "hook")
+        self.later(0, self.ambush, "ambush")
+        self.later(luck(0.1, 0.6), self.rivals, "rivals")
+        refilling = self.later(0, self.refill, "refill")
+        retiring = self.later(luck(0.1, 0.5), self.retire, "retire")
+        striking = spawn(self.faults)
+        time.sleep(self.options.seconds)
+        self.over.set()
+        striking.join()
+        for story in filter(None, [retiring, refilling]):
+            story.join()
+        while self.is_split:
+            time.sleep(0.1)
+        self.blackout()
+        for thread in self.threads:
+            thread.join()
+
+    def blackout(self):
+        """Every archive stops at once, with clients still at work, and its disk is read before it can mend itself."""
+        together = threading.Barrier(len(self.archives))
+
+        def black(m):
+            with self.fault(m, "blackout"):
+                together.wait()
+                t0 = self.record.now()
+                with m.switched_off():
+                    if m.disk:
+                        m.cut_power()
+                    self.examine(m, "blackout", t0)
+                    together.wait()
+
+        each(black, self.archives)
+
+    @contextmanager
+    def whole_folder(self, m):
+        """An archive's folder, with what is in its bucket put back, as FORMAT.md says."""
+        if m.name != "a5":
+            yield m.dir
+            return
+        m.copy_to(copy := self.fleet.root / "a5.whole")
+        for stub in copy.glob("data/cold-*/*"):
+            kind = stub.parent.name.removeprefix("cold-")
+            for key, data in list(self.fleet.outside.objects.items()):
+                if key.endswith(f"/{kind}/{stub.name}") and not (path := copy / "data" / kind / stub.name).exists():
+                    path.parent.mkdir(exist_ok=True)
+                    path.write_bytes(data)
+        yield copy
+        shutil.rmtree(copy)
+
+    def examine(self, m, occasion, t0):
+        with self.whole_folder(m) as folder:
+            found = subprocess.run(
+                [sys.executable, "-m", "testing.recorded.disks", folder, self.phrase, self.fleet.root / "loot"],
+                capture_output=True,
+                cwd=REPOSITORY,
+            )
+            assert found.returncode == 0, found.stderr.decode()[-900:]
+            self.record.add("disk", who=m.name, occasion=occasion, t0=t0, **json.loads(found.stdout))
+
+    def search(self, m):
+        places = [self.fleet.root / f"{m.name}.log"] + [m.dir] * (m.role != "analyst")
+        found = subprocess.run(["grep", "-rlF", "-Dskip", MARK, *places], capture_output=True, text=True).stdout.split()
+        found += [
+            key for key, data in list(self.fleet.outside.objects.items()) if m.name == "a5" and MARK.encode() in data
+        ]
+        self.record.add("search", who=m.name, found=[path.removeprefix(str(self.fleet.root)) for path in found])
+
+    def await_calm(self, machines, seconds, occasion):
+        deadline = time.monotonic() + seconds
+        while True:
+            each(lambda m: self.do.sync(m, seconds=10), machines)
+            time.sleep(1)
+            t0, all_ = self.record.now(), each(self.do.status, machines)
+            pairs = [(m, s) for m, s in zip(machines, all_) if "roster" in s]
+            is_calm = (
+                len(pairs) == len(machines)
+                and len({(s["roster"]["digest"], s["objects"]["digest"]) for _, s in pairs}) == 1
+                and not any(
+                    s["objects"]["unreplicated"]
+                    or s["access"]["to_rewrap"]
+                    or m.name != "a4"
+                    and m.role == "archive"
+                    and s["access"]["to_erase"]
+                    for m, s in pairs
+                )
+                and len({s["objects"]["held"] for m, s in pairs if m.role == "archive"}) == 1
+                and (occasion == "healed" or not any(s["alerts"] for m, s in pairs if m.runs))
+            )
+            if is_calm or time.monotonic() > deadline:
+                return self.record.add(
+                    "calm", occasion=occasion, t0=t0, who=[m.name for m in machines], reached=is_calm
+                )
+            time.sleep(2)
+
+    def heal(self):
+        do, m, dice = self.do, self.m, self.dice
+        self.record.add("phase", phase="healing")
+        self.fleet.links.slow.clear()
+        self.admin("ada", "allow", "allow", "100GB", "allowed")
+        with self.fault(m["budget"], "budget raised"), m["budget"].switched_off(signal.SIGTERM):
+            m["budget"].configure(monthly_budget=None)
+        each(lambda a: do.sync(a, seconds=60), [m["ben"], m["ada"], *self.archives])
+        each(do.status, self.archives)
+        self.record.add("links")
+        self.fleet.links.cuts.clear()
+        time.sleep(5)
+        for loser in self.losers:  # Rot that no scrub has met yet.
+            self.record.add("verify", who=loser.name, **loser.call("verify", limit=180).facts)
+        members = [
+            each
+            for each in m.values()
+            if each.name != "dan"
+            and not (each.name == "stolen" and "heir" in m)
+            and (each.role != "archive" or each in self.archives)
+        ]
+        self.await_calm(members, 200, "healed")
+        if copy := m.get("twin-copy"):  # As the handbook says.
+            copy.stop()
+            members.remove(copy)
+            with self.fault(m["twin"], "restart"), m["twin"].switched_off(signal.SIGTERM):
+                pass
+        self.record.add("phase", phase="healed")
+        for laptop in ("ada", "ben", "cara"):
+            do.mirror(m[laptop], dice, "")
+        for machine in members:
+            codes = {alert["code"] for alert in do.status(machine).get("alerts", [])}
+            if codes & {"below_three", "saved_lost", "cloned"} or machine.role == "analyst" and ROTS & self.on:
+                self.record.add("note", who=machine.name, what="write-off", **machine.call("write-off").facts)
+        self.await_calm(members, 120, "written off")
+        for machine in members:
+            present = [line["name"] for line in machine.call("members", "--json").lines() if not line["removed"]]
+            self.record.add("members", who=machine.name, present=present)
+        self.record.add("links")
+
+    def read_all(self):
+        do, m, dice, root = self.do, self.m, self.dice, self.fleet.root
+        self.record.add("phase", phase="final")
+        self.fleet.enrol(m["ada"], [eve := Machine(self.fleet, "eve", "analyst")])  # Admitted after the erasure.
+        do.sync(m["ada"], seconds=60)
+        eve.start()
+        do.sync(eve, seconds=120)
+        time.sleep(3)
+        if ROTS & self.on:
+            eve.call("write-off")
+        for laptop in ("ada", "ben", "cara", "eve"):
+            do.ls(m[laptop], dice, "", "--objects")
+            do.ls(m[laptop], dice, "", "--versions")
+            do.mirror(m[laptop], dice, "", fresh=laptop == "eve")
+            shutil.rmtree(root / f"{laptop}.kept", ignore_errors=True)
+        for step in [do.s3_read] * 60 + [do.get] * 60 + [do.python] * 10:
+            step(m[dice.choice(["ada", "cara"])], dice)
+        self.train(m["cara"], dice)
+        if "heir" in m:
+            self.record.add("outcast", who="dan", **m["dan"].call("get", "--stale", do.saved[0][1]).facts)
+            self.record.add(
+                "outcast",
+                who="stolen",
+                **m["stolen"].call("put", "--wait", "--name", "x", "-", data=b"x", limit=4).facts,
+            )
+            answer = m["ada"].call("vouch", "--json", "stolen")
+            self.record.add(
+                "hide",
+                who="ada",
+                way="vouch",
+                ids=self.forged,
+                undo=True,
+                synced=answer.code == 0 and do.sync(m["ada"], seconds=20),
+                **answer.facts,
+            )
+            do.mirror(m["cara"], dice, "stolen/", fresh=True)
+        deleter = m["deleter"]
+        self.record.add(
+            "left", who="deleter", names=[f"deleter/{name}" for name in os.listdir(deleter.config["watch"])]
+        )
+        self.record.add("phase", phase="two dark")
+        for archive in dice.sample(self.archives, 2):
+            if dice.random() < 0.5:
+                archive.send(signal.SIGSTOP)
+            else:
+                archive.stop()
+        for _ in range(20):
+            do.get(dice.choice([m["ada"], m["cara"], eve, eve, m["ben"]]), dice)
+        self.record.add("phase", phase="stopped")
+        for machine in m.values():
+            machine.runs = False
+            machine.stop()
+        each(self.search, m.values())
+        each(lambda a: self.examine(a, "end", self.record.now()), self.archives)
+        source = dice.choice(self.archives)
+        for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=3)]:
+            source.copy_to(copy := root / "rescue")
+            paths = [
+                path
+                for place in ("segments", "segments", "large", "keys")
+                for path in sorted((copy / "data" / place).glob("*"))
+                if path.stat().st_size
+            ]
+            path = dice.choice(paths)
+            facts = {
+                "damage": damage,
+                "file": f"{path.parent.name}/{path.name}",
+                "is_newest": path == max(path.parent.glob("*")),
+            }
+            if damage in ("flip", "zeros"):
+                spoil(path, dice, damage == "zeros")
+            elif damage:
+                if damage == "short":
+                    os.truncate(path, dice.randrange(path.stat().st_size))
+                else:
+                    path.unlink()
+            answer = source.call(
+                "recover", "read", "--phrase-file", root / "phrase", "--from", copy, "-o", root / "rescued", limit=300
+            )
+            self.record.add(
+                "folder",
+                who=source.name,
+                way="recover read",
+                prefix="",
+                files=do.files_in(root / "rescued"),
+                **answer.facts,
+                **facts,
+            )
+            shutil.rmtree(root / "rescued", ignore_errors=True)
+            if (
+                source not in self.losers
+                and (damage != "gone" or "large" in facts["file"])
+                and "keys" not in facts["file"]
+            ):
+                was, source.dir = source.dir, copy
+                self.record.add("verify", who=source.name, **source.call("verify", limit=120).facts, **facts)
+                source.dir = was
+        self.record.add("phase", phase="done")
+
+
+def any_file(dice, *paths):
+    """Each kind of file is as likely as any other, however many there are of it."""
+    paths = [path for path in sorted(paths) if path.is_file() and not path.name.endswith("-shm")]
+    by_kind = {re.sub("[0-9a-f]{8,}", "N", str(path)): path for path in dice.sample(paths, len(paths))}
+    return dice.choice(sorted(by_kind.values()))
+
+
+def spoil(path, dice, with_zeros, is_sector=False):
+    """Flips a few bits, or zeroes a sector or a long stretch."""
+    with suppress(OSError, ValueError, IndexError), open(path, "r+b", buffering=0) as file:
+        size = os.fstat(file.fileno()).st_size
+        places = [dice.randrange(size) for _ in range(1 if with_zeros else 3)]
+        if with_zeros and is_sector:
+            return [at := places[0] // 4096 * 4096, os.pwrite(file.fileno(), bytes(min(4096, size - at)), at)]
+        for at in places:
+            os.pwrite(
+                file.fileno(),
+                bytes(dice.randrange(size - at) + 1)
+                if with_zeros
+                else bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << dice.randrange(8)]),
+                at,
+            )
+        return places
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("out", type=Path, help="the record; the nodes' logs go beside it")
+    parser.add_argument("--program", type=Path, default=Path("target/release/blindmesh"))
+    parser.add_argument("--seconds", type=float, default=90, help="of load and faults")
+    parser.add_argument("--gateways", type=int, default=14, help="at the start; 13 at least")
+    parser.add_argument("--fault-every", type=float, default=0.6, help="seconds, on average")
+    parser.add_argument("--pace", type=float, default=1, help="how fast the clients go")
+    parser.add_argument(
+        "--only", default="", help="these, and not those that the seed draws: " + ",".join(FAULTS + STORIES)
+    )
+    parser.add_argument("--without", default="")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    program = options.program.resolve(strict=True)
+    os.environ["PATH"] = f"{program.parent}:{os.environ['PATH']}"  # That is where the Python package looks.
+    fleet, code = Fleet(Path(tempfile.mkdtemp()), Record(options.out), program), 1
+    try:
+        run = Run(options, fleet)
+        run.build()
+        run.play()
+        run.heal()
+        run.read_all()
+        code = 0
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        with suppress(subprocess.CalledProcessError):
+            sh(
+                "tar",
+                "-czf",
+                options.out.with_suffix(".logs.tgz").absolute(),
+                "-C",
+                fleet.root,
+                *(path.name for path in fleet.root.glob("*.log")),
+            )
+        fleet.close()
+        os._exit(code)  # Clients may still be waiting.
