@@ -11,6 +11,7 @@ export PATH="$PWD/.venv/bin:$PATH"
 cores=$(nproc)
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 
+python3 -m testing.known --check
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings
 cargo clippy -p blindmesh --no-default-features --locked -- -D warnings
@@ -19,8 +20,8 @@ scripts/build-planted.py
 export BLINDMESH_PLANTED_IS_BUILT=1
 cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
 
-# The doctests, the driver for separate machines, the reader written from FORMAT.md, the wheel, the independent check of
-# the promises, and a few histories of every feature together, on the programs that were just built.
+# The doctests, the driver for separate machines, the reader written from FORMAT.md, the wheel, the checks of the
+# promises, a few histories of every feature together, and the known issues, on the programs that were just built.
 if [ $# = 0 ]; then
     cargo test --workspace --locked --doc
     export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
@@ -28,7 +29,9 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
     python3 -m unittest testing.promises.test_promises
-    BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}" \
-        python3 -m unittest testing.together.test_{oracle,coverage,histories}
+    python3 -m unittest testing.recorded.test_judge
+    first_release="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
+    BLINDMESH_OLD="$first_release" python3 -m unittest testing.together.test_{oracle,coverage,histories}
     scripts/test-first-release.sh
+    BLINDMESH_OLD="$first_release" python3 -m testing.known
 fi

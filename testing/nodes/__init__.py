@@ -1,1 +1,1 @@
-"""What `together` and `promises` share: running the program, cutting links, and things to save."""
+"""What `together`, `promises` and `known` share: running the program, cutting links, and things to save."""

@@ -1,0 +1,39 @@
+"""A thief with an admin's laptop admits hundreds of archives that never answer. An honest archive that is admitted
+later is the only one in a gateway's reach that knows of the laptop's removal. It queues with the thief's addresses,
+four to a sync. That breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs, whatever a
+thief signs or admits".
+
+Right: it hears within 25.
+"""
+
+from ..links import Firewall
+from ..mesh import Mesh, free_address, knows, out, syncs_until
+from ..outcome import FAULT, verdict
+
+THIEFS, PROMISED_SYNCS = 400 if FAULT else 4, 25
+
+with Mesh() as mesh:
+    (gauge,), (tom,), admin = mesh.usual(), mesh.enrol("analyst", ["tom"], "--admin"), mesh.admin
+    near, requests = mesh.archives, mesh.root / "thiefs"
+    with open(requests, "w") as file:
+        for name in (f"x{number}" for number in range(THIEFS)):
+            words = "request", "--role", "archive", "--name", name, "--address", free_address()
+            print(mesh.node(name).lines(*words)[0]["request"], file=file)
+    tom.call("admit", "--role", "archive", "--out", mesh.root / "ticket", requests)
+    syncs_until(tom, lambda: all(len(it.lines("members")) > THIEFS for it in near), "the admission does not spread")
+    syncs_until(gauge, lambda: len(gauge.lines("members")) > THIEFS, "the gateway does not hear of the thief's")
+    (far,) = mesh.enrol("archive", ["far"])
+    syncs_until(admin, lambda: all(knows(it, "far") for it in near), "the honest admission does not spread")
+
+    # The three that the gateway uses are parted from the new one, and from the admin.
+    Firewall(near).guard(*near)
+    Firewall([far]).guard(far, admin)
+    for archive in [*near, far]:
+        archive.restart()
+    gauge.start()
+    syncs_until(gauge, lambda: knows(gauge, "far"), "the gateway does not hear of the honest archive")
+    admin.call("remove", "tom", "--yes")
+    syncs_until(admin, lambda: "tom" in out(far), "the removal does not reach the new archive")
+    for _ in range(PROMISED_SYNCS):
+        gauge.call("sync")
+    verdict("tom" in out(gauge), f"the gateway has not heard after {PROMISED_SYNCS} syncs", is_race=True)

@@ -1,0 +1,67 @@
+"""How a script ends. The runner goes by the first word of the last line that it prints."""
+
+import os
+import sys
+import time
+
+# With `--control` a script leaves its fault out, and should find all well.
+FAULT = "--control" not in sys.argv
+# Only a set-up that has hung takes this long, however busy the machine.
+PATIENCE_S = 300
+
+
+def variant(flag):
+    """Whether this other form of the bug is wanted. The runner plays a script once more for each flag named so."""
+    return flag in sys.argv
+
+
+def verdict(is_right, why, is_race=False):
+    """A bug that `is_race` may fail to show, so a right answer does not prove that it is fixed."""
+    _end("BUG" if not is_right else "MISSED" if is_race else "RIGHT", why if not is_right else "all is well")
+
+
+def setup(holds, why):
+    if not holds:
+        _end("SETUP", why)
+
+
+def race(is_won, why):
+    """A step of the set-up that no amount of waiting can make sure of."""
+    if not is_won:
+        _end("MISSED", why)
+
+
+def skip_unless(holds, why):
+    """For what the host must offer, and no package can install."""
+    if not holds:
+        _end("SETUP" if os.environ.get("CI") == "true" else "SKIPPED", why)
+
+
+def within(seconds, condition):
+    """Whether the condition comes true in this time."""
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+def until(condition, why):
+    """Waits for a step of the set-up."""
+    setup(within(PATIENCE_S, condition), why)
+
+
+def said(run):
+    errors = run.stderr.decode()[:200]
+    return f"exit {run.returncode}, {len(run.stdout)} bytes ending {run.stdout[-40:]!r}, and the errors {errors!r}"
+
+
+def is_honest(run, right):
+    """A refusal or a warning is honest. Other bytes, with exit 0 and no word, are not."""
+    return bool(run.returncode or run.stderr or run.stdout == right)
+
+
+def _end(word, why):
+    print(f"{word}:", *str(why).split(), flush=True)
+    sys.exit({"BUG": 1, "SETUP": 2}.get(word, 0))
