@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
-use crate::limits::{MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE};
+use crate::limits::{
+    MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE,
+};
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role, first_release};
 
@@ -149,6 +151,16 @@ impl Graph {
     pub(crate) fn lists(&self, restatement: Index, machine: MachineId) -> bool {
         matches!(self.record(restatement).deed(), Deed::Restate { seats, .. }
             if seats.binary_search_by_key(&machine, |seat| seat.id).is_ok())
+    }
+
+    /// Whether what a record says of a machine, or that machine's record, outlasts a restatement.
+    pub(crate) fn spares(&self, restatement: Index, record: Index, machine: MachineId) -> bool {
+        self.saw(record, restatement) || self.is_recovery_key(machine) || self.lists(restatement, machine)
+    }
+
+    /// The same for every restatement.
+    pub(crate) fn survives(&self, record: Index, machine: MachineId) -> bool {
+        self.restatements.iter().all(|&it| self.spares(it, record, machine))
     }
 
     /// Orders records alike on every node, and after all that they had seen.

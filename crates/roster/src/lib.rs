@@ -10,8 +10,8 @@
 //! | 4: which generations are usable | `generations.rs` |
 //! | 5: whom a removal takes with it | `account.rs`, `theft.rs` |
 //! | 6: which batches are trusted | `trust.rs` |
-//! | 7: what to take from whom, and what to send | `merge.rs` |
-//! | 8: no flood hides a removal | `flood.rs` |
+//! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs` |
+//! | 8: no flood hides a removal | `flood.rs`, `appointments.rs` |
 //! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs` |
 //!
 //! A removal ends the use of every key that was made before it:
@@ -40,7 +40,9 @@
 
 mod account;
 mod addresses;
+mod appointments;
 mod armor;
+mod arrivals;
 mod author;
 mod cbor;
 mod deeds;
@@ -69,6 +71,8 @@ mod trust;
 mod view;
 
 pub use addresses::Address;
+pub use appointments::Appointments;
+pub use arrivals::Arrivals;
 pub use deeds::{Deeds, TrustChange};
 pub use error::Error;
 pub use member::{Member, Role, Standing};

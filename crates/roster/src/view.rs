@@ -107,14 +107,16 @@ impl<'a> View<'a> {
     /// here: its second key is not authorised, and a removal that knew of an earlier one does not count.
     pub(crate) fn believing_removers(&self) -> Self {
         let mut unbelieved = Vec::new();
-        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin)) {
+        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin))
+        {
             let all = Past::from_iter(self.standing_removals(admin));
             let first = self.standing_removals(admin).filter(|&it| !self.graph.past(it).overlaps(&all));
             unbelieved.extend(first.map(|removal| (removal, admin)));
         }
         let mut view = self.clone();
         loop {
-            let believed = Vec::from_iter(unbelieved.extract_if(.., |(removal, _)| view.is_authorised(*removal)));
+            let believed =
+                Vec::from_iter(unbelieved.extract_if(.., |(removal, _)| view.is_authorised(*removal)));
             if believed.is_empty() {
                 return view;
             }
@@ -137,11 +139,8 @@ impl<'a> View<'a> {
     }
 
     /// Rule 3: each restatement was seen by the record, or lists the machine.
-    pub(crate) fn survives(&self, record: Index, machine: MachineId) -> bool {
-        let spares = |&restatement: &Index| {
-            self.graph.saw(record, restatement) || self.graph.lists(restatement, machine)
-        };
-        self.graph.is_recovery_key(machine) || self.restatements.iter().all(spares)
+    fn survives(&self, record: Index, machine: MachineId) -> bool {
+        self.restatements.iter().all(|&it| self.graph.spares(it, record, machine))
     }
 
     /// Rules 1 and 3: a removal holds whatever became of its author, unless a restatement says otherwise.
@@ -156,7 +155,7 @@ impl<'a> View<'a> {
         {
             return Effect::Nothing;
         }
-        if self.survives(removal, graph.record(removal).author()) {
+        if self.restatements.is_empty() || self.survives(removal, graph.record(removal).author()) {
             return Effect::Removes;
         }
         let mut unaware = self.restatements.iter().filter(|&&restatement| !graph.saw(removal, restatement));

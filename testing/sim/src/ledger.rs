@@ -55,6 +55,8 @@ pub struct Ledger {
     /// A machine whose engine has made a call that a disk could hold up.
     pub waited: Option<usize>,
     pub removed: BTreeSet<MachineId>,
+    /// Those whose removal every publisher should know of by now, whatever its roster says.
+    pub expelled: BTreeSet<MachineId>,
     pub failed_disks: BTreeSet<usize>,
     pub nudged: BTreeMap<usize, SyncId>,
     pub synced: BTreeMap<usize, SyncId>,
@@ -139,8 +141,8 @@ impl World {
     }
 
     fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
-        let (keys, mut is_there) = (scan::keys(disk, self.recovery.mesh_id())?, false);
-        scan::batches(disk, self.recovery.mesh_id(), |found| {
+        let (keys, mut is_there) = (scan::keys(disk, self.machines[0].signer.mesh())?, false);
+        scan::batches(disk, self.machines[0].signer.mesh(), |found| {
             let has_keys = || openable(&keys).is_superset(&found.batch.capsules().collect());
             is_there |= found.batch.id() == id
                 && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
@@ -152,8 +154,10 @@ impl World {
 
     /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.
     pub fn witness(&mut self, from: usize, to: usize, bytes: &Bytes) -> Result<(), Violation> {
-        let (mesh, frame) =
-            (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
+        let (mesh, frame) = (
+            self.machines[0].signer.mesh(),
+            Frame::decode(bytes.clone()).expect("the engine sends valid frames"),
+        );
         if self.verbose
             && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..))
         {
@@ -178,9 +182,11 @@ impl World {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,
                 };
-                if let Some(out) =
-                    readers.iter().find(|&&reader| self.machines[from].roster.member(reader).is_none())
-                {
+                let is_out = |reader: &&MachineId| {
+                    self.ledger.expelled.contains(reader)
+                        || self.machines[from].roster.member(**reader).is_none()
+                };
+                if let Some(out) = readers.iter().find(is_out) {
                     return Err(Violation::Revoked(format!(
                         "{} published to {out:?}",
                         self.machines[from].name

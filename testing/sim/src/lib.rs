@@ -29,7 +29,7 @@ use std::time::Duration;
 
 pub use erasure::run_erasure;
 pub use ledger::Violation;
-pub use theft::{run_eclipse, run_theft};
+pub use theft::{run_eclipse, run_siege, run_theft};
 use world::World;
 
 /// What a run that kept every promise did.

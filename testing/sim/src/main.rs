@@ -30,6 +30,9 @@ struct Args {
     /// Play thefts in which a real gateway has to dial its way past the thief's archives.
     #[arg(long, conflicts_with_all = ["erasure", "theft"])]
     eclipse: bool,
+    /// Play thefts in which that gateway publishes too, with large rosters, slow radios and restored cards.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse"])]
+    siege: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -41,6 +44,8 @@ impl Args {
             blindmesh_sim::run_theft(seed, verbose)
         } else if self.eclipse {
             blindmesh_sim::run_eclipse(seed, verbose)
+        } else if self.siege {
+            blindmesh_sim::run_siege(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
         } else {
@@ -73,7 +78,7 @@ fn main() -> ExitCode {
     let [failed, objects, faults, rewraps] =
         [totals.failed, totals.objects, totals.faults, totals.rewraps].map(AtomicU64::into_inner);
     println!("{} seeds, {objects} objects, {faults} faults, {rewraps} rewraps: {failed} failed", args.seeds);
-    if args.eclipse {
+    if args.eclipse || args.siege {
         let counts = totals.syncs_to_hear.into_inner().expect("nothing panics with it locked");
         println!("histories, by the syncs that the gateway took to hear: {counts:?}");
     }

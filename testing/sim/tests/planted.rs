@@ -61,3 +61,21 @@ fn the_search_for_eclipses_finds_each_hole_that_is_put_back() {
         assert!(violation.contains("the gateway has not heard"), "{hole}: {violation}");
     }
 }
+
+/// And these: a gateway that forgot a removal with its author, or ignored one by an admin that it did not know; records that
+/// overflowed their connection; pages that left before the witnesses were heard; and a wait that doubled without end.
+#[test]
+fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
+    for hole in [
+        "forget-removed-removers",
+        "ignore-appointments",
+        "queue-all-records",
+        "skip-clearance",
+        "uncapped-waits",
+    ] {
+        let violation = first_violation(hole, &["--siege"]);
+        assert!(violation.contains(": revoked: "), "{hole}: {violation}");
+    }
+    let violation = first_violation("push-restatements", &["--siege"]);
+    assert!(violation.contains("the response never arrives"), "{violation}");
+}

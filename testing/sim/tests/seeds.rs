@@ -49,6 +49,15 @@ fn the_handbook_ends_every_theft() {
 }
 
 #[test]
+fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
+    for seed in 0..60 {
+        if let Err(violation) = blindmesh_sim::run_siege(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --siege --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn every_gateway_that_can_reach_an_honest_archive_hears_the_response_to_a_theft() {
     // These found archives that hung up on each other over a recast role, a sync that ended before its turn was
     // on the disk, a round of dials that never came to an archive's true address, and an archive that hung up

@@ -118,6 +118,6 @@ impl Engine {
         let Some(open) = self.conns.get_mut(share.conn) else { return };
         open.our_heads = share.heads.clone();
         self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), share.conn, &share.records));
-        share.send(cx!(self));
+        self.membership.send(cx!(self), share);
     }
 }

@@ -83,6 +83,7 @@ impl Engine {
         }
         let was_paused = !self.wants_input(conn);
         self.out.take_frames(conn, out, max_bytes);
+        self.membership.on_sent(cx!(self), conn);
         if let Side::Archive { responder, keys, .. } = &mut self.side {
             responder.on_sent(cx!(self), View { follower: &self.follower, keys }, conn);
         }

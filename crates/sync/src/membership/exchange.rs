@@ -4,12 +4,13 @@
 //! does, they first list the records that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::once;
 
-use blindmesh_roster::{Deed, Record, Roster, Standing};
-use blindmesh_seal::{Heads, RecordId};
+use blindmesh_roster::{Record, Roster, Standing};
+use blindmesh_seal::{Heads, MachineId, RecordId};
 use bytes::Bytes;
 
+use super::awaited::ahead_of;
+use super::outgoing::{Outgoing, bytes_of};
 use crate::cx::Cx;
 use crate::limits::{ALL_PENDING_RECORD_BYTES, FRAME_BYTES, PENDING_RECORD_BYTES};
 use crate::news::News;
@@ -17,8 +18,8 @@ use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{ConnId, Refusal};
 
-/// Leaves room in a frame for one more record of the largest size.
-const RECORDS_FRAME_BYTES: usize = FRAME_BYTES / 4;
+/// Records that are smaller than this in all cross any radio within one call, and need nothing sent ahead.
+const QUICK_BYTES: usize = 32 << 10;
 const KNOWN_RECORDS: usize = FRAME_BYTES / 64;
 
 #[derive(Default)]
@@ -33,6 +34,7 @@ struct Exchange {
     /// Records that await the rest of their group, and the memory that they take.
     pending: Vec<Bytes>,
     pending_bytes: usize,
+    outgoing: Outgoing,
 }
 
 /// Records for a peer, and the heads that we declare with them.
@@ -45,18 +47,22 @@ pub(crate) struct Share {
 
 impl Exchanges {
     pub fn on_hello(&mut self, cx: &mut Cx, conn: ConnId, their_heads: Heads) {
-        let is_known = cx.roster.knows(&their_heads);
+        let Some(open) = cx.conns.get(conn) else { return };
         let exchange = Exchange {
             their_heads,
             shared: 0,
             has_listed_records: false,
             pending: Vec::new(),
             pending_bytes: 0,
+            outgoing: Outgoing::default(),
         };
-        self.0.insert(conn, exchange);
-        if is_known {
-            self.share(cx, conn);
-        } else if cx.conns.get(conn).is_some_and(|open| !open.dialled) {
+        let exchange = self.0.entry(conn).insert_entry(exchange).into_mut();
+        if cx.roster.knows(&exchange.their_heads) {
+            return self.share(cx, conn);
+        }
+        // Finding out what it lacks may itself take long.
+        exchange.send_ahead(cx, conn, &cx.roster.beyond(exchange.their_heads.iter()));
+        if !open.dialled {
             // The end that was dialled asks first. The dialler is usually just behind, and on a radio.
             list_records(cx, conn);
         }
@@ -74,11 +80,11 @@ impl Exchanges {
         exchange.pending_bytes +=
             records.iter().map(|record| record.len() + size_of::<Bytes>()).sum::<usize>();
         exchange.pending.extend(records);
-        if exchange.pending_bytes > PENDING_RECORD_BYTES {
+        let (mut roster, from_member) = (cx.roster.clone(), cx.roster.member(open.peer).is_some());
+        let is_too_much = exchange.pending_bytes > PENDING_RECORD_BYTES;
+        if is_too_much && !from_member {
             return Err(Refusal::TooMuch);
         }
-
-        let (mut roster, from_member) = (cx.roster.clone(), cx.roster.member(open.peer).is_some());
         // An outsider's records are judged together, by the author of the last.
         let is_judged = from_member || heads.is_some();
         if is_judged {
@@ -86,11 +92,14 @@ impl Exchanges {
                 Ok(_) => {}
                 Err(_) if from_member => return Err(Refusal::BadRecord),
                 // It stays connected, to hear why it is out.
-                Err(_) => cx.count_refusal(open.peer, Refusal::BadRecord),
+                Err(_) => {
+                    cx.count_refusal(open.peer, Refusal::BadRecord);
+                    exchange.tell_of_lapsed_sponsor(cx, conn, open.peer);
+                }
             }
         }
         // A full roster passes records over, unless a restatement later in their group has seen them.
-        if heads.is_some() || is_judged && !roster.is_full() {
+        if heads.is_some() || is_too_much || is_judged && !roster.is_full() {
             (exchange.pending, exchange.pending_bytes) = (Vec::new(), 0);
         }
         if let Some(heads) = heads {
@@ -135,6 +144,23 @@ impl Exchanges {
         }
     }
 
+    pub fn send(&mut self, cx: &mut Cx, Share { conn, records, heads }: Share) {
+        if let Some(exchange) = self.0.get_mut(&conn) {
+            exchange.outgoing.add(cx, conn, records, heads);
+            exchange.outgoing.send(cx, conn);
+        }
+    }
+
+    pub fn on_sent(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.0.get_mut(&conn).into_iter().for_each(|exchange| exchange.outgoing.send(cx, conn));
+    }
+
+    /// The peer has the restatement that it was pulling.
+    pub fn on_pulled(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.0.get_mut(&conn).into_iter().for_each(|exchange| exchange.outgoing.on_pulled());
+        self.on_sent(cx, conn);
+    }
+
     pub fn forget(&mut self, conn: ConnId) {
         self.0.remove(&conn);
     }
@@ -143,7 +169,10 @@ impl Exchanges {
 impl Exchange {
     fn share_beyond(&mut self, cx: &mut Cx, conn: ConnId, known: Vec<RecordId>) {
         let Some(open) = cx.conns.get(conn) else { return };
-        // An outsider was not sent all that we had.
+        // An outsider was not sent all that we had, so it starts afresh.
+        if open.role.is_none() {
+            self.outgoing.drop_records();
+        }
         let shared = if open.role.is_some() { self.shared } else { 0 };
         let mut records = cx.roster.beyond_first(shared, known.into_iter());
         match cx.roster.standing(open.peer) {
@@ -155,40 +184,34 @@ impl Exchange {
             }
         }
         self.shared = cx.roster.record_count();
+        if !self.outgoing.is_empty() || bytes_of(&records) >= QUICK_BYTES {
+            self.send_ahead(cx, conn, &records);
+        }
         if !records.is_empty() || open.our_heads != *cx.roster.heads() {
             cx.tell(News::Share(Share { conn, records, heads: cx.roster.heads().clone() }));
+        }
+    }
+
+    fn send_ahead(&mut self, cx: &mut Cx, conn: ConnId, lacking: &[Record]) {
+        let Some(open) = cx.conns.get(conn) else { return };
+        self.outgoing.add_ahead(ahead_of(cx.roster, lacking, open.peer, &self.their_heads));
+        self.outgoing.send(cx, conn);
+    }
+
+    /// A stranger may have been admitted in good faith, by a laptop that was removed before it had told anybody.
+    /// It is then shown what that laptop would be, and so learns that its admission is void.
+    fn tell_of_lapsed_sponsor(&mut self, cx: &mut Cx, conn: ConnId, peer: MachineId) {
+        if cx.roster.standing(peer) == Standing::Stranger
+            && self.shared == 0
+            && let Some(sponsor) = cx.roster.lapsed_sponsor(&self.pending, peer)
+        {
+            self.shared = cx.roster.record_count();
+            let (records, heads) = (cx.roster.proof_for(sponsor), cx.roster.heads().clone());
+            cx.tell(News::Share(Share { conn, records, heads }));
         }
     }
 }
 
 fn list_records(cx: &mut Cx, conn: ConnId) {
     cx.send(conn, &Message::KnownRecords(cx.roster.ids().take(KNOWN_RECORDS).collect()));
-}
-
-impl Share {
-    /// Queues each restatement with its past as one group, and then the rest. A peer that takes us to be out holds a
-    /// whole group in memory, and a restatement makes room for more than it would hold.
-    pub fn send(mut self, cx: &mut Cx) {
-        let restatements = self.records.iter().filter(|record| matches!(record.deed(), Deed::Restate { .. }));
-        for restatement in Vec::from_iter(restatements.map(Record::id)) {
-            let unseen: BTreeSet<_> = cx.roster.beyond(once(restatement)).iter().map(Record::id).collect();
-            let group = self.records.extract_if(.., |record| !unseen.contains(&record.id())).collect();
-            send_group(cx, self.conn, group, self.heads.clone());
-        }
-        send_group(cx, self.conn, self.records, self.heads);
-    }
-}
-
-/// Queues as many frames as it takes.
-fn send_group(cx: &mut Cx, conn: ConnId, group: Vec<Record>, heads: Heads) {
-    let (mut records, mut bytes) = (Vec::new(), 0);
-    for record in group {
-        if bytes > RECORDS_FRAME_BYTES {
-            cx.send(conn, &Message::Records { records: std::mem::take(&mut records), heads: None });
-            bytes = 0;
-        }
-        bytes += record.bytes().len();
-        records.push(record.bytes().clone());
-    }
-    cx.send(conn, &Message::Records { records, heads: Some(heads) });
 }

@@ -1,6 +1,7 @@
 //! The roster on the move: the one thing that any two machines will trade.
 //!
-//! - `exchange` sends each peer the records that it lacks, and takes those that we lack.
+//! - `exchange` sends each peer the records that it lacks, and takes those that we lack. `outgoing` paces them.
+//! - `pulls` fetches the long past of a restatement, and keeps what has come.
 //! - `awaited` stops a gateway that has been shown a removal whose past has yet to come.
 //! - `quorum` tells when enough archives have been heard for our roster to count as fresh.
 //! - `challenge` lets a machine hear archives that it cannot reach.
@@ -12,6 +13,8 @@
 mod awaited;
 mod challenge;
 mod exchange;
+mod outgoing;
+mod pulls;
 mod quorum;
 mod storage;
 #[cfg(test)]
@@ -26,6 +29,7 @@ use self::awaited::AwaitedRemovals;
 pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
+use self::pulls::Pulls;
 pub(crate) use self::quorum::{Quorum, quorum_of};
 use self::storage::Storage;
 
@@ -60,6 +64,7 @@ pub enum Embargo {
 pub(crate) struct Membership {
     exchanges: Exchanges,
     awaited: AwaitedRemovals,
+    pulls: Pulls,
     quorum: Quorum,
     storage: Storage,
     embargo: Option<Embargo>,
@@ -76,6 +81,7 @@ impl Membership {
     pub fn start(&mut self, cx: &mut Cx) {
         self.was_full = cx.roster.is_full();
         self.awaited = AwaitedRemovals::load(cx);
+        self.pulls = Pulls::load(cx);
         self.storage.save_if_due(cx);
         self.review_embargo(cx);
         self.recount_quorum(cx);
@@ -130,7 +136,6 @@ impl Membership {
             return Err(Refusal::OtherMesh);
         }
         self.on_declared(cx, conn, &heads);
-        awaited::send_ahead(cx, conn, &heads);
         self.exchanges.on_hello(cx, conn, heads);
         cx.tell(News::Greeted(conn));
         Ok(())
@@ -155,10 +160,36 @@ impl Membership {
         Ok(())
     }
 
-    pub fn on_removal(&mut self, cx: &mut Cx, record: &[u8]) -> Handled {
-        self.awaited.on_removal(cx, record)?;
+    pub fn on_removal(&mut self, cx: &mut Cx, record: &[u8], appointments: &[Bytes]) -> Handled {
+        self.awaited.on_removal(cx, record, appointments)?;
         self.review_embargo(cx);
         Ok(())
+    }
+
+    pub fn on_restatement(&mut self, cx: &mut Cx, conn: ConnId, record: &[u8]) -> Handled {
+        self.pulls.on_restatement(cx, conn, record)
+    }
+
+    pub fn on_want_past(&mut self, cx: &mut Cx, conn: ConnId, wanted: &[RecordId]) -> Handled {
+        if !wanted.is_empty() {
+            return pulls::send_past(cx, conn, wanted);
+        }
+        self.exchanges.on_pulled(cx, conn);
+        Ok(())
+    }
+
+    pub fn on_past(&mut self, cx: &mut Cx, conn: ConnId, records: &[Bytes]) -> Handled {
+        self.pulls.on_past(cx, conn, records)
+    }
+
+    /// Sends what [`News::Share`] announced.
+    pub fn send(&mut self, cx: &mut Cx, share: Share) {
+        self.exchanges.send(cx, share);
+    }
+
+    /// A connection has taken some of its queue.
+    pub fn on_sent(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.exchanges.on_sent(cx, conn);
     }
 
     pub fn on_known_records(&mut self, cx: &mut Cx, conn: ConnId, ids: Vec<RecordId>) -> Handled {
@@ -193,6 +224,7 @@ impl Membership {
         }
         self.recount_quorum(cx);
         cx.tell(News::RosterChanged);
+        self.pulls.on_roster_grew(cx);
     }
 
     pub fn on_saved(&mut self, cx: &mut Cx, saved: blindmesh_store::Result<usize>) {
@@ -202,10 +234,12 @@ impl Membership {
 
     pub fn on_closed(&mut self, conn: ConnId) {
         self.exchanges.forget(conn);
+        self.pulls.forget(conn);
     }
 
-    /// Tries again to store what the disk refused.
+    /// Tries again to store what the disk refused, and goes on with a pull whose connection has closed.
     pub fn tick(&mut self, cx: &mut Cx) {
+        self.pulls.advance(cx);
         self.storage.save_if_due(cx);
     }
 

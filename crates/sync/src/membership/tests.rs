@@ -161,17 +161,21 @@ fn false_removal(author: &str, number: u8) -> Bytes {
 }
 
 #[test]
-fn only_an_admins_removal_is_awaited_and_only_while_that_is_an_admin() {
+fn only_an_admins_removal_is_awaited_and_only_until_a_restatement_leaves_that_out() {
     let mut kit = Kit::new(GATEWAYS[0]);
     let mut membership = started(&mut kit);
     for (author, embargo) in [(ARCHIVES[0], None), ("stranger", None), (ADMIN, Some(Embargo::Awaited))] {
-        (0..100).for_each(|n| membership.on_removal(&mut kit.cx(), &false_removal(author, n)).unwrap());
+        (0..100).for_each(|n| membership.on_removal(&mut kit.cx(), &false_removal(author, n), &[]).unwrap());
         assert_eq!(membership.embargo(), embargo);
     }
-    let roster = without(&kit.roster, ADMIN);
+    let mut roster = without(&kit.roster, ADMIN);
+    grow(&mut kit, &mut membership, roster.clone());
+    finish_saves(&mut kit, &mut membership);
+    assert_eq!(membership.embargo(), Some(Embargo::Awaited));
+    roster.restate(&signer("recovery"), &GATEWAYS.map(id), Vec::new()).unwrap();
     grow(&mut kit, &mut membership, roster);
     finish_saves(&mut kit, &mut membership);
-    membership.on_removal(&mut kit.cx(), &false_removal(ADMIN, 0)).unwrap();
+    membership.on_removal(&mut kit.cx(), &false_removal(ADMIN, 0), &[]).unwrap();
     assert_eq!(membership.embargo(), None);
 }
 
@@ -186,8 +190,46 @@ fn a_removal_is_sent_ahead_only_of_a_long_past_or_an_unknown_one() {
         let heads = if is_known { old } else { Heads::new([RecordId::from_bytes([9; 32])]) };
         for (peer, is_member) in [(GATEWAYS[0], true), (GATEWAYS[1], false), ("stranger", false)] {
             let conn = greet(&mut kit, &mut membership, peer, heads.clone());
-            let was_sent = kit.sent(conn).iter().any(|message| matches!(message, Message::Removal(_)));
+            let was_sent = kit.sent(conn).iter().any(|message| matches!(message, Message::Removal(..)));
             assert_eq!(was_sent, is_sent && is_member, "{peer}");
         }
+    }
+}
+
+fn appoint(roster: &mut Roster, admin: &str, newcomer: &str) -> Bytes {
+    let request = crate::kit::request(newcomer, Role::Analyst);
+    roster.admit(&signer(admin), &[request], true).unwrap()[0].bytes().clone()
+}
+
+#[test]
+fn a_newcomers_removal_is_awaited_if_its_appointment_is_shown_and_no_restatement_has_left_that_out() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let (mut membership, mut ahead) = (started(&mut kit), kit.roster.clone());
+    let line = [appoint(&mut ahead, ADMIN, "ben"), appoint(&mut ahead, "ben", "cara")];
+    for (shown, embargo) in [(&line[1..], None), (&line[..1], None), (&line[..], Some(Embargo::Awaited))] {
+        membership.on_removal(&mut kit.cx(), &false_removal("cara", 0), shown).unwrap();
+        assert_eq!(membership.embargo(), embargo);
+    }
+    ahead.restate(&signer("recovery"), &[id(ADMIN), id(GATEWAYS[0])], Vec::new()).unwrap();
+    grow(&mut kit, &mut membership, ahead);
+    finish_saves(&mut kit, &mut membership);
+    membership.on_removal(&mut kit.cx(), &false_removal("cara", 1), &line).unwrap();
+    assert_eq!(membership.embargo(), None);
+}
+
+#[test]
+fn a_gateway_whose_admitter_was_removed_before_it_had_synced_is_shown_that_and_no_other_stranger_is() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    appoint(&mut kit.roster, ADMIN, "ben");
+    let mut ticket = kit.roster.clone();
+    let admission =
+        ticket.admit(&signer("ben"), &[crate::kit::request("weir", Role::Gateway)], false).unwrap();
+    kit.roster = without(&kit.roster, "ben");
+    let (mut membership, removal) = (started(&mut kit), kit.roster.heads().as_slice()[0]);
+    for (peer, is_shown) in [("weir", true), ("stranger", false)] {
+        let (conn, heads) =
+            (greet(&mut kit, &mut membership, peer, ticket.heads().clone()), ticket.heads().clone());
+        membership.on_records(&mut kit.cx(), conn, vec![admission[0].bytes().clone()], Some(heads)).unwrap();
+        assert_eq!(shared(&kit.news(), conn).contains(&removal), is_shown);
     }
 }

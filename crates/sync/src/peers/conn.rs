@@ -55,6 +55,8 @@ pub(crate) struct Conn {
 
     /// Whether its `Hello` was of the first version.
     pub has_first_version: bool,
+    /// Whether it said there that it pulls a restatement's past.
+    pub can_pull: bool,
     /// The heads that the peer last declared. `None` until its `Hello`.
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
@@ -86,6 +88,7 @@ impl Conn {
             checked_at: Now::ZERO,
             is_thin: false,
             has_first_version: false,
+            can_pull: false,
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
@@ -193,9 +196,9 @@ impl Conns {
         Some(conn)
     }
 
-    pub fn note_version(&mut self, id: ConnId, version: u32) {
+    pub fn note_version(&mut self, id: ConnId, version: u32, can_pull: bool) {
         if let Some(conn) = self.get_mut(id) {
-            conn.has_first_version = version == FIRST_VERSION;
+            (conn.has_first_version, conn.can_pull) = (version == FIRST_VERSION, can_pull);
         }
     }
 

@@ -17,7 +17,9 @@ use blindmesh_roster::Role;
 use super::Publisher;
 use super::route::Wanted;
 use super::watch::{Hedge, Pending, Verdict};
+use crate::Embargo;
 use crate::cx::Cx;
+use crate::limits::PARCEL_SILENCE;
 
 impl Publisher {
     pub(super) fn judge_archive(&mut self, cx: &mut Cx) {
@@ -28,6 +30,11 @@ impl Publisher {
             self.route.on_idle();
         } else if session.is_full() {
             return self.leave(cx, "it is full");
+        }
+        // Any other archive would begin again with the same long past, and the witnesses are asked as ever.
+        let heard_at = cx.conns.get(session.conn()).map_or(cx.now, |open| open.heard_at);
+        if cx.embargo == Some(Embargo::Awaited) && !cx.is_due(heard_at + PARCEL_SILENCE) {
+            return;
         }
         let pending = session.pending(self.flights.pending(session.received()).filter(|_| is_publishing));
         match session.judge(cx, pending, self.route.backoff()) {
@@ -97,8 +104,9 @@ impl Publisher {
     pub(super) fn keep_in_touch(&mut self, cx: &mut Cx) {
         let has_work = self.wants_to_publish(cx) && cx.roster.member(cx.me()).is_some();
         self.witnesses.tick(cx, has_work);
+        let has_unasked = self.seek_clearance(cx, has_work) || self.witnesses.has_unasked();
         if let Some(session) = &mut self.session
-            && (cx.is_due(session.next_visit()) || self.witnesses.has_unasked())
+            && (cx.is_due(session.next_visit()) || has_unasked)
         {
             if session.is_quiet(cx) {
                 session.probe(cx);
@@ -108,6 +116,19 @@ impl Publisher {
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
             self.route.dial(cx, wanted, self.outbox().pending_bytes());
         }
+    }
+
+    /// Hears the witnesses, if only they hold up a page. Says whether a visit should name them.
+    fn seek_clearance(&mut self, cx: &mut Cx, has_work: bool) -> bool {
+        let Some(session) = self.session.as_ref().filter(|it| has_work && it.has_fresh_roster()) else {
+            return false;
+        };
+        // Until the archive has welcomed the last visit, the link may be down, and every dial in vain.
+        if !session.is_visiting_since(0) {
+            self.witnesses.seek_clearance(cx, session.rtt());
+        }
+        self.release_if_cleared(cx);
+        self.witnesses.clearance().has_unasked()
     }
 
     /// Whom a gateway should be dialling, if anyone.

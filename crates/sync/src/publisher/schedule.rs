@@ -6,7 +6,8 @@
 //! |---|---|
 //! | came with no dial of its own | [`TURNS`] |
 //! | took a dial | [`TURNS_AFTER_DIAL`] |
-//! | did not come | twice as many as last time |
+//! | did not come | twice as many as last time, up to [`TURNS_AFTER_DIAL`] |
+//! | was cut short | one, and then as for a dial |
 //!
 //! A thief can admit thousands of addresses. The first [`SENIOR_ADDRESSES`] that this gateway learned of are
 //! asked whenever they are due, and no later record can take those places. The rest queue.
@@ -48,6 +49,8 @@ struct Turn {
 pub(super) enum Outcome {
     Heard,
     Dialled,
+    /// It answered the dial, and we still lack some of its records.
+    CutShort,
     Silent,
 }
 
@@ -63,6 +66,10 @@ impl Schedule {
         self.sync <= u32::MAX.into() && self.turns.values().all(is_in_reach)
     }
 
+    pub fn sync(&self) -> u64 {
+        self.sync
+    }
+
     /// Counts a sync, and gives its witnesses.
     pub fn begin_sync(&mut self, roster: &Roster) -> Vec<Address> {
         self.sync += 1;
@@ -72,6 +79,10 @@ impl Schedule {
             let period = u64::from(TURNS);
             let first = self.sync + (place as u64 + period - self.sync % period) % period;
             let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait: TURNS });
+            // Earlier releases let a wait grow without end.
+            if turn.wait > TURNS_AFTER_DIAL {
+                *turn = Turn { due: first, wait: TURNS_AFTER_DIAL };
+            }
             if turn.due <= self.sync {
                 due.push((place, turn.due, address));
             }
@@ -98,12 +109,14 @@ impl Schedule {
         let Some(turn) = self.turns.get_mut(&fingerprint(address)) else { return };
         turn.wait = match outcome {
             Outcome::Heard => TURNS,
-            Outcome::Dialled => TURNS_AFTER_DIAL,
-            Outcome::Silent => turn.wait.saturating_mul(2),
+            Outcome::CutShort if turn.wait > 0 => 0,
+            Outcome::Dialled | Outcome::CutShort => TURNS_AFTER_DIAL,
+            Outcome::Silent => turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL),
         };
         // The latest sync within that wait which keeps the address's place among its neighbours.
         let latest = self.sync + u64::from(turn.wait);
-        turn.due = latest - latest.saturating_sub(turn.due) % u64::from(TURNS);
+        let period = u64::from(TURNS);
+        turn.due = latest.saturating_sub((latest + period - turn.due % period) % period);
     }
 }
 

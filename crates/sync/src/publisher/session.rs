@@ -35,6 +35,8 @@ pub(super) struct Session {
     quorum: Quorum,
     /// Heads that an archive signed and we have not been given.
     withheld: Heads,
+    /// Whether a gateway has yet to hear its witnesses, after its start.
+    is_held: bool,
     /// Visits that await their welcome, by the engine's counter.
     visits: VecDeque<u64>,
     next_visit: Now,
@@ -72,6 +74,7 @@ impl Session {
             nonce: Nonce([0; 16]),
             quorum: Quorum::default(),
             withheld: Heads::default(),
+            is_held: true,
             visits: VecDeque::new(),
             next_visit: cx.now,
             has_room: None,
@@ -155,8 +158,18 @@ impl Session {
 
 /// Catching up on the roster.
 impl Session {
-    /// Whether pages may leave: we have the roster of three archives, and of every signer since.
+    /// Whether pages may leave.
     pub fn is_cleared(&self) -> bool {
+        self.has_fresh_roster() && !self.is_held
+    }
+
+    /// Says whether that is news.
+    pub fn release(&mut self) -> bool {
+        std::mem::take(&mut self.is_held)
+    }
+
+    /// Whether we have the roster of three archives, and of every signer since.
+    pub fn has_fresh_roster(&self) -> bool {
         self.is_welcomed() && self.quorum.is_reached() && !self.is_withholding()
     }
 
@@ -280,7 +293,7 @@ impl Session {
     /// What we wait for first, if our flights wait for this.
     pub fn pending(&self, for_flights: Option<Pending>) -> Option<Pending> {
         let roster = (!self.quorum.is_reached() || self.is_withholding()).then_some(Pending::Roster);
-        roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
+        roster.or(for_flights.filter(|_| !self.is_held)).or(self.visits.front().copied().map(Pending::Reply))
     }
 
     pub fn judge(&mut self, cx: &mut Cx, pending: Option<Pending>, backoff: Backoff) -> Verdict {

@@ -7,13 +7,14 @@
 //!
 //! Nothing here asks whether a witness is a member, or what its role now is, and nothing needs a session.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::WriteNumber;
 
+use super::calls::{Calls, is_stopped};
+use super::clearance::Clearance;
 use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
 use crate::limits::SILENCE;
@@ -21,8 +22,6 @@ use crate::{Action, ConnId, DialId, Event, Now};
 
 /// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
 const ANSWERS_WAIT: Duration = Duration::from_secs(30);
-/// How long a witness may go on handing over records.
-const LONGEST_CALL: Duration = Duration::from_secs(120);
 const SCHEDULE_FILE: &str = "witnesses";
 
 #[derive(Default)]
@@ -31,6 +30,10 @@ pub(super) struct Witnesses {
     /// When the next round is due unasked.
     next_round: Now,
     round: Option<Round>,
+    calls: Calls,
+    /// The round trip of the latest round that heard anybody.
+    rtt: Duration,
+    clearance: Clearance,
 }
 
 /// One sync's witnesses.
@@ -40,34 +43,32 @@ struct Round {
     /// A round counts, and dials, only once somebody has been heard. Until then the link may be down.
     link: Option<Link>,
     unheard: Vec<Address>,
-    calls: BTreeMap<DialId, Call>,
     /// Where the store's writes had got to when the finished round was saved.
     last_save: Option<WriteNumber>,
 }
 
 /// How far our archive has come with passing on the witnesses' answers.
-#[derive(PartialEq, Eq)]
-enum Answers {
+#[derive(Default, PartialEq, Eq)]
+pub(super) enum Answers {
+    #[default]
     Unasked,
     Awaited,
     Over,
 }
 
-/// When anybody was first and last heard in a round, and over what round trip.
+impl Answers {
+    pub fn end(&mut self) {
+        if *self == Self::Awaited {
+            *self = Self::Over;
+        }
+    }
+}
+
+/// When anybody was first and last heard in a round.
 #[derive(Clone, Copy)]
 struct Link {
     up_at: Now,
     heard_at: Now,
-    rtt: Duration,
-}
-
-/// Our own dial to a witness. Its connection carries roster records, and nothing else.
-struct Call {
-    address: Address,
-    dialled_at: Now,
-    conn: Option<ConnId>,
-    /// Whether the link was known to be up at the dial. If not, silence is not held against the address.
-    was_link_up: bool,
 }
 
 /// Beginning and ending a round.
@@ -75,6 +76,9 @@ impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
+        if cx.role == Role::Gateway {
+            self.clearance = Clearance::start(cx, self.schedule.sync());
+        }
         self.on_sync(cx);
         // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
         if let Some(round) = &mut self.round
@@ -90,13 +94,13 @@ impl Witnesses {
         if cx.role != Role::Gateway || self.round.is_some() {
             return;
         }
+        self.clearance.on_sync();
         self.next_round = cx.now + cx.config.sync_interval;
         self.round = Some(Round {
             began_at: cx.now,
             answers: Answers::Unasked,
             link: None,
             unheard: self.schedule.begin_sync(cx.roster),
-            calls: BTreeMap::new(),
             last_save: None,
         });
     }
@@ -129,7 +133,7 @@ impl Witnesses {
     /// A round ends once the disk has it, or a gateway that is switched off after each sync would repeat it.
     fn end_round_if_over(&mut self, cx: &mut Cx) {
         let Some(round) = &mut self.round else { return };
-        if round.link.is_none() || !round.unheard.is_empty() || !round.calls.is_empty() {
+        if round.link.is_none() || !round.unheard.is_empty() || !self.calls.are_over(cx) {
             return;
         }
         if round.last_save.is_none() {
@@ -147,6 +151,28 @@ impl Witnesses {
     }
 }
 
+/// Hearing all of them, before the first page after a start.
+impl Witnesses {
+    pub fn clearance(&self) -> &Clearance {
+        &self.clearance
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.clearance.flush(cx);
+    }
+
+    /// Says whether pages may leave.
+    pub fn recount(&mut self, cx: &mut Cx) -> bool {
+        self.clearance.recount(cx, self.schedule.sync());
+        cx.role != Role::Gateway || self.clearance.is_granted()
+    }
+
+    pub fn seek_clearance(&mut self, cx: &mut Cx, rtt: Duration) {
+        self.rtt = rtt;
+        self.clearance.advance(cx, &mut self.calls, rtt, self.schedule.sync());
+    }
+}
+
 /// Hearing witnesses without dialling them.
 impl Witnesses {
     /// Whether the next visit has witnesses to name.
@@ -155,14 +181,22 @@ impl Witnesses {
     }
 
     /// The archives whose answers the next visit should ask for, if it should.
-    pub fn take_unasked(&mut self) -> Option<Vec<MachineId>> {
-        let round = self.round.as_mut().filter(|round| round.answers == Answers::Unasked)?;
+    pub fn take_unasked(&mut self, cx: &Cx, has_work: bool) -> Option<Vec<MachineId>> {
+        let seniors =
+            (has_work && cx.role == Role::Gateway).then(|| self.clearance.take_unasked(cx)).flatten();
+        // A new challenge ends the last, so it names all that the round has yet to hear.
+        let is_asked = |round: &&mut Round| round.answers == Answers::Unasked || seniors.is_some();
+        let Some(round) = self.round.as_mut().filter(is_asked) else { return seniors };
         round.answers = Answers::Awaited;
-        Some(round.unheard.iter().map(|address| address.archive).collect())
+        let mut named = seniors.unwrap_or_default();
+        let due = round.unheard.iter().map(|address| address.archive);
+        named.extend(Vec::from_iter(due.filter(|archive| !named.contains(archive))));
+        Some(named)
     }
 
     /// What the last archive was asked may never have reached it.
     pub fn on_new_session(&mut self) {
+        self.clearance.try_afresh();
         if let Some(round) = &mut self.round {
             round.answers = Answers::Unasked;
         }
@@ -170,6 +204,9 @@ impl Witnesses {
 
     /// An archive has signed these heads in answer to the session's latest challenge.
     pub fn on_answer(&mut self, cx: &Cx, archive: MachineId, heads: &Heads) {
+        if cx.roster.has_caught_up_with(heads) {
+            self.clearance.on_heard(archive);
+        }
         // Until the witnesses have been named, that challenge is older than this round.
         if !self.has_unasked() {
             self.on_heads(cx, archive, heads);
@@ -177,21 +214,25 @@ impl Witnesses {
     }
 
     pub fn on_last_answers(&mut self) {
-        if let Some(round) = self.round.as_mut().filter(|round| round.answers == Answers::Awaited) {
-            round.answers = Answers::Over;
-        }
+        self.round.iter_mut().for_each(|round| round.answers.end());
+        self.clearance.on_last_answers();
     }
 
     /// Takes note of a connection, if its peer has been heard in this round.
     pub fn listen_to(&mut self, cx: &mut Cx, conn: ConnId) {
-        let Some((round, open)) = self.round.as_mut().zip(cx.conns.get(conn)) else { return };
+        let Some(open) = cx.conns.get(conn) else { return };
+        if open.their_heads.as_ref().is_some_and(|heads| cx.roster.has_caught_up_with(heads)) {
+            self.clearance.on_heard(open.peer);
+        }
+        let Some(round) = &mut self.round else { return };
         if open.heard_at < round.began_at || open.is_witness {
             return;
         }
         let is_first = round.link.is_none();
-        let link = round.link.get_or_insert(Link { up_at: cx.now, heard_at: open.heard_at, rtt: open.rtt });
+        let link = round.link.get_or_insert(Link { up_at: cx.now, heard_at: open.heard_at });
         link.heard_at = link.heard_at.max(open.heard_at);
         if is_first {
+            self.rtt = open.rtt;
             // If this process ends before the round does, the next one knows who is overdue.
             self.save_progress(cx);
         }
@@ -215,19 +256,17 @@ impl Witnesses {
 impl Witnesses {
     /// If this dial is one of ours, takes its connection, and says how long the dial took.
     pub fn on_opened(&mut self, cx: &Cx, dial: DialId, conn: ConnId) -> Option<Duration> {
-        let call = self.round.as_mut()?.calls.get_mut(&dial)?;
-        call.conn = Some(conn);
-        Some(cx.now - call.dialled_at)
+        self.calls.on_opened(cx, dial, conn)
     }
 
     /// Ends a call. Nothing happens if the dial is not one of ours.
     pub fn end_call(&mut self, cx: &mut Cx, dial: DialId) {
-        let Some(call) = self.round.as_mut().and_then(|round| round.calls.remove(&dial)) else { return };
+        let Some(call) = self.calls.end(cx, dial) else { return };
         match call.conn {
-            Some(conn) => {
-                cx.close(conn, true);
-                self.schedule.note(&call.address, Outcome::Dialled);
-            }
+            Some(_) if call.is_caught_up => self.schedule.note(&call.address, Outcome::Dialled),
+            // It has the records that we are stopped for, so its turn goes on at the next sync.
+            Some(_) if is_stopped(cx) => {}
+            Some(_) => self.schedule.note(&call.address, Outcome::CutShort),
             None if call.was_link_up => self.schedule.note(&call.address, Outcome::Silent),
             None => {}
         }
@@ -245,37 +284,12 @@ impl Witnesses {
         // The last sync ended too soon for one that is overdue, and so might this one.
         let is_next = |address: &mut Address| is_wait_over || self.schedule.is_overdue(address);
         for address in round.unheard.extract_if(.., is_next) {
-            tracing::debug!(witness = %address.archive, "dialling a witness");
-            let dial = DialId(cx.next_number());
-            cx.act(Action::Dial {
-                dial,
-                peer: address.archive,
-                address: address.host_and_port.clone(),
-                fast_open: false,
-            });
-            let was_link_up = cx.now < link.heard_at + SILENCE;
-            round.calls.insert(dial, Call { address, dialled_at: cx.now, conn: None, was_link_up });
+            self.calls.dial(cx, address, cx.now < link.heard_at + SILENCE);
         }
     }
 
-    /// Records pass on any connection, so a call is over once we have all that the witness declares.
     fn end_finished_calls(&mut self, cx: &mut Cx) {
-        let Some(Round { link: Some(link), calls, .. }) = &self.round else { return };
-        let mut finished = Vec::new();
-        for (&dial, call) in calls {
-            let open = call.conn.and_then(|conn| cx.conns.get(conn));
-            let has_hung_up = call.conn.is_some() && open.is_none();
-            let declared = open.and_then(|open| open.their_heads.as_ref());
-            let heard_at = open.map_or(call.dialled_at, |open| open.heard_at);
-            let deadline = (heard_at + SILENCE + 6 * link.rtt).min(call.dialled_at + LONGEST_CALL);
-            if has_hung_up
-                || declared.is_some_and(|heads| cx.roster.has_caught_up_with(heads))
-                || cx.is_due(deadline)
-            {
-                finished.push(dial);
-            }
-        }
-        for dial in finished {
+        for dial in self.calls.finished(cx, self.rtt) {
             cx.act(Action::CancelDial(dial));
             self.end_call(cx, dial);
         }

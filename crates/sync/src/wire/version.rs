@@ -19,9 +19,15 @@ impl Message {
     /// then be taken for a bad link. So later versions put 1 there, and their own at the end.
     pub fn hello(version: u32, mesh: MeshId, heads: Heads) -> Self {
         if version < VERSION {
-            Self::Hello { version, mesh, heads, later_version: None }
+            Self::Hello { version, mesh, heads, later_version: None, can_pull: None }
         } else {
-            Self::Hello { version: FIRST_VERSION, mesh, heads, later_version: Some(version) }
+            Self::Hello {
+                version: FIRST_VERSION,
+                mesh,
+                heads,
+                later_version: Some(version),
+                can_pull: Some(true),
+            }
         }
     }
 

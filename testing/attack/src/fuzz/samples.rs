@@ -37,6 +37,7 @@ pub static FRAMES: LazyLock<Vec<Bytes>> = LazyLock::new(|| {
 });
 
 fn rare_messages() -> Vec<Message> {
+    let records = || Vec::from_iter(CAST.roster.records().take(2).map(|record| record.bytes().clone()));
     let (batch, id, archive) = (FORGED.batch.reference(), ObjectId::of(&FORGED.body), CAST.signers[4].id());
     let (producer, nonce) = (batch.producer, Nonce([0; 16]));
     let run = Run { start: 0, end: 1, base: None, tip: batch.id };
@@ -103,7 +104,11 @@ fn rare_messages() -> Vec<Message> {
                 .unwrap()
                 .bytes()
                 .clone(),
+            Some(blindmesh_sync::wire::Blobs(records())),
         ),
+        Message::Restatement(records().remove(0)),
+        Message::WantPast(CAST.roster.ids().collect()),
+        Message::Past(records()),
         Message::Room(1),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),

@@ -15,7 +15,7 @@ use super::{LOOT, operator, play};
 use crate::{Tally, Violation};
 
 /// What `docs/THREAT_MODEL.md` promises. It is written out, so that a change of the limits cannot loosen it.
-const BOUND: u64 = 25;
+pub const BOUND: u64 = 25;
 /// The thief goes on signing for at most so many syncs after the response.
 const LAST_PLOT: u64 = 30;
 

@@ -18,10 +18,10 @@ use crate::machine::Machine;
 use crate::world::World;
 
 /// Who each machine of the world is in the cast.
-const MACHINES: [usize; 6] = [VICTIM, ARCHIVES[0], ARCHIVES[1], HOSTILE[0], HOSTILE[1], HOSTILE[2]];
-const GATEWAY: usize = 0;
-const HONEST: [usize; 2] = [1, 2];
-const THIEFS: [usize; 3] = [3, 4, 5];
+pub const MACHINES: [usize; 6] = [VICTIM, ARCHIVES[0], ARCHIVES[1], HOSTILE[0], HOSTILE[1], HOSTILE[2]];
+pub const GATEWAY: usize = 0;
+pub const HONEST: [usize; 2] = [1, 2];
+pub const THIEFS: [usize; 3] = [3, 4, 5];
 
 const STEP: Duration = Duration::from_millis(100);
 /// A sync counts after this long, whether or not it has reached anybody.
@@ -123,7 +123,8 @@ impl Engines {
     /// Plays one sync of the gateway's. The engines start from the rosters of `mesh`, and leave theirs in it.
     pub fn sync(&mut self, mesh: &mut Mesh, thiefs: &Roster) -> Result<(), Violation> {
         for (machine, who) in MACHINES.into_iter().enumerate() {
-            self.hand_over(machine, if HOSTILE.contains(&who) { thiefs } else { &mesh.rosters[who] })?;
+            self.world
+                .hand_over(machine, if HOSTILE.contains(&who) { thiefs } else { &mesh.rosters[who] })?;
         }
         self.choose_conduct();
         // An honest archive may restart under any roster.
@@ -147,18 +148,6 @@ impl Engines {
             mesh.deliver(MACHINES[machine], &self.world.machines[machine].roster);
         }
         Ok(())
-    }
-
-    fn hand_over(&mut self, machine: usize, roster: &Roster) -> Result<(), Violation> {
-        match self.world.process(machine) {
-            Some(process) => self
-                .world
-                .drive(process, |engine, now| engine.add_roster(now, roster).expect("valid records")),
-            None => {
-                self.world.machines[machine].roster.absorb(roster).expect("valid records");
-                Ok(())
-            }
-        }
     }
 
     fn choose_conduct(&mut self) {
@@ -230,5 +219,20 @@ impl Engines {
             }
         }
         Ok(())
+    }
+}
+
+impl World {
+    /// Gives a machine records, whether or not it is running.
+    pub fn hand_over(&mut self, machine: usize, roster: &Roster) -> Result<(), Violation> {
+        match self.process(machine) {
+            Some(process) => {
+                self.drive(process, |engine, now| engine.add_roster(now, roster).expect("valid records"))
+            }
+            None => {
+                self.machines[machine].roster.absorb(roster).expect("valid records");
+                Ok(())
+            }
+        }
     }
 }

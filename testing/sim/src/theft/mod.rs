@@ -6,6 +6,7 @@
 //! milliseconds.
 //!
 //! `eclipse` goes on from there: it gives one gateway and the archives real engines, which have to dial.
+//! In `siege` that gateway publishes too, on a slow radio, and the rosters have megabytes.
 
 mod cast;
 mod eclipse;
@@ -13,11 +14,13 @@ mod engines;
 mod mesh;
 mod operator;
 mod plots;
+mod siege;
 mod thief;
 
 use self::cast::{ADA, ARCHIVES, BEN, CARL, DORA, GATEWAYS, NEWCOMERS};
 pub use self::eclipse::run_eclipse;
 use self::mesh::Mesh;
+pub use self::siege::run_siege;
 use self::thief::Thief;
 use crate::{Tally, Violation};
 

@@ -13,6 +13,21 @@ fn bodies_go_at_once_and_the_page_only_after_the_roster_of_three() {
     let early = gateway.upload(conn);
     assert!(early.body_bytes > 1_000 && early.batches.is_empty());
 
+    // The first page after a start waits for all. In a later session, three will do.
+    gateway.answer(conn, nonce, &[ARCHIVES[2]]);
+    assert!(gateway.upload(conn).batches.is_empty());
+    gateway.answer(conn, nonce, &ARCHIVES[3..]);
+    let batches = gateway.upload(conn).batches;
+    assert_eq!(batches.len(), 1);
+    gateway.receipts(conn, &batches[0], &ARCHIVES[..3]);
+    gateway.hang_up(conn);
+
+    gateway.save(1_000);
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.welcome(conn);
+    gateway.answer(conn, nonce, &[ARCHIVES[0], ARCHIVES[1], ARCHIVES[1], ADMIN]);
+    let early = gateway.upload(conn);
+    assert!(early.body_bytes > 1_000 && early.batches.is_empty());
     gateway.answer(conn, nonce, &[ARCHIVES[2]]);
     assert_eq!(gateway.upload(conn).batches.len(), 1);
 }

@@ -49,10 +49,54 @@ fn a_thousand_more_archives_neither_delay_the_first_nor_make_a_sync_much_dearer(
 }
 
 #[test]
-fn archives_that_are_gone_for_good_are_dialled_twelve_times_in_the_first_two_years() {
+fn archives_that_are_gone_for_good_are_dialled_once_a_day_and_no_more() {
     let (kit, mut schedule) = (Kit::new(ME), Schedule::default());
     let played = play(&kit, &mut schedule, 2 * 365 * 24, Asked::Silent);
-    assert!(played.concat().len() <= 12 * ARCHIVES.len());
+    assert_asked_every(TURNS_AFTER_DIAL as usize, kit.roster.addresses(), &played);
+    assert!(played.concat().len() <= (2 * 365 + 1) * ARCHIVES.len());
+}
+
+#[test]
+fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
+    let (kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    let played = play(&kit, &mut schedule, TURNS_AFTER_DIAL, Asked::CutShort);
+    for address in kit.roster.addresses() {
+        let syncs = Vec::from_iter((0..played.len()).filter(|&sync| played[sync].contains(address)));
+        assert_eq!(syncs, [syncs[0], syncs[0] + 1]);
+    }
+}
+
+/// Starts among six archives, of which only these answer, and says whether a page leaves.
+fn publishes_after_start(gateway: &mut Gateway, answering: &[&str]) -> bool {
+    gateway.restart();
+    gateway.save(100);
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    gateway.answer(conn, nonce, answering);
+    gateway.welcome(conn);
+    assert!(gateway.upload(conn).batches.is_empty(), "a page left before the others were dialled");
+    gateway.wait(10 * SECOND, Some(conn));
+    !gateway.upload(conn).batches.is_empty()
+}
+
+#[test]
+fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered() {
+    for (is_clean, answering, publishes) in [(true, 3, true), (false, 3, false), (false, 4, true)] {
+        let mut gateway = Gateway::new();
+        admit_archives(&mut gateway.kit, 1);
+        gateway.restart();
+        if is_clean {
+            gateway.publisher.flush(&mut gateway.kit.cx());
+        }
+        assert_eq!(publishes_after_start(&mut gateway, &ARCHIVES[..answering]), publishes);
+    }
+}
+
+#[test]
+fn a_gateway_whose_power_is_always_cut_still_publishes_when_half_the_archives_are_gone() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 1);
+    gateway.restart();
+    assert!((0..=TURNS_AFTER_DIAL).any(|_| publishes_after_start(&mut gateway, &ARCHIVES[..3])));
 }
 
 #[test]

@@ -1,0 +1,93 @@
+//! A gateway's own dials to its witnesses. Their connections carry roster records, and nothing else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_roster::Address;
+
+use crate::cx::Cx;
+use crate::limits::{PARCEL_SILENCE, SILENCE};
+use crate::{Action, ConnId, DialId, Embargo, Now};
+
+/// How long a witness may go on handing over records, unless the gateway is stopped for want of them.
+const LONGEST_CALL: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub(super) struct Calls {
+    open: BTreeMap<DialId, Call>,
+    /// When a handshake last ended. Until then, the others had only a share of the radio.
+    opened_at: Now,
+}
+
+pub(super) struct Call {
+    pub address: Address,
+    dialled_at: Now,
+    pub conn: Option<ConnId>,
+    /// Whether the link was known to be up at the dial. If not, silence is not held against the address.
+    pub was_link_up: bool,
+    /// Whether we have all that the witness has declared.
+    pub is_caught_up: bool,
+}
+
+impl Calls {
+    /// Nothing happens if a call to that address is under way.
+    pub fn dial(&mut self, cx: &mut Cx, address: Address, was_link_up: bool) {
+        if self.began_at(&address).is_some() {
+            return;
+        }
+        tracing::debug!(witness = %address.archive, "dialling a witness");
+        let dial = DialId(cx.next_number());
+        let host_and_port = address.host_and_port.clone();
+        cx.act(Action::Dial { dial, peer: address.archive, address: host_and_port, fast_open: false });
+        self.open
+            .insert(dial, Call { address, dialled_at: cx.now, conn: None, was_link_up, is_caught_up: false });
+    }
+
+    pub fn began_at(&self, address: &Address) -> Option<Now> {
+        self.open.values().find(|call| call.address == *address).map(|call| call.dialled_at)
+    }
+
+    /// Whether a sync need wait for none of them. One that drips must not put off the next round.
+    pub fn are_over(&self, cx: &mut Cx) -> bool {
+        self.open.values().all(|call| cx.is_due(call.dialled_at + LONGEST_CALL))
+    }
+
+    /// If this dial is one of ours, takes its connection, and says how long the dial took.
+    pub fn on_opened(&mut self, cx: &Cx, dial: DialId, conn: ConnId) -> Option<Duration> {
+        let call = self.open.get_mut(&dial)?;
+        (call.conn, self.opened_at) = (Some(conn), cx.now);
+        Some(cx.now - call.dialled_at)
+    }
+
+    /// `None` if the dial is not one of ours.
+    pub fn end(&mut self, cx: &mut Cx, dial: DialId) -> Option<Call> {
+        let call = self.open.remove(&dial)?;
+        call.conn.into_iter().for_each(|conn| cx.close(conn, true));
+        Some(call)
+    }
+
+    /// Records pass on any connection, so a call is finished once we have all that the witness declares.
+    pub fn finished(&mut self, cx: &mut Cx, rtt: Duration) -> Vec<DialId> {
+        let mut finished = Vec::new();
+        for (&dial, call) in &mut self.open {
+            let open = call.conn.and_then(|conn| cx.conns.get(conn));
+            let declared = open.and_then(|open| open.their_heads.as_ref());
+            call.is_caught_up = declared.is_some_and(|heads| cx.roster.has_caught_up_with(heads));
+            let has_hung_up = call.conn.is_some() && open.is_none();
+            let heard_at = open.map_or(call.dialled_at, |open| open.heard_at).max(self.opened_at);
+            let is_too_long = !is_stopped(cx) && cx.is_due(call.dialled_at + LONGEST_CALL);
+            // Records that fill a slow radio lose packets, and TCP then pauses for long.
+            let is_busy = declared.is_some() && cx.embargo == Some(Embargo::Awaited);
+            let silence = if is_busy { PARCEL_SILENCE } else { SILENCE + 6 * rtt };
+            if has_hung_up || call.is_caught_up || is_too_long || cx.is_due(heard_at + silence) {
+                finished.push(dial);
+            }
+        }
+        finished
+    }
+}
+
+/// Whether only more records can let this gateway publish again.
+pub(super) fn is_stopped(cx: &Cx) -> bool {
+    matches!(cx.embargo, Some(Embargo::Awaited | Embargo::Flooded | Embargo::Forgotten))
+}
