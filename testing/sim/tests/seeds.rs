@@ -50,7 +50,8 @@ fn the_handbook_ends_every_theft() {
 
 #[test]
 fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
-    for seed in 0..60 {
+    // These found a flooded gateway whose requests queued behind the flood that it was passing on.
+    for seed in [9, 196, 701].into_iter().chain(10..60) {
         if let Err(violation) = blindmesh_sim::run_siege(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --siege --replay {seed}");
         }

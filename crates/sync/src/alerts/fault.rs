@@ -67,7 +67,7 @@ faults! {
         "Make room, or replace the disk. If the node has restarted since, run `blindmesh sync`, or import a fresh courier's file.";
     RemovalAwaited = 53, "removal_awaited",
         "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
-        "Saving goes on, and this usually ends by itself. If it lasts, remove any stolen laptop, and import a fresh courier's file here.";
+        "Saving goes on, and this usually ends by itself. If it lasts, import a fresh courier's file here, or run `blindmesh recover restate` without any stolen laptop.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
         "Saving goes on. On an admin's laptop, run `blindmesh recover restate --without NAME`, with the stolen laptop's name.";

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_roster::{Record, Roster, Standing};
+use blindmesh_roster::{Record, Role, Roster, Standing};
 use blindmesh_seal::{Heads, MachineId, RecordId};
 use bytes::Bytes;
 
@@ -54,7 +54,7 @@ impl Exchanges {
             has_listed_records: false,
             pending: Vec::new(),
             pending_bytes: 0,
-            outgoing: Outgoing::default(),
+            outgoing: Outgoing::new(cx.role == Role::Gateway),
         };
         let exchange = self.0.entry(conn).insert_entry(exchange).into_mut();
         if cx.roster.knows(&exchange.their_heads) {
@@ -153,6 +153,13 @@ impl Exchanges {
 
     pub fn on_sent(&mut self, cx: &mut Cx, conn: ConnId) {
         self.0.get_mut(&conn).into_iter().for_each(|exchange| exchange.outgoing.send(cx, conn));
+    }
+
+    pub fn hold_long_groups(&mut self, cx: &mut Cx, holds: bool) {
+        for (&conn, exchange) in &mut self.0 {
+            exchange.outgoing.hold_long_groups(holds);
+            exchange.outgoing.send(cx, conn);
+        }
     }
 
     /// The peer has the restatement that it was pulling.

@@ -237,9 +237,11 @@ impl Membership {
         self.pulls.forget(conn);
     }
 
-    /// Tries again to store what the disk refused, and goes on with a pull whose connection has closed.
+    /// Tries again to store what the disk refused, and goes on with whatever was held back.
     pub fn tick(&mut self, cx: &mut Cx) {
         self.pulls.advance(cx);
+        // Only here, so that a connection which is about to end begins none.
+        self.exchanges.hold_long_groups(cx, self.spares_the_radio(cx));
         self.storage.save_if_due(cx);
     }
 
@@ -273,5 +275,13 @@ impl Membership {
             cx.tell(News::EmbargoLifted);
         }
         self.embargo = embargo;
+        if self.spares_the_radio(cx) {
+            self.exchanges.hold_long_groups(cx, true);
+        }
+    }
+
+    /// A gateway that needs records must be able to ask for them, so it passes on no junk meanwhile.
+    fn spares_the_radio(&self, cx: &Cx) -> bool {
+        cx.role == Role::Gateway && (!self.awaited.is_empty() || cx.roster.is_full())
     }
 }

@@ -22,6 +22,8 @@ pub(super) struct Outgoing {
     steps: VecDeque<Step>,
     /// The peer is pulling a restatement's past, and nothing follows until it has that.
     is_being_pulled: bool,
+    /// Whether groups of several frames wait.
+    holds_long_groups: bool,
 }
 
 enum Step {
@@ -30,6 +32,10 @@ enum Step {
 }
 
 impl Outgoing {
+    pub fn new(holds_long_groups: bool) -> Self {
+        Self { holds_long_groups, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.steps.is_empty() && !self.is_being_pulled
     }
@@ -71,6 +77,10 @@ impl Outgoing {
         }
     }
 
+    pub fn hold_long_groups(&mut self, holds: bool) {
+        self.holds_long_groups = holds;
+    }
+
     pub fn on_pulled(&mut self) {
         self.is_being_pulled = false;
     }
@@ -85,7 +95,8 @@ impl Outgoing {
     }
 
     fn next_step(&mut self) -> Option<Message> {
-        if self.is_being_pulled {
+        let is_long = matches!(self.steps.front(), Some(Step::Records(_, None)));
+        if self.is_being_pulled || is_long && self.holds_long_groups {
             return None;
         }
         Some(match self.steps.pop_front()? {

@@ -77,7 +77,7 @@ impl Calls {
             let heard_at = open.map_or(call.dialled_at, |open| open.heard_at).max(self.opened_at);
             let is_too_long = !is_stopped(cx) && cx.is_due(call.dialled_at + LONGEST_CALL);
             // Records that fill a slow radio lose packets, and TCP then pauses for long.
-            let is_busy = declared.is_some() && cx.embargo == Some(Embargo::Awaited);
+            let is_busy = declared.is_some() && is_stopped(cx);
             let silence = if is_busy { PARCEL_SILENCE } else { SILENCE + 6 * rtt };
             if has_hung_up || call.is_caught_up || is_too_long || cx.is_due(heard_at + silence) {
                 finished.push(dial);
@@ -89,5 +89,5 @@ impl Calls {
 
 /// Whether only more records can let this gateway publish again.
 pub(super) fn is_stopped(cx: &Cx) -> bool {
-    matches!(cx.embargo, Some(Embargo::Awaited | Embargo::Flooded | Embargo::Forgotten))
+    matches!(cx.embargo, Some(Embargo::Awaited | Embargo::Flooded))
 }

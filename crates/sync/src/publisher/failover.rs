@@ -15,9 +15,9 @@
 use blindmesh_roster::Role;
 
 use super::Publisher;
+use super::calls::is_stopped;
 use super::route::Wanted;
 use super::watch::{Hedge, Pending, Verdict};
-use crate::Embargo;
 use crate::cx::Cx;
 use crate::limits::PARCEL_SILENCE;
 
@@ -33,7 +33,7 @@ impl Publisher {
         }
         // Any other archive would begin again with the same long past, and the witnesses are asked as ever.
         let heard_at = cx.conns.get(session.conn()).map_or(cx.now, |open| open.heard_at);
-        if cx.embargo == Some(Embargo::Awaited) && !cx.is_due(heard_at + PARCEL_SILENCE) {
+        if is_stopped(cx) && !cx.is_due(heard_at + PARCEL_SILENCE) {
             return;
         }
         let pending = session.pending(self.flights.pending(session.received()).filter(|_| is_publishing));
