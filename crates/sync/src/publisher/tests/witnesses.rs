@@ -96,7 +96,11 @@ fn a_gateway_whose_power_is_always_cut_still_publishes_when_half_the_archives_ar
     let mut gateway = Gateway::new();
     admit_archives(&mut gateway.kit, 1);
     gateway.restart();
-    assert!((0..=TURNS_AFTER_DIAL).any(|_| publishes_after_start(&mut gateway, &ARCHIVES[..3])));
+    let is_cleared = |_| {
+        publishes_after_start(&mut gateway, &ARCHIVES[..3]);
+        gateway.publisher.witnesses.clearance().is_granted()
+    };
+    assert_eq!((0..=TURNS_AFTER_DIAL).position(is_cleared), Some(TURNS_AFTER_DIAL as usize));
 }
 
 #[test]
