@@ -4,12 +4,14 @@ import base64
 import contextlib
 import email.utils
 import hashlib
+import hmac
 import io
 import itertools
 import json
 import os
 import random
 import select
+import shutil
 import signal
 import socket
 import subprocess
@@ -29,7 +31,7 @@ from botocore.auth import SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
-from botocore.exceptions import ClientError
+from botocore.exceptions import ClientError, ReadTimeoutError
 
 MESH = json.loads(sys.argv[2])
 NODES = MESH["nodes"]
@@ -48,9 +50,9 @@ def settle():
             blindmesh(node, "sync")
 
 
-def client(node, signature="s3v4", **instead):
+def client(node, signature="s3v4", read_timeout=60, **instead):
     s3 = NODES[node]["s3"] | instead
-    config = Config(signature_version=signature, retries={"total_max_attempts": 1})
+    config = Config(signature_version=signature, read_timeout=read_timeout, retries={"total_max_attempts": 1})
     keys = {"aws_access_key_id": s3["access_key"], "aws_secret_access_key": s3["secret_key"]}
     return boto3.client("s3", "us-east-1", endpoint_url=s3["url"], config=config, **keys)
 
@@ -208,6 +210,108 @@ def a_request_may_be_dated_by_its_date_header():
 
     gateway.meta.events.register("before-send", put_back)
     assert refusal(gateway.put_object, Key="level") == "SignatureDoesNotMatch"
+
+
+def no_form_of_signature_outlives_its_date():
+    analyst, notes = client("analyst-0", signature="s3"), {"Bucket": BUCKET, "Key": "analyst-0/notes"}
+    analyst.put_object(Body=b"wet", **notes)
+    url, _, query = analyst.generate_presigned_url("get_object", notes, ExpiresIn=-5).partition("?")
+    query = dict(urllib.parse.parse_qsl(query))
+    as_header = {"Date": query["Expires"], "Authorization": f"AWS {query['AWSAccessKeyId']}:{query['Signature']}"}
+    assert send(url, headers=as_header, method="GET")[0] == 403
+
+    s3 = NODES["analyst-0"]["s3"]
+    for age, status in [(60, 200), (3600, 403), (-3600, 403)]:
+        date = email.utils.formatdate(time.time() - age, usegmt=True)
+        signature = hmac.digest(s3["secret_key"].encode(), f"GET\n\n\n{date}\n/{BUCKET}/analyst-0/notes".encode(), "sha1")
+        signed = {"Date": date, "Authorization": f"AWS {s3['access_key']}:{base64.b64encode(signature).decode()}"}
+        assert send(url, headers=signed, method="GET")[0] == status, age
+
+
+def a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted():
+    analyst, level = client("analyst-0"), "gateway-0/level"
+    client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=b"older")
+    settle()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--proxy=socks5://127.0.0.1:1") as gateway:
+        for number in range(100):
+            key, body = ("level", b"newer") if number == 50 else (f"photo-{number}", os.urandom(100_000))
+            gateway.put_object(Bucket=BUCKET, Key=key, Body=body)
+        gateway.put_object(Bucket=BUCKET, Key="newest", Body=b"1.42")
+    with started("gateway-0", "--rate-limit=20kB"):
+        while not blindmesh("analyst-0", "ls", "gateway-0/newest"):
+            pass
+
+    assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/newest")["Body"].read() == b"1.42"
+    assert refusal(analyst.get_object, Key=level) == "ServiceUnavailable"
+    assert refusal(analyst.get_object, Key="gateway-0/photo-49") == "ServiceUnavailable"
+    assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+    with restarted_analyst("--s3-despite=unsent") as analyst:
+        reply = analyst.get_object(Bucket=BUCKET, Key=level)
+        assert reply["Body"].read() == b"older" and "unsent" in doubt(reply)
+
+    shutil.rmtree(Path(NODES["gateway-0"]["dir"], "data"))
+    with started("gateway-0") as gateway:
+        gateway.put_object(Bucket=BUCKET, Key="later", Body=b"1.57")
+        blindmesh("gateway-0", "sync")
+    with started("analyst-0") as analyst:
+        blindmesh("analyst-0", "sync")
+        assert refusal(analyst.get_object, Key=level) == "DoubtfulFile"
+        blindmesh("analyst-0", "write-off")
+        assert refusal(analyst.get_object, Key=level) == "DoubtfulFile"
+        listed = analyst.list_objects_v2(Bucket=BUCKET, Prefix="gateway-0/l")["Contents"]
+        assert [file["ETag"] == '"doubtful-1"' for file in listed] == [False, True], listed
+
+
+def no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    honest = gateway.put_object(Bucket=BUCKET, Key="level", Body=b"honest")["VersionId"]
+    settle()
+    assert aws("sync", f"s3://{BUCKET}", "out").returncode == 0
+    for key in ["level", "rain"]:
+        gateway.put_object(Bucket=BUCKET, Key=key, Body=b"forged")
+    settle()
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+    assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+
+    blindmesh("analyst-0", "retract", blindmesh("analyst-0", "ls", "gateway-0/rain")[0]["id"])
+    synced = aws("sync", f"s3://{BUCKET}", "out")
+    assert synced.returncode and honest in synced.stderr, synced
+
+
+def a_list_of_versions_goes_on_after_a_file_that_has_grown():
+    def log(name, parts):
+        with open(f"logger/{name}", "ab") as file:
+            file.write(b"1.42\n")
+        while sum(part["size"] for part in blindmesh("analyst-0", "ls")) < 5 * parts:
+            blindmesh("gateway-0", "sync")
+
+    analyst = client("analyst-0")
+    Path("logger").mkdir()
+    os.kill(NODES["gateway-0"]["pid"], signal.SIGKILL)
+    with started("gateway-0", "--watch=logger", "--watch-interval=20ms", "--watch-gather-for=0s"):
+        log("level", 1)
+        log("rain", 2)
+        page = analyst.list_object_versions(Bucket=BUCKET, MaxKeys=1)
+        log("level", 3)
+    markers = {"KeyMarker": page["NextKeyMarker"], "VersionIdMarker": page["NextVersionIdMarker"]}
+    assert [it["Key"] for it in analyst.list_object_versions(Bucket=BUCKET, **markers)["Versions"]] == ["gateway-0/rain"]
+
+
+def an_upload_is_completed_though_its_client_has_given_up():
+    gateway, key = client("gateway-0"), {"Bucket": BUCKET, "Key": "rows.csv"}
+    rows = "".join(f"{number},{random.random():.3f}\n" for number in range(600_000)).encode()
+    upload = key | {"UploadId": gateway.create_multipart_upload(**key)["UploadId"]}
+    parts = [{"PartNumber": n, "ETag": gateway.upload_part(**upload, PartNumber=n, Body=rows)["ETag"]} for n in (1, 2, 3, 4)]
+    hasty, deadline = client("gateway-0", read_timeout=0.03), time.monotonic() + 120
+    while "Uploads" in gateway.list_multipart_uploads(Bucket=BUCKET):
+        assert time.monotonic() < deadline, "each try begins again"
+        with contextlib.suppress(ReadTimeoutError):
+            hasty.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        time.sleep(0.2)
+    version = gateway.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["VersionId"]
+    settle()
+    assert [saved["id"] for saved in blindmesh("analyst-0", "ls")] == [version]
 
 
 ODD_KEYS = ["", " ", "-", ".", "..", "/", "//x", "./x", ".hidden", "../x", "a", "a b+c%20?#é", "a/", "a/ ", "a//b", "t\tn\n"]

@@ -1,17 +1,20 @@
 //! The operations that the bucket has. `s3s` answers any other with `NotImplemented`.
 
+use std::sync::Arc;
+
 use blindmesh_node::{Node, StationName};
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::BUCKET;
 use super::doubt::Warnings;
 use super::multipart::Uploads;
 use super::read::target;
 
+#[derive(Clone)]
 pub(super) struct Bucket {
     pub node: Node,
-    pub uploads: Uploads,
+    pub uploads: Arc<Uploads>,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }
@@ -91,7 +94,10 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        self.complete_upload(request).await.map(S3Response::new)
+        // It can take longer than the client waits. So it outlives the connection, and a retry gets its answer.
+        let this = self.clone();
+        let completing = tokio::spawn(async move { this.complete_upload(request).await });
+        completing.await.map_err(S3Error::internal_error)?.map(S3Response::new)
     }
 
     async fn abort_multipart_upload(

@@ -1,19 +1,31 @@
 //! Doubts about an answer, for which S3 has no word.
 //!
-//! They all go into a header, but few clients show that. So a read by name is refused if it may leave out something that
-//! was published. What was never published is no reason: a gateway that is out of touch always has some of that.
+//! They all go into a header, but few clients show that. So wherever `get` would warn that a file may be short or an old
+//! version, a read by name is refused, and no listing lets a client take its copy for current.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use blindmesh_node::{Doubt, Doubts, Flaw, Stat, Warn};
+use blindmesh_node::{Absence, Absent, Doubt, Doubts, Flaw, Stat, Warn};
 use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue};
-use s3s::{S3Error, S3ErrorCode, S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
+use tokio::time::{Instant, sleep};
+
+/// A request waits for a gateway's backlog until none of it has come for this long.
+const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
+/// Clients give up after a minute. They do try again after a 503.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const BACKLOG_POLL: Duration = Duration::from_millis(250);
 
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
-pub const REFUSED_DOUBTS: [&str; 6] = ["behind", "conflict", "lapsed", "retracted", "suspect", "unfinished"];
+pub const REFUSED_DOUBTS: [&str; 8] =
+    ["behind", "conflict", "lapsed", "lost", "retracted", "suspect", "unfinished", "unsent"];
+
+/// Those that a node accepts if it was told to answer with what is at hand.
+pub(super) const STALE_DOUBTS: [&str; 3] = ["behind", "lost", "unsent"];
 
 /// The doubts that one request has met.
 pub(super) struct Warnings {
@@ -34,9 +46,43 @@ fn is_grave(doubt: &Doubt) -> bool {
     match doubt {
         // The size counts a gap, and a read that touches it fails.
         Doubt::Flaw(_, Flaw::Gap(_) | Flaw::SuspectParts) => false,
-        Doubt::Flaw(..) | Doubt::Conflict(_) => true,
+        // A listing looks into why, and a read finds nothing.
+        Doubt::Flaw(_, Flaw::Hidden) => false,
         Doubt::Dark(_) => doubt.may_hide_replicated(),
-        _ => false,
+        // The reader itself refuses for a lack, unless the operator has accepted those.
+        _ => !doubt.is_lack(),
+    }
+}
+
+fn is_backlog(doubt: &Doubt) -> bool {
+    matches!(doubt, Doubt::Absent(Absent { why: Absence::OnTheirWay, .. }))
+}
+
+/// One request's wait for a backlog that is arriving, and that would otherwise have it refused.
+pub(super) struct BacklogWait {
+    began: Instant,
+    backlog: Doubts,
+    changed: Instant,
+}
+
+impl BacklogWait {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), backlog: Doubts::default(), changed: Instant::now() }
+    }
+
+    /// If it is worth looking again at an answer that had these doubts, pauses and returns true.
+    pub async fn pause_for(&mut self, doubts: &Doubts, warnings: &Warnings) -> bool {
+        let backlog = doubts.only(|doubt| is_backlog(doubt) && warnings.refuses(doubt));
+        if backlog != self.backlog {
+            (self.backlog, self.changed) = (backlog, Instant::now());
+        }
+        let is_worth_it = !self.backlog.is_empty()
+            && self.changed.elapsed() < BACKLOG_SILENCE
+            && self.began.elapsed() < LONGEST_WAIT;
+        if is_worth_it {
+            sleep(BACKLOG_POLL).await;
+        }
+        is_worth_it
     }
 }
 
@@ -51,21 +97,23 @@ impl Warnings {
         is_grave(doubt) && !self.accepted.iter().any(|code| code == doubt.code())
     }
 
-    /// The refusal of a read by name, if the client could take this file for whole and last when it may not be.
-    pub fn refusal(&self, file: &Stat) -> Option<S3Error> {
-        let codes = BTreeSet::from_iter(self.grave.iter().map(Doubt::code));
-        if codes.is_empty() {
+    /// Whether it is refused for any of these.
+    pub fn refuses_any(&self, doubts: &Doubts) -> bool {
+        doubts.iter().any(|doubt| self.refuses(doubt))
+    }
+
+    /// The refusal of a read by name, if the client could take this file for whole and last when it may not be. With no
+    /// file, if the client could take the name for one that was never saved.
+    pub fn refusal(&self, file: Option<&Stat>) -> Option<S3Error> {
+        if self.grave.is_empty() {
             return None;
         }
-        let message = format!(
-            "{} To read the file as it is, ask for VersionId {}. To have all such files served, run the node \
-             with `--s3-despite {}`.",
-            self.grave,
-            file.id,
-            Vec::from_iter(codes).join(",")
-        );
-        let may_pass = |doubt: &Doubt| matches!(doubt, Doubt::Dark(_) | Doubt::Flaw(_, Flaw::Unfinished));
-        if self.grave.iter().any(may_pass) {
+        let cure = file.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
+        let message = explain(&self.grave, &cure.unwrap_or_default());
+        let may_pass = |doubt: &Doubt| {
+            is_backlog(doubt) || matches!(doubt, Doubt::Dark(_) | Doubt::Flaw(_, Flaw::Unfinished))
+        };
+        if file.is_none() || self.grave.iter().any(may_pass) {
             return Some(S3Error::with_message(S3ErrorCode::ServiceUnavailable, message));
         }
         let mut error = S3Error::with_message(S3ErrorCode::Custom("DoubtfulFile".into()), message);
@@ -73,13 +121,14 @@ impl Warnings {
         Some(error)
     }
 
-    /// Refuses a listing that could leave out replicated files. Call it before the files' own doubts are added.
-    pub fn expect_whole_listing(&self) -> S3Result<()> {
-        if self.grave.is_empty() {
+    /// Refuses a listing for those of these doubts that are not accepted.
+    pub fn expect_whole_listing(&mut self, doubts: &Doubts) -> S3Result<()> {
+        self.warn_of(doubts);
+        let refused = doubts.only(|doubt| self.refuses(doubt));
+        if refused.is_empty() {
             return Ok(());
         }
-        let cure = "To list what the others hold, run the node with `--s3-despite behind`.";
-        Err(s3_error!(ServiceUnavailable, "{} {cure}", self.grave))
+        Err(S3Error::with_message(S3ErrorCode::ServiceUnavailable, explain(&refused, "")))
     }
 
     /// A refusal has the header too, since a 304 tells a client to go on with the copy that it has.
@@ -111,4 +160,11 @@ impl Warnings {
     pub fn has(&self, code: &str) -> bool {
         self.codes.contains(code)
     }
+}
+
+fn explain(refused: &Doubts, cure: &str) -> String {
+    let codes = Vec::from_iter(BTreeSet::from_iter(refused.iter().map(Doubt::code))).join(",");
+    format!(
+        "{refused}{cure} To be answered in spite of such doubts, run the node with `--s3-despite {codes}`."
+    )
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, DATE, HeaderValue, ORIGIN};
 use hyper::{HeaderMap, Method, Uri};
@@ -12,6 +13,8 @@ use super::BUCKET;
 use crate::monitor::unix_now;
 
 const MAX_URL_LIFETIME_S: u64 = 7 * 24 * 3600;
+/// How far the date of a signed header may be from ours, as at Amazon.
+const MAX_SKEW_S: u64 = 15 * 60;
 
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
 pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
@@ -29,6 +32,7 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
         });
     }
     check_lifetime(uri)?;
+    check_date(headers)?;
     // Whoever holds a presigned URL could otherwise change what it does. The payload's hash is always signed.
     let names = headers.keys().map(|name| name.as_str());
     let meaningful: Vec<_> =
@@ -45,11 +49,36 @@ pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Resul
 pub(super) fn copy_date(headers: &mut HeaderMap) {
     let text = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
     if text(AUTHORIZATION).starts_with("AWS4-")
-        && let Ok(date) = httpdate::parse_http_date(&text(DATE).replace("-0000", "GMT"))
+        && let Some(date) = parse_date(text(DATE))
         && let Ok(date) = humantime::format_rfc3339_seconds(date).to_string().replace(['-', ':'], "").parse()
     {
         headers.entry("x-amz-date").or_insert(date);
     }
+}
+
+/// `s3s` checks the date of a version 4 header alone. A version 2 header signs the same text as a presigned URL, with
+/// its date in the place of `Expires`, so any such URL could be turned into a request that never expires.
+fn check_date(headers: &HeaderMap) -> S3Result<()> {
+    if headers.get_all(AUTHORIZATION).iter().all(|value| value.as_bytes().starts_with(b"AWS4-")) {
+        return Ok(());
+    }
+    // Any of them might be the one that is signed. `s3s` refuses a request that has none.
+    for date in headers.get_all(DATE).iter().chain(headers.get_all("x-amz-date")) {
+        let Some(date) = date.to_str().ok().and_then(parse_date) else {
+            return Err(s3_error!(AccessDenied, "The request's date is not valid."));
+        };
+        let seconds = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        if seconds.abs_diff(unix_now()) > MAX_SKEW_S {
+            return Err(s3_error!(RequestTimeTooSkewed));
+        }
+    }
+    Ok(())
+}
+
+/// An HTTP date, however a client spells its zone.
+fn parse_date(text: &str) -> Option<SystemTime> {
+    let text = ["-0000", "+0000", "UTC"].iter().fold(text.to_owned(), |text, zone| text.replace(zone, "GMT"));
+    httpdate::parse_http_date(&text).ok()
 }
 
 /// A presigned URL cannot be taken back, so none lasts longer than S3 lets it.

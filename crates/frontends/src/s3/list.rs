@@ -1,18 +1,23 @@
 //! `ListObjectsV2`, and the older `ListObjects` in terms of it.
 
-use blindmesh_node::{Browse, Page, Stat, Warn};
+use std::time::UNIX_EPOCH;
+
+use blindmesh_node::{Browse, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
 use super::details::Details;
-use super::doubt::Warnings;
+use super::doubt::{BacklogWait, Warnings};
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::read::{modified, signed, signed_count};
 
 const MAX_KEYS: i32 = 1000;
+
+/// The ETag that a listing gives for a file whose read would be refused. It is no copy's.
+const DOUBTFUL_TAG: &str = "doubtful-1";
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 
@@ -47,16 +52,21 @@ impl Bucket {
             request.after = Some(from_token(token)?);
         }
         let own = self.station();
-        self.expect_whole(&request.prefix, warnings).await?;
-        let Page { files, folders, next } = self.browse(request, &prefix, warnings).await?;
-        let files: Vec<_> = files.into_iter().filter_map(|entry| entry.answer.tell(warnings)).collect();
+        let known = self.expect_whole(&request.prefix, warnings).await?;
+        let Page { files, folders, next } = self.browse(request, &prefix, &known, warnings).await?;
+        let (files, are_doubtful) = self.listed(files, warnings).await?;
         let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
-        let describe = |(file, attributes): (Stat, _)| Object {
+        // A listing cannot warn. But a client that finds no date and another ETag fetches the file, and is then told why.
+        let describe = |((file, attributes), is_doubtful): ((Stat, _), bool)| Object {
             size: Some(signed(file.size)),
-            e_tag: Some(Details::of(&file, attributes).tag(&file)),
-            last_modified: Some(modified(&file)),
+            e_tag: Some(if is_doubtful {
+                ETag::Strong(DOUBTFUL_TAG.into())
+            } else {
+                Details::of(&file, attributes).tag(&file)
+            }),
+            last_modified: Some(if is_doubtful { UNIX_EPOCH.into() } else { modified(&file) }),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: (input.fetch_owner == Some(true)).then(|| owner_of(&file.name)),
             key: Some(encoding.apply(key_of(&file.name, &own))),
@@ -73,19 +83,44 @@ impl Bucket {
             key_count: Some(signed_count(files.len() + folders.len())),
             is_truncated: Some(next.is_some()),
             next_continuation_token: next.map(hex::encode),
-            contents: Some(files.into_iter().zip(attributes).map(describe).collect()),
+            contents: Some(files.into_iter().zip(attributes).zip(are_doubtful).map(describe).collect()),
             common_prefixes: Some(folders.into_iter().map(folder).collect()),
             request_charged: None,
         };
         Ok(S3Response::new(output))
     }
 
-    /// Later pages are checked like the first, since a client may keep a token for as long as it likes.
-    pub(super) async fn expect_whole(&self, prefix: &str, warnings: &mut Warnings) -> S3Result<()> {
-        let reader = self.node.reader().map_err(to_s3)?;
-        let doubts = reader.check(prefix).await.map_err(to_s3)?;
-        warnings.warn_of(&reader.demand().accept(doubts).map_err(to_s3)?.for_listing());
-        warnings.expect_whole_listing()
+    /// Later pages are checked like the first, since a client may keep a token for as long as it likes. Returns the
+    /// doubts that are told only of the files on which they bear.
+    pub(super) async fn expect_whole(&self, prefix: &str, warnings: &mut Warnings) -> S3Result<Doubts> {
+        let (reader, mut wait) = (self.node.reader().map_err(to_s3)?, BacklogWait::new());
+        loop {
+            let doubts = reader.demand().accept(reader.check(prefix).await.map_err(to_s3)?).map_err(to_s3)?;
+            if !wait.pause_for(&doubts, warnings).await {
+                return warnings.expect_whole_listing(&doubts.for_listing()).map(|()| doubts.written_off());
+            }
+        }
+    }
+
+    /// The files, and for each whether its read would be refused. Fails if no entry could be true: it is not known which
+    /// version is the later, or a name that is suspect would just be missing.
+    async fn listed(&self, entries: Vec<Entry>, warnings: &mut Warnings) -> S3Result<(Vec<Stat>, Vec<bool>)> {
+        let (reader, mut listed) = (self.node.reader().map_err(to_s3)?, Vec::new());
+        for Entry { name, answer } in entries {
+            let mut doubts = Doubts::default();
+            let file = answer.tell(&mut doubts);
+            warnings.warn_of(&doubts);
+            warnings.expect_whole_listing(&doubts.only(|doubt| matches!(doubt, Doubt::Conflict(_))))?;
+            if let Some(file) = file {
+                listed.push((file, warnings.refuses_any(&doubts)));
+                continue;
+            }
+            let versions = reader.versions(&name).await.map_err(to_s3)?.tell(warnings);
+            if versions.iter().any(|version| version.suspect && !version.retracted) {
+                warnings.expect_whole_listing(&Doubt::Flaw(name, Flaw::Suspect).into())?;
+            }
+        }
+        Ok(listed.into_iter().unzip())
     }
 
     /// A page of names, less any that begin as they should only because of their suffixes.
@@ -93,12 +128,13 @@ impl Bucket {
         &self,
         request: Browse,
         prefix: &str,
+        known: &Doubts,
         warnings: &mut Warnings,
     ) -> S3Result<Page> {
         let (reader, own) = (self.node.reader().map_err(to_s3)?, self.station());
         // As a listing would spell it, which may not be how the client did.
         let prefix = key_of_prefix(&name_of_prefix(prefix), &own);
-        let mut page = reader.browse(request).await.map_err(to_s3)?.tell(warnings);
+        let mut page = reader.browse_knowing(request, known.clone()).await.map_err(to_s3)?.tell(warnings);
         page.files.retain(|file| key_of(&file.name, &own).starts_with(&prefix));
         page.folders.retain(|folder| key_of_prefix(folder, &own).starts_with(&prefix));
         Ok(page)

@@ -75,12 +75,12 @@ pub enum Error {
 pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Result<SocketAddr, Error> {
     let mut despite = despite.to_vec();
     if node.reader().is_ok_and(|reader| reader.demand() != Demand::Whole) {
-        despite.push("behind".to_owned());
+        despite.extend(doubt::STALE_DOUBTS.map(str::to_owned));
     }
     let credentials = Credentials::of(node)?;
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
-    let uploads = Uploads::new(node.folder().data_dir().join("multipart"))?;
+    let uploads = Arc::new(Uploads::new(node.folder().data_dir().join("multipart"))?);
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;

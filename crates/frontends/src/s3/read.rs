@@ -2,9 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target};
+use blindmesh_node::{Contents, Doubts, File, ReadError, Reader, Stat, Target, Warn};
 use futures_util::{StreamExt, stream};
-use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, IF_RANGE};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, IF_RANGE, LAST_MODIFIED};
 use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
 use s3s::dto::*;
@@ -14,7 +14,7 @@ use super::bucket::{Answer, Bucket};
 use super::checksum::{copy_checksums, fields};
 use super::conditions::{Conditions, SECOND_NS, may_resume, not_modified};
 use super::details::{CONTENT_HEADERS, Details, KeptPart};
-use super::doubt::Warnings;
+use super::doubt::{BacklogWait, Warnings};
 use super::error::to_s3;
 use super::key::name_of;
 use super::list::page_size;
@@ -74,7 +74,7 @@ impl Bucket {
 
     async fn open_even_if_doubtful(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
         let reader = self.node.reader().map_err(to_s3)?;
-        let file = reader.open(target).await.map_err(|error| refusal(error, target))?.tell(warnings);
+        let file = look_up(target, warnings, || reader.open(target)).await?;
         Opened::new(reader, file).await
     }
 
@@ -94,7 +94,12 @@ impl Bucket {
             Some(refusal) if will_get_follow && *refusal.code() != S3ErrorCode::ServiceUnavailable => None,
             Some(refusal) => return Err(refusal),
         };
-        let Description { content_range, headers, .. } = opened.describe(asked, warnings).await?;
+        let Description { content_range, mut headers, .. } = opened.describe(asked, warnings).await?;
+        if version_id.is_none() {
+            // As in a listing, it has no date by which a client could take its copy for current.
+            headers.insert(LAST_MODIFIED, HeaderValue::from_static("Thu, 01 Jan 1970 00:00:00 GMT"));
+            headers.remove("x-amz-meta-mtime");
+        }
         let status = content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
         let output = HeadObjectOutput { content_range, version_id, ..Default::default() };
         Ok(S3Response { status, ..S3Response::with_headers(output, headers) })
@@ -115,8 +120,7 @@ impl Bucket {
             is_plain.then_some(range)
         };
         let reader = self.node.reader().map_err(to_s3)?;
-        let answer = reader.read(&target, choose).await.map_err(|error| refusal(error, &target))?;
-        let (file, contents) = answer.tell(warnings);
+        let (file, contents) = look_up(&target, warnings, || reader.read(&target, &choose)).await?;
         let opened = Opened::new(reader, file).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
@@ -188,7 +192,7 @@ impl Opened {
 
     /// Whoever names a version has chosen it, and is refused nothing.
     fn doubt(&self, target: &Target, warnings: &Warnings) -> Option<S3Error> {
-        if matches!(target, Target::Name(_)) { warnings.refusal(self.file.stat()) } else { None }
+        if matches!(target, Target::Name(_)) { warnings.refusal(Some(self.file.stat())) } else { None }
     }
 
     async fn describe(&self, asked: Asked, warnings: &Warnings) -> S3Result<Description> {
@@ -292,6 +296,26 @@ pub(super) fn target(key: &str, version: Option<&str>) -> S3Result<Target> {
         Some(version) => Target::Version(name_of(key), version.parse().or(Err(s3_error!(NoSuchVersion)))?),
         None => Target::Name(name_of(key)),
     })
+}
+
+/// Finds a file, and waits for any backlog that is arriving and could change it.
+async fn look_up<T, F: Future<Output = Result<blindmesh_node::Answer<T>, ReadError>>>(
+    target: &Target,
+    warnings: &mut Warnings,
+    find: impl Fn() -> F,
+) -> S3Result<T> {
+    let mut wait = BacklogWait::new();
+    loop {
+        let mut doubts = Doubts::default();
+        let found = find().await.map(|answer| answer.tell(&mut doubts));
+        if let Err(ReadError::NotFound { doubts: of_absence, .. }) = &found {
+            doubts.warn_of(of_absence);
+        }
+        if !wait.pause_for(&doubts, warnings).await {
+            warnings.warn_of(&doubts);
+            return found.map_err(|error| warnings.refusal(None).unwrap_or_else(|| refusal(error, target)));
+        }
+    }
 }
 
 fn refusal(error: ReadError, target: &Target) -> S3Error {

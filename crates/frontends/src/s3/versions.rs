@@ -1,6 +1,6 @@
 //! `ListObjectVersions`.
 
-use blindmesh_node::{Browse, Doubts, Page, Reader, Version, Warn};
+use blindmesh_node::{Browse, Doubts, Page, ReadError, Reader, Target, Version, Warn};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
@@ -75,26 +75,29 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> S3Result<Vec<Entry>> {
         let (reader, mut entries) = (self.node.reader().map_err(to_s3)?, Vec::new());
-        self.expect_whole(&request.prefix, warnings).await?;
+        let known = self.expect_whole(&request.prefix, warnings).await?;
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
-            let mut versions = versions_of(&reader, name, warnings).await?;
-            let place = versions.iter().position(|it| it.stat.id.to_string() == id).ok_or_else(unknown)?;
+            let mut versions = versions_of(&reader, name, Doubts::default(), warnings).await?;
+            let place = place_of(&reader, name, id, &versions).await?.ok_or_else(unknown)?;
             entries.extend(shown(versions.split_off(place + 1), warnings));
         }
         loop {
-            let Page { files, folders, next } = self.browse(request.clone(), prefix, warnings).await?;
-            let files = files.into_iter().map(|file| (file.name, false));
-            let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, true))));
-            names.sort();
-            for (name, is_folder) in names {
+            let Page { files, folders, next } =
+                self.browse(request.clone(), prefix, &known, warnings).await?;
+            let files = files.into_iter().map(|file| (file.name, Some(file.answer)));
+            let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, None))));
+            names.sort_by(|a, b| a.0.cmp(&b.0));
+            for (name, file) in names {
                 if entries.len() >= request.limit {
                     return Ok(entries);
-                } else if is_folder {
-                    entries.push(Entry::Folder(name));
+                } else if let Some(file) = file {
+                    let mut doubts = Doubts::default();
+                    file.tell(&mut doubts);
+                    entries.extend(shown(versions_of(&reader, &name, doubts, warnings).await?, warnings));
                 } else {
-                    entries.extend(shown(versions_of(&reader, &name, warnings).await?, warnings));
+                    entries.push(Entry::Folder(name));
                 }
             }
             if next.is_none() {
@@ -124,14 +127,31 @@ impl Bucket {
 }
 
 /// Newest first. If a read by name would be refused, none is marked as the latest: a read by its id would not be.
-async fn versions_of(reader: &Reader, name: &str, warnings: &mut Warnings) -> S3Result<Vec<Version>> {
-    let mut doubts = Doubts::default();
+async fn versions_of(
+    reader: &Reader,
+    name: &str,
+    mut doubts: Doubts,
+    warnings: &mut Warnings,
+) -> S3Result<Vec<Version>> {
     let mut versions = reader.versions(name).await.map_err(to_s3)?.tell(&mut doubts);
     warnings.warn_of(&doubts);
-    if doubts.iter().any(|doubt| warnings.refuses(doubt)) {
+    if warnings.refuses_any(&doubts) {
         versions.iter_mut().for_each(|version| version.latest = false);
     }
     Ok(versions)
+}
+
+/// Which of a name's versions a marker stands for. A file that has grown since has a new id, and the marker is a part of it.
+async fn place_of(reader: &Reader, name: &str, id: &str, versions: &[Version]) -> S3Result<Option<usize>> {
+    let Ok(id) = id.parse() else { return Ok(None) };
+    if let Some(place) = versions.iter().position(|version| version.stat.id == id) {
+        return Ok(Some(place));
+    }
+    let file = match reader.open(&Target::Version(name.to_owned(), id)).await {
+        Err(ReadError::NotFound { .. }) => return Ok(None),
+        opened => opened.map_err(to_s3)?.despite_doubts().stat().file,
+    };
+    Ok(versions.iter().position(|version| file.is_some() && version.stat.file == file))
 }
 
 /// S3 has no way to mark a version as suspect or retracted, so those are left out.
