@@ -106,6 +106,11 @@ impl Folder {
         self.root.join("data")
     }
 
+    /// The store's index.
+    pub(crate) fn index_path(&self) -> PathBuf {
+        self.data_dir().join("index.db")
+    }
+
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.
     pub fn lock(&self, timeout: Duration) -> Result<FolderLock> {
         create_private_dir(&self.root)?;

@@ -2,13 +2,17 @@
 //!
 //! The folder may be torn, rotten, or in use. Checksums are checked; signatures and hashes are not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
 use bytes::Bytes;
 
+use crate::index::rows::Tag;
+use crate::index::{Index, IndexLocation};
 use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
+use crate::log_set::Extent;
 use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
 pub use crate::store::files::load as file;
@@ -78,6 +82,24 @@ pub fn batches<E: From<Error>>(
         damaged += u64::from(!log.ends_at(reached, size));
     }
     Ok(damaged)
+}
+
+/// How many segments of an archive's store are gone or cut short, by all the evidence that its folder has: segments are
+/// numbered from 0, and its index says how long each was. `index` is a copy of that, which may be missing or damaged.
+pub fn lost_segments(disk: &dyn Disk, index: &Path) -> Result<u64> {
+    let sizes = logs(disk, SEGMENTS)?.map(|log| log.map(|(log, size)| (log.name(), size)));
+    let sizes = sizes.collect::<Result<BTreeMap<_, _>>>()?;
+    let mut sound = BTreeSet::from_iter(sizes.keys().map(|name| name.number));
+    let mut last = LogName::list(disk, SEGMENTS)?.iter().map(|name| name.number).max();
+    if let Ok(index) = Index::open(&IndexLocation::File(index.to_owned())) {
+        for (name, extent) in index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok) {
+            if sizes.get(&name).copied().unwrap_or(0) < extent.indexed {
+                sound.remove(&name.number);
+                last = last.max(Some(name.number));
+            }
+        }
+    }
+    Ok(last.map_or(0, |last| last.saturating_add(1) - sound.len() as u64))
 }
 
 /// Reads every intact capsule and note.

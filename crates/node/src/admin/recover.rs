@@ -43,7 +43,7 @@ pub fn salvage(
 ) -> Result<Salvage> {
     let roster = roster_in(archive, &recovery)?;
     fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
-    Ok(Salvage::open(archive.data()?, roster, recovery, scratch, including)?)
+    Ok(Salvage::open(archive.data()?, &archive.index_path(), roster, recovery, scratch, including)?)
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh

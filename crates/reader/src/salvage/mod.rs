@@ -1,5 +1,5 @@
-//! Reading the dataset from one archive's folder with the recovery key: no node, no network, and no
-//! index. The folder is only read, and nothing in it is believed without its signature or hash.
+//! Reading the dataset from one archive's folder with the recovery key: no node and no network, and its index only
+//! as evidence of what is gone. The folder is only read, and nothing in it is believed without its signature or hash.
 //!
 //! Names go through a catalog of their own, so that a name reads here as it does on any laptop.
 
@@ -8,9 +8,10 @@ mod shelf;
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::Write;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
@@ -82,15 +83,18 @@ pub struct SalvagedFile<'a> {
 }
 
 impl Salvage {
-    /// Lists the store on `disk`. Its catalog lies under `scratch` until this is dropped.
+    /// Lists the store on `disk`, whose index is at `index` if it has one. Its catalog lies under `scratch` until this
+    /// is dropped.
     pub fn open(
         disk: Arc<dyn Disk>,
+        index: &Path,
         roster: Roster,
         recovery: RecoveryKey,
         scratch: &Path,
         including: Including,
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
+        let lost_segments = scan::lost_segments(&*disk, &copy_of_index(index, scratch.path()))?;
         let mut salvage = Self {
             seeds: RefCell::default(),
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
@@ -103,7 +107,8 @@ impl Salvage {
             _scratch: scratch,
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
-        let chains = salvage.list(&*disk)?;
+        let mut chains = salvage.list(&*disk)?;
+        chains.damaged += lost_segments;
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
@@ -292,6 +297,19 @@ impl Salvage {
     }
 }
 
+/// SQLite changes a database when it opens it. The folder is read all the same if its index cannot be.
+fn copy_of_index(index: &Path, scratch: &Path) -> PathBuf {
+    let copy = scratch.join("index.db");
+    for extension in ["db", "db-wal"] {
+        let write =
+            |mut from| std::io::copy(&mut from, &mut fs::File::create(copy.with_extension(extension))?);
+        if let Err(error) = fs::File::open(index.with_extension(extension)).and_then(write) {
+            tracing::debug!(%error, extension, "part of the archive's index was not copied");
+        }
+    }
+    copy
+}
+
 impl Lookup for Salvage {
     async fn query<R: Send + 'static>(
         &self,
@@ -331,6 +349,10 @@ impl SalvagedFile<'_> {
         match at_once(self.write_range(0..self.stat().size, out)) {
             // Here there is no other seal to try, and no other copy.
             Err(Error::Garbage(id)) => Err(Error::NotIntact(id)),
+            Err(Error::Store(error)) => {
+                tracing::debug!(%error, "an object cannot be read from the folder");
+                Err(Error::NotIntact(self.stat().id))
+            }
             written => written,
         }
     }
