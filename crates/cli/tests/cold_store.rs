@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindmesh_lab::harness::{Fleet, Node, Role, Saved, wait_until};
+use blindmesh_lab::harness::{Fleet, Node, Role, Saved, files_under, wait_until};
 use serde_json::Value;
 use server::{LOCATION, Server};
 
@@ -93,6 +93,41 @@ fn an_analyst_reads_from_the_bucket_alone() -> Result<()> {
     for (saved, bytes) in &mesh.objects {
         assert!(mesh.fleet["analyst-0"].get(format!("gateway-0/{}", saved.name))? == *bytes);
     }
+    Ok(())
+}
+
+#[test]
+fn a_read_goes_on_for_as_long_as_an_archive_says_that_its_bytes_are_on_their_way() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.fleet["analyst-0"].sync()?;
+    mesh.fleet["archive-1"].kill();
+    mesh.fleet["archive-2"].kill();
+    mesh.cold().stop();
+    mesh.server.stop();
+    mesh.cold().start()?;
+    let Mesh { fleet, server, objects } = &mut mesh;
+    let read = std::thread::scope(|scope| {
+        let read = scope.spawn(|| fleet["analyst-0"].get(objects[3].0.id));
+        // The fault: the bucket takes longer than a read waits for what every archive lacks.
+        std::thread::sleep(std::time::Duration::from_secs(25));
+        server.resume();
+        read.join().unwrap()
+    });
+    assert!(read? == objects[3].1);
+    Ok(())
+}
+
+#[test]
+fn the_phrase_does_not_take_a_segment_that_the_bucket_has_lost_for_an_empty_one() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.fleet.nodes().iter().for_each(|node| node.kill());
+    let is_segment = |path: &PathBuf| path.parent().is_some_and(|folder| folder.ends_with("segments"));
+    files_under(&mesh.server.folder()).into_iter().filter(is_segment).try_for_each(fs::remove_file)?;
+    let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
+    fs::write(&phrase, mesh.fleet.recovery_phrase())?;
+    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
+    assert_eq!(recover.output()?.status.code(), Some(3));
     Ok(())
 }
 

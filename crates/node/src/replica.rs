@@ -67,6 +67,10 @@ impl Network for ReaderHost {
         Box::pin(self.driver.ask(archive, query))
     }
 
+    fn received_from(&self, archive: MachineId) -> u64 {
+        self.driver.with_engine(|engine, _| engine.received_from(archive))
+    }
+
     fn sync(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { self.driver.sync(Engine::sync).await.is_ok() })
     }
@@ -95,6 +99,10 @@ impl Store for ReaderHost {
 
     fn batches_lost(&self) -> u64 {
         self.store.look(|store| store.batches_lost())
+    }
+
+    fn make_durable(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.store.wait_for_commit())
     }
 
     fn batch(&self, batch: &BatchRef) -> Result<Batch> {

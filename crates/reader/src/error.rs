@@ -55,6 +55,8 @@ pub enum Error {
         "not all that is pinned is here yet: {batches} batches of it could not be fetched or decrypted. Run `blindmesh sync` to try again"
     )]
     NotAllPinned { batches: u64 },
+    #[error("what is pinned cannot be kept on this disk: {0}")]
+    PinsStuck(String),
     #[error("{0:?} is not pinned: `blindmesh pin` lists what is")]
     NotPinned(String),
     #[error(
@@ -136,6 +138,7 @@ impl Error {
                 | Unreachable(_)
                 | NotHere(_)
                 | NotAllPinned { .. }
+                | PinsStuck(_)
                 | NoKey(_)
                 | NotIntact(_)
                 | Offline

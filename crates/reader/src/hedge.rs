@@ -1,15 +1,20 @@
 //! Getting a true answer from archives of which any may be dead, frozen or lying: if one is slow, the request is
 //! *hedged* by asking the next as well.
+//!
+//! An archive whose bytes are arriving is not slow, though our own link may be. To ask another would only crowd that link.
+//! So every wait here is lengthened by the time that the bytes which have come have earned.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
+use blindmesh_sync::limits::{COPIES, FRAME_BYTES, SLOWEST_REPLY_RATE};
 use blindmesh_sync::{Penalties, UsualWait};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 /// Bounds on how long an archive has before another is asked as well.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -20,6 +25,10 @@ const SOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A query is given a second more for each of these that its answer will bring. Asking twice for a few bytes
 /// costs nothing, but a read has megabytes on their way, and a moment's stall would fetch them all again.
 const BYTES_PER_EXTRA_SECOND: f64 = (256 << 10) as f64;
+
+/// An archive that sends this many times more slowly than the link has lately been seen to carry earns no more time
+/// than it takes. So one cannot hold a read up for long by dripping its answer.
+const SLOWEST_SHARE: f64 = 32.0;
 
 /// How long an archive goes to the back of the queue.
 const SLOW_PENALTY: Duration = Duration::from_secs(30);
@@ -42,15 +51,26 @@ pub(crate) struct Hedger {
     penalties: Mutex<Penalties>,
     /// So that a slow link is not made slower.
     usual: Mutex<UsualWait>,
+    /// The bytes a second at which answers have lately come, at best.
+    rate: Mutex<f64>,
+    received_from: Box<dyn Fn(MachineId) -> u64 + Send + Sync>,
 }
 
+/// For a link on which no byte is seen until its answer is whole.
+#[cfg(test)]
 impl Default for Hedger {
     fn default() -> Self {
-        Self { started: Instant::now(), penalties: Mutex::default(), usual: Mutex::default() }
+        Self::new(|_| 0)
     }
 }
 
 impl Hedger {
+    /// `received_from` counts the bytes that have come from an archive.
+    pub fn new(received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static) -> Self {
+        let (penalties, usual, rate) = Default::default();
+        Self { started: Instant::now(), penalties, usual, rate, received_from: Box::new(received_from) }
+    }
+
     /// Asks `archives`, best first, until `judge` has had enough. A silent archive is not given up
     /// on: the next is asked as well. False if all have answered or failed without that.
     /// The answer is expected to be about `bytes` long.
@@ -74,7 +94,10 @@ impl Hedger {
                 unanswered += 1;
             }
             let wait = self.timeout(unanswered) + for_bytes;
-            let Ok(next) = timeout(wait, answers.next()).await else { continue };
+            // Only so many may lie. If more are as slow, it is our link that has become so.
+            let rate = if silent.len() < COPIES { *self.rate.lock() } else { 0.0 };
+            let awaited = Vec::from_iter(silent.keys().copied());
+            let Some(next) = self.wait_at(rate, &awaited, wait, answers.next()).await else { continue };
             let Some((archive, answer)) = next else { return false };
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
@@ -86,7 +109,7 @@ impl Hedger {
             overtaken.for_each(|(archive, _)| self.penalise(*archive, SLOW_PENALTY));
             match judge(answer) {
                 Verdict::Enough => {
-                    self.usual.lock().note(asked.elapsed());
+                    self.note_answer(bytes, asked.elapsed());
                     return true;
                 }
                 Verdict::Lacking => {}
@@ -104,7 +127,55 @@ impl Hedger {
         if self.penalty_left(archive) > SLOW_PENALTY {
             return None;
         }
-        timeout(self.timeout(1).max(SOLE_TIMEOUT), answer).await.ok()?
+        self.while_arriving(&[archive], self.timeout(1).max(SOLE_TIMEOUT), answer).await?
+    }
+
+    /// Gives `work` as long as `wait`, and longer while bytes are arriving from any of these archives.
+    pub async fn while_arriving<R>(
+        &self,
+        archives: &[MachineId],
+        wait: Duration,
+        work: impl Future<Output = R>,
+    ) -> Option<R> {
+        let rate = *self.rate.lock();
+        self.wait_at(rate, archives, wait, work).await
+    }
+
+    /// The same, on a link that carries `rate` bytes a second.
+    async fn wait_at<R>(
+        &self,
+        rate: f64,
+        archives: &[MachineId],
+        wait: Duration,
+        work: impl Future<Output = R>,
+    ) -> Option<R> {
+        let (began, mut work) = (Instant::now(), pin!(work));
+        let Some(mut deadline) = began.checked_add(wait) else { return Some(work.await) };
+        let counts = || archives.iter().map(|&archive| (self.received_from)(archive));
+        let (before, slowest) =
+            (Vec::from_iter(counts()), (rate / SLOWEST_SHARE).max(SLOWEST_REPLY_RATE.into()));
+        loop {
+            if let Ok(result) = timeout_at(deadline, &mut work).await {
+                return Some(result);
+            }
+            let most = counts().zip(&before).map(|(now, before)| now.saturating_sub(*before)).max();
+            let earned = Duration::from_secs_f64(most.unwrap_or(0).min(FRAME_BYTES as u64) as f64 / slowest);
+            deadline = began + wait + earned;
+            if deadline <= Instant::now() {
+                return None;
+            }
+        }
+    }
+
+    fn note_answer(&self, bytes: u64, took: Duration) {
+        // The time of a long answer is mostly its bytes', and the next has its own to earn it that.
+        self.usual.lock().note(
+            took.saturating_sub(Duration::from_secs(bytes) / SLOWEST_REPLY_RATE).max(took.min(SOLE_TIMEOUT)),
+        );
+        if bytes > 0 {
+            let mut rate = self.rate.lock();
+            *rate = (bytes as f64 / took.max(MIN_TIMEOUT).as_secs_f64()).max(*rate / 4.0);
+        }
     }
 
     fn penalty_left(&self, archive: MachineId) -> Duration {
@@ -177,6 +248,27 @@ mod tests {
             hedger.ask(bytes, vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
             assert_eq!(queries, expected);
         }
+    }
+
+    /// Who is asked for 200 kB, if the first sends at this rate and any other at once.
+    async fn asked_at(hedger: &mut Hedger, bytes_per_s: u64) -> usize {
+        let (began, mut queries) = (Instant::now(), 0);
+        hedger.received_from = Box::new(move |_| began.elapsed().as_millis() as u64 * bytes_per_s / 1000);
+        let ask = |_| {
+            queries += 1;
+            tokio::time::sleep(Duration::from_secs(if queries == 1 { 200_000 / bytes_per_s } else { 0 }))
+                .map(Some)
+        };
+        assert!(hedger.ask(200_000, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+        queries
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_is_arriving_is_asked_for_once_unless_the_link_is_known_to_be_far_faster() {
+        let mut hedger = Hedger::default();
+        assert_eq!(asked_at(&mut hedger, 8_000).await, 1);
+        assert_eq!(asked_at(&mut hedger, 100).await, 2);
+        assert_eq!(asked_at(&mut hedger, 8_000).await, 2);
     }
 
     #[tokio::test(start_paused = true)]

@@ -39,6 +39,8 @@ pub trait Network: Member {
     fn claimed(&self, archive: MachineId, producer: MachineId) -> Vec<Run>;
     /// Puts a query to a connected archive. `None` if the connection is lost, or times out.
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>>;
+    /// How many bytes have come over the connection that an archive's replies take.
+    fn received_from(&self, archive: MachineId) -> u64;
     /// Tries the network now. True once the store has all that the archives had; false if it cannot.
     fn sync(&self) -> BoxFuture<'_, bool>;
 }
@@ -57,6 +59,8 @@ pub trait Store: Member {
     fn is_current(&self, cursor: Cursor) -> bool;
     /// Grows whenever a batch is found rotten, and so is no longer listed.
     fn batches_lost(&self) -> u64;
+    /// Waits until all that is listed now would outlast a power cut.
+    fn make_durable(&self) -> BoxFuture<'_, Result<()>>;
     /// A listed batch. It may wait for the disk.
     fn batch(&self, batch: &BatchRef) -> Result<Batch>;
     /// Whether a batch's bodies are here.

@@ -113,6 +113,13 @@ impl Indexer {
         self.arrivals.request().await
     }
 
+    /// The same, and until that would outlast a power cut.
+    pub async fn make_durable(self: &Arc<Self>) -> Result<()> {
+        self.catch_up().await?;
+        let this = self.clone();
+        blocking(move || this.catalog.make_durable()).await
+    }
+
     /// Tries every batch that is still sealed.
     pub async fn try_sealed(&self) -> Result<()> {
         self.retries.request().await

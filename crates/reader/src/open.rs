@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{BatchRef, ObjectId};
 use futures_util::future::{join, join_all};
 
 use crate::catalog::{Details, Snapshot};
@@ -171,23 +171,30 @@ impl Reader {
         Ok(answer.filter(|answer| answer.value.is_unsent()))
     }
 
-    /// An id stands for the same bytes for ever, so the archives are asked only if it is not known.
+    /// An id stands for the same bytes for ever, so it is read with no archive in reach. But only they can say whether
+    /// it has been retracted, or has become suspect.
     async fn open_id(&self, id: ObjectId) -> Result<Answer<File>> {
         let indexer = &self.parts.indexer;
         indexer.update("").await?;
         let mut located = indexer.locate(id).await?;
+        let folder =
+            |(batch, _): &(BatchRef, u32)| self.parts.store.roster().station_of(batch.producer).name.prefix();
+        let known = match located.places.first().map(folder) {
+            _ if located.is_unsent() => Doubts::default(),
+            folder => self.check(&folder.unwrap_or_default()).await?,
+        };
         if located.places.is_empty() {
-            let doubts = self.check("").await?;
             located = indexer.locate(id).await?;
             if located.places.is_empty() {
-                let doubts = doubts.without(&[Absence::Sealed, Absence::Reported, Absence::Lost]);
+                let doubts = known.without(&[Absence::Sealed, Absence::Reported, Absence::Lost]);
                 return Err(self.demand().not_found(id.to_string(), doubts, Hint::List));
             }
         }
         let object = self.parts.opener.open(&located, self.demand()).await?;
         let stat = self.stat_of(&object);
         let flaws = self.flaws_of(&object, &located).into_iter();
-        let doubts = flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)).collect();
+        let mut doubts = known.only(Doubt::is_cut_off);
+        doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
         Ok(Answer { value: File::new(self, Layout::whole(stat, located)), doubts })
     }
 

@@ -17,12 +17,18 @@ use crate::coalesce::{self, Asked, Coalescer};
 use crate::hedge::{Hedger, Verdict};
 use crate::object::Located;
 use crate::pins::Locker;
+use crate::throttle::Throttle;
 use crate::whole::is_offline;
 use crate::window::Window;
 use crate::{Demand, Error, Network, Result, Store};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// On a slow link, one attempt can take longer than that.
+const LEAST_ATTEMPTS: u32 = 4;
+/// How long archives may go on saying that some bytes are on their way from a bucket. They cannot show that those are
+/// arriving, and the bucket may be down.
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -43,13 +49,14 @@ pub(crate) struct Ranges {
     hedger: Arc<Hedger>,
     locker: Arc<Locker>,
     window: Window,
+    throttle: Throttle,
     wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
 }
 
 impl Ranges {
     pub fn new(host: &Arc<impl Network + Store>, hedger: Arc<Hedger>, locker: Arc<Locker>) -> Self {
-        let (window, wanted) = Default::default();
-        Self { network: host.clone(), store: host.clone(), hedger, locker, window, wanted }
+        let (window, throttle, wanted) = Default::default();
+        Self { network: host.clone(), store: host.clone(), hedger, locker, window, throttle, wanted }
     }
 
     /// Sends the queries that reads are waiting for.
@@ -87,7 +94,7 @@ impl Ranges {
         .await
     }
 
-    /// Tries this node's store, and then each archive once.
+    /// Tries this node's store, and then each archive once, or until it has fetched the bytes from its bucket.
     pub async fn fetch(&self, object: Ciphertext, range: &Range<u64>) -> Option<Bytes> {
         if self.store.is_held(&object.batch)
             && let Ok(proof) = self.store.prove(&object.batch, object.index, range.clone())
@@ -104,15 +111,16 @@ impl Ranges {
         demand: Demand,
         attempt: impl Fn() -> F,
     ) -> Result<R> {
-        let (deadline, mut backoff) = (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF);
+        let (deadline, mut backoff, mut attempts) = (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF, 0);
         loop {
+            attempts += 1;
             match attempt().await {
                 Err(Error::Unreachable(_)) if !self.network.is_online() => return Err(Error::Offline),
                 Err(Error::Unreachable(id)) if demand != Demand::Whole && is_offline(&*self.network) => {
                     return Err(Error::NotHere(id));
                 }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
-                    if Instant::now() < deadline => {}
+                    if Instant::now() < deadline || attempts < LEAST_ATTEMPTS => {}
                 result => return result,
             }
             sleep(backoff).await;
@@ -120,11 +128,24 @@ impl Ranges {
         }
     }
 
-    /// Whatever one archive lacks is asked of the next.
     async fn fetch_together(self: Arc<Self>, wanted: Vec<Wanted>) {
-        let archives = self.network.sources(wanted.first().map(|((object, _), _)| &object.batch));
-        let bytes = wanted.iter().map(|((_, range), _)| range.end - range.start).sum();
         let wanted = Mutex::new(BTreeMap::from_iter(wanted.into_iter().enumerate()));
+        let deadline = Instant::now() + BUCKET_TIMEOUT;
+        while self.ask_in_turn(&wanted).await && Instant::now() < deadline {
+            sleep(LONGEST_BACKOFF).await;
+        }
+    }
+
+    /// Whatever one archive lacks is asked of the next. Returns whether to come back for what is left.
+    async fn ask_in_turn(&self, wanted: &Mutex<BTreeMap<usize, Wanted>>) -> bool {
+        let bytes = wanted.lock().values().map(|((_, range), _)| range.end - range.start).sum();
+        let place = self.throttle.admit(bytes).await;
+        wanted.lock().retain(|_, (_, answer)| !answer.is_closed());
+        let Some(batch) = wanted.lock().values().next().map(|((object, _), _)| object.batch) else {
+            return false;
+        };
+        let (archives, count, mut is_coming) =
+            (self.network.sources(Some(&batch)), wanted.lock().len(), false);
         let ask = |archive| {
             let (wanted, asked_at) = (wanted.lock(), Instant::now());
             let slots = Vec::from_iter(wanted.keys().copied());
@@ -133,11 +154,17 @@ impl Ranges {
             reply.map(move |reply| Some((archive, asked_at, slots, reply?)))
         };
         let judge = |(archive, asked_at, slots, reply): (_, Instant, Vec<usize>, _)| {
+            is_coming |= matches!(reply, Reply::Behind);
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
             self.window.note_answer(archive, asked_at.elapsed());
             hand_over(&mut wanted.lock(), slots.into_iter().zip(proofs))
         };
-        self.hedger.ask(bytes, archives, ask, judge).await;
+        if self.hedger.ask(bytes, archives, ask, judge).await {
+            place.note_delivery();
+            return false;
+        }
+        // An archive that had some ranges at hand has not said whether the others are on their way.
+        is_coming || wanted.lock().len() < count
     }
 }
 

@@ -44,7 +44,9 @@ pub(crate) struct Parts {
 impl Reader {
     /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
-        let (host, hedger) = (Arc::new(host), Arc::new(Hedger::default()));
+        let host = Arc::new(host);
+        let network = host.clone();
+        let hedger = Arc::new(Hedger::new(move |archive| network.received_from(archive)));
         let locker = Arc::new(Locker::new(&folder.join("pins")));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
@@ -54,7 +56,7 @@ impl Reader {
         let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
-        let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), locker));
+        let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::default();
         let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
@@ -97,7 +99,8 @@ impl Reader {
         for prefix in pins.prefixes()? {
             self.check(&prefix).await?;
         }
-        pins.fetch_owed().await
+        pins.fetch_owed().await?;
+        pins.make_durable().await
     }
 
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.

@@ -10,7 +10,7 @@ use blindmesh_sync::{Keyed, Query, Reply};
 use blindmesh_unseal::{RecoveryKey, Seed};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::Network;
 use crate::coalesce::{self, Coalescer};
@@ -208,7 +208,7 @@ impl Capsules {
             Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
         };
         // Whatever has been opened by then is kept either way.
-        let _ = timeout(limit, self.hedger.ask(0, archives, ask, judge)).await;
+        self.hedger.while_arriving(&archives, limit, self.hedger.ask(0, archives.clone(), ask, judge)).await;
         seeds
     }
 

@@ -180,8 +180,10 @@ const _: () = assert!(WANTS_PER_CONN * WANT_BATCHES <= LANE_BATCHES);
 
 /// How long a query waits for its reply, from the last byte heard.
 pub const QUERY_SILENCE: Duration = millis(5_000);
-/// How long a query waits for its reply at all.
+/// How long a query waits for its reply from an archive that sends next to nothing.
 pub const QUERY_TIMEOUT: Duration = millis(60_000);
+/// While an archive sends this many bytes a second, its reply counts as arriving. That holds for a frame's worth.
+pub const SLOWEST_REPLY_RATE: u32 = 2_000;
 /// The most ciphertext that one query asks for.
 pub const QUERY_RANGE_BYTES: u64 = 256 << 10;
 /// Queries of one analyst's connection that we have passed on to other archives, and await replies to.

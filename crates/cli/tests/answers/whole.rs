@@ -394,6 +394,77 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
 }
 
 #[test]
+fn recover_read_says_that_a_segment_is_gone_or_short_wherever_it_lay() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    for (station, text) in [("gateway-0", "old"), ("analyst-0", "notes"), ("gateway-0", "new")] {
+        archive.start()?;
+        mesh[station].put_replicated(station, text.as_bytes())?;
+        archive.stop();
+    }
+    assert_eq!(rescue(&mesh, &[])?.0, 0);
+    let mut segments = files_under(&archive.data_dir().join("segments"));
+    segments.sort();
+    let is_noticed = |segment: &Path, mishap: fn(&Path) -> std::io::Result<()>| -> Result<bool> {
+        let bytes = fs::read(segment)?;
+        mishap(segment)?;
+        let code = rescue(&mesh, &[])?.0;
+        fs::write(segment, bytes)?;
+        Ok(code == UNHEALTHY)
+    };
+    for segment in &segments {
+        assert!(is_noticed(segment, |path| fs::remove_file(path))?, "{segment:?}");
+        assert!(is_noticed(segment, |path| fs::write(path, b""))?, "{segment:?}");
+    }
+    fs::remove_file(archive.data_dir().join("index.db"))?;
+    assert_eq!(rescue(&mesh, &[])?.0, 0);
+    assert!(is_noticed(&segments[1], |path| fs::remove_file(path))?);
+    Ok(())
+}
+
+#[test]
+fn recover_read_of_a_large_object_that_has_rotted_exits_3() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("radar", &noise_bytes(0, MIB))?;
+    mesh["archive-0"].stop();
+    spoil(&files_under(&mesh["archive-0"].data_dir().join("large"))[0], 500_000, 16)?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn a_version_that_was_listed_and_never_opened_is_warned_of_after_it_is_written_off() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"monday")?;
+    let images = mesh.of(Role::Archive).map(|archive| {
+        archive.stop();
+        Ok((archive, Image::of(archive)?, archive.start()?))
+    });
+    let images = images.collect::<Result<Vec<_>>>()?;
+    analyst.sync()?;
+    // The laptop lists the next version, and its catalog is then put back, as if it had not yet fetched the seal.
+    let (catalog, before) = (analyst.data_dir().join("catalog"), mesh.root().join("catalog"));
+    blindmesh_lab::harness::copy_folder(&catalog, &before)?;
+    gateway.put_replicated("level", b"tuesday")?;
+    analyst.sync()?;
+    fs::remove_dir_all(&catalog)?;
+    fs::rename(before, catalog)?;
+
+    images.iter().try_for_each(|(archive, image, ())| image.restore(archive))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    analyst.start()?;
+    wait_for_alert(analyst, "below_three")?;
+    wait_until("the loss to be written off", || {
+        attempt(analyst, &["write-off"])?;
+        Ok(exit_code(analyst, &["get", "gateway-0/level"])? == 0)
+    })?;
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "monday" && warning.contains("written off"), "{warning}");
+    Ok(())
+}
+
+#[test]
 fn recover_read_writes_what_is_retracted_only_if_asked() -> Result<()> {
     let mesh = mesh()?;
     mesh["gateway-0"].put_replicated("level", b"old")?;

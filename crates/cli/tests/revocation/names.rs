@@ -109,6 +109,23 @@ fn a_name_given_twice_offline_reads_as_neither_machines_until_an_admin_settles_i
 }
 
 #[test]
+fn a_pin_keeps_what_came_while_its_stations_name_was_contested() -> Result<()> {
+    let mut mesh = Mesh::running(0, 3, 2)?;
+    mesh["analyst-1"].stop();
+    let first = enrol_as(&mut mesh, "analyst-0", "river", &[])?;
+    first.put_replicated("before", b"1")?;
+    mesh["analyst-0"].json::<Value>(&["pin", "river/"])?;
+    enrol_as(&mut mesh, "analyst-1", "river", &[OFFLINE])?.put_replicated("level", b"a newcomer")?;
+    let admin = &mesh["analyst-0"];
+    wait_for_alert(admin, "contested_name")?;
+    first.put_replicated("meanwhile", b"2")?;
+    admin.sync()?;
+    admin.json::<Value>(&["keep", &with_id(&first, "river"), "--yes"])?;
+    assert_eq!(admin.json::<Value>(&["pin", "river/"])?["objects"], 2);
+    Ok(())
+}
+
+#[test]
 fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_objects_stay_suspect()
 -> Result<()> {
     let mut mesh = Mesh::running(1, 3, 1)?;

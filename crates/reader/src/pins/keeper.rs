@@ -4,21 +4,22 @@
 //! up no other, and a restart goes on where it was.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, saturating_usize};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, saturating_usize};
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
-use super::locker::BLOCK_BYTES;
-use super::{Pins, Walk};
+use super::locker::{BLOCK_BYTES, Shelves};
+use super::{Pins, Scope, Walk};
 use crate::indexer::describe;
+use crate::layout::Lookup;
 use crate::ranges::Ciphertext;
 use crate::rounds::after_change;
 use crate::seeds::{Effort, Seeds, capsules_of};
-use crate::tasks::blocking;
-use crate::whole::producers_under;
 use crate::{Error, Result};
 
 /// Arrivals that nobody is waiting for wait this long, and share a round.
@@ -33,16 +34,34 @@ const BLOCKS_AHEAD: usize = 64;
 /// For each walk, the number of the last batch that it has tried.
 type Tried = [i64; 2];
 
-/// An object that is pinned.
-struct Wanted {
+/// An object that has a name.
+#[derive(Clone)]
+struct Named {
     name: String,
+    /// The growing file that it is a part of.
+    file: Option<u64>,
     ciphertext: Ciphertext,
+}
+
+/// Why a round ended early.
+pub(super) enum Stop {
+    /// Its walk has to start over, since the locker was mended or erased, or the pins have changed.
+    Outdated,
+    Failed(Error),
+}
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
 }
 
 impl Pins {
     pub async fn run(&self) {
         let mut changes = self.store.changes();
         let (mut tried, mut retry_at) = (Tried::default(), Instant::now() + RETRY);
+        // The first round finishes any `unpin` that a crash interrupted.
+        self.rounds.nudge();
         loop {
             tokio::select! {
                 () = self.rounds.wanted() => tried = Tried::default(),
@@ -56,90 +75,107 @@ impl Pins {
                 () = self.changed.notified() => continue,
                 result = self.keep_all_owed(&mut tried) => result,
             };
-            // If it cannot be discarded either, the alert stands, and the next round tries again.
-            if matches!(result, Err(Error::CatalogDamaged)) && self.locker.discard().await.is_ok() {
-                tried = Tried::default();
-            }
+            let result = match result {
+                Ok(()) => Ok(()),
+                Err(Stop::Failed(error)) => Err(error),
+                Err(Stop::Outdated) => {
+                    self.rounds.nudge();
+                    continue;
+                }
+            };
+            // Whoever asked finds out what is still owed, and whether that matters.
+            let is_told = |error: &&Error| !matches!(error, Error::NotAllPinned { .. } | Error::PinsDamaged);
+            self.rounds.end(round, result.as_ref().err().filter(is_told));
             self.store.alerts().track(Fault::PinsBehind, result);
-            self.rounds.end(round, None);
         }
     }
 
-    async fn keep_all_owed(&self, tried: &mut Tried) -> Result<()> {
-        let (prefixes, mut batches) = (self.prefixes()?, 0);
-        let everything = if self.store.keeps_all() { vec![String::new()] } else { Vec::new() };
-        for (walk, prefixes) in [(Walk::All, everything), (Walk::Pinned, prefixes)] {
-            if prefixes.is_empty() {
-                continue;
+    async fn keep_all_owed(&self, tried: &mut Tried) -> Result<(), Stop> {
+        self.locker.finish_erasing().await?;
+        let (pinned, mut batches) = (self.scope()?, 0);
+        let all = self.store.keeps_all().then(|| Scope::new(Walk::All, Vec::new(), pinned.roster.clone()));
+        let pinned = (!pinned.prefixes.is_empty() || self.locker.exists()).then_some(pinned);
+        for scope in all.into_iter().chain(pinned) {
+            let tried = &mut tried[scope.walk as usize];
+            if self.resume(&scope).await? {
+                *tried = 0;
+                self.locker.make_durable().await?;
             }
-            self.note_arrivals(walk, &prefixes).await?;
-            while self.network.is_online()
-                && self.keep_some(walk, &prefixes, &mut tried[walk as usize]).await?
-            {}
-            self.each_missed(walk, |_| batches += 1).await?;
+            if scope.is_for_all() || !scope.prefixes.is_empty() {
+                while self.note_arrivals(&scope).await? {}
+            }
+            while self.network.is_online() && self.keep_some(&scope, tried).await? {}
+            batches += self.missed(&scope).await?.len() as u64;
         }
-        if batches == 0 { Ok(()) } else { Err(Error::NotAllPinned { batches }) }
+        if batches == 0 { Ok(()) } else { Err(Error::NotAllPinned { batches }.into()) }
     }
 
-    /// Visits the batches that are owed, but for suspect ones. Those are still tried, since an admin may vouch for them.
-    pub(super) async fn each_missed(&self, walk: Walk, mut visit: impl FnMut(BatchRef)) -> Result<()> {
-        let mut after = 0;
-        loop {
-            let owed = self.locker.run(move |shelves| shelves.owed(walk, after, ARRIVALS_AT_ONCE)).await?;
-            let Some(&(last, _)) = owed.last() else { return Ok(()) };
-            for (_, batch) in owed {
-                if !self.store.is_suspect(&batch) {
-                    visit(batch);
-                }
-            }
-            after = last;
-        }
+    /// Starts a walk over, unless it has the same scope as before, and the store still has all that it has passed.
+    /// Returns whether it did.
+    async fn resume(&self, scope: &Arc<Scope>) -> Result<bool> {
+        let (scope, store) = (scope.clone(), self.store.clone());
+        let resume = move |shelves: Shelves<'_>| match shelves.cursor(&scope)? {
+            Some(cursor) if store.is_current(cursor) => Ok(false),
+            _ => shelves.restart(&scope).map(|()| true),
+        };
+        self.locker.run(resume).await
     }
 
-    async fn note_arrivals(&self, walk: Walk, prefixes: &[String]) -> Result<()> {
-        let (store, locker, prefixes) = (self.store.clone(), self.locker.clone(), prefixes.to_vec());
-        blocking(move || {
-            let mut cursor = locker.with(|shelves| shelves.resume(walk, &prefixes))?;
-            loop {
-                let (mut batches, next) = store.arrivals(cursor, ARRIVALS_AT_ONCE)?;
-                if batches.is_empty() {
-                    return Ok(());
-                }
-                let roster = store.roster();
-                let producers: BTreeSet<_> =
-                    prefixes.iter().flat_map(|prefix| producers_under(&roster, prefix)).collect();
-                batches.retain(|batch| producers.contains(&batch.producer));
-                locker.with(|shelves| shelves.advance(walk, &prefixes, next, &batches))?;
-                cursor = next;
+    /// Works on the locker, if this walk is still the one under way. So nothing is put back after an `unpin`.
+    async fn within<R: Send + 'static>(
+        &self,
+        scope: &Arc<Scope>,
+        work: impl Fn(Shelves<'_>) -> Result<R> + Send + 'static,
+    ) -> Result<R, Stop> {
+        let scope = scope.clone();
+        let work = move |shelves: Shelves<'_>| shelves.cursor(&scope)?.map(|_| work(shelves)).transpose();
+        self.locker.run(work).await?.ok_or(Stop::Outdated)
+    }
+
+    /// The batches that are owed, but for suspect ones. Those are still tried, since an admin may vouch for them.
+    pub(super) async fn missed(&self, scope: &Arc<Scope>) -> Result<Vec<BatchRef>, Stop> {
+        let ours = scope.clone();
+        let owed = self.within(scope, move |shelves| shelves.owed(&ours, 0, u32::MAX as usize)).await?;
+        Ok(owed.into_iter().map(|(_, batch)| batch).filter(|batch| !self.store.is_suspect(batch)).collect())
+    }
+
+    /// Writes down the next few arrivals as owed. False if there are none.
+    async fn note_arrivals(&self, scope: &Arc<Scope>) -> Result<bool, Stop> {
+        let (store, ours) = (self.store.clone(), scope.clone());
+        self.within(scope, move |shelves| {
+            let (batches, next) =
+                store.arrivals(shelves.cursor(&ours)?.unwrap_or_default(), ARRIVALS_AT_ONCE)?;
+            if batches.is_empty() {
+                return Ok(false);
             }
+            for batch in batches.iter().filter(|batch| ours.has_producer(batch.producer)) {
+                shelves.owe(&ours, batch)?;
+            }
+            shelves.advance(&ours, next).map(|()| true)
         })
         .await
     }
 
     /// Tries the next few batches that are owed. False if there are none.
-    async fn keep_some(&self, walk: Walk, prefixes: &[String], tried: &mut i64) -> Result<bool> {
-        let after = *tried;
-        let owed = self.locker.run(move |shelves| shelves.owed(walk, after, BATCHES_AT_ONCE)).await?;
+    async fn keep_some(&self, scope: &Arc<Scope>, tried: &mut i64) -> Result<bool, Stop> {
+        let (after, ours) = (*tried, scope.clone());
+        let owed = self.within(scope, move |shelves| shelves.owed(&ours, after, BATCHES_AT_ONCE)).await?;
         let Some(&(last, _)) = owed.last() else { return Ok(false) };
         let (batches, mut settled) = self.read_owed(owed)?;
         let seeds = self.capsules.open_afresh(capsules_of(batches.values()), Effort::Thorough).await;
         let mut wanted = Vec::new();
         for (&number, batch) in batches.iter().filter(|(_, batch)| seeds.of(batch).is_some()) {
             let objects =
-                if walk == Walk::All { Vec::new() } else { self.wanted_of(batch, &seeds, prefixes) };
-            if walk == Walk::All || !objects.is_empty() {
-                self.keep_seals(walk, batch, &seeds.openers, &objects).await?;
+                if scope.is_for_all() { Vec::new() } else { self.wanted_of(scope, batch, &seeds).await? };
+            if scope.is_for_all() || !objects.is_empty() {
+                self.keep_seals(scope, batch, &seeds.openers, &objects).await?;
             }
             settled.insert(number);
-            let is_held = || self.store.is_held(&batch.reference());
-            if !(self.store.keeps_all() && is_held()) {
-                wanted.extend(objects.into_iter().map(|object| (number, object.ciphertext)));
-            }
+            wanted.extend(objects.into_iter().map(|object| (number, object.ciphertext)));
         }
-        let failed = self.keep_blocks(wanted).await?;
+        let failed = self.keep_blocks(scope, wanted).await?;
         settled.retain(|number| !failed.contains(number));
-        self.locker
-            .run(move |shelves| settled.into_iter().try_for_each(|number| shelves.settle(number)))
+        self.within(scope, move |shelves| settled.iter().try_for_each(|&number| shelves.settle(number)))
             .await?;
         *tried = last;
         Ok(true)
@@ -164,43 +200,94 @@ impl Pins {
         Ok((batches, gone))
     }
 
-    fn wanted_of(&self, batch: &Batch, seeds: &Seeds, prefixes: &[String]) -> Vec<Wanted> {
-        let arrival = describe(&self.store.roster(), batch, seeds.of(batch));
+    /// A batch's objects that are pinned, once for each pinned name that needs them.
+    async fn wanted_of(&self, scope: &Arc<Scope>, batch: &Batch, seeds: &Seeds) -> Result<Vec<Named>, Stop> {
+        let (arrival, producer) = (describe(&scope.roster, batch, seeds.of(batch)), batch.producer());
         let objects = (0..).zip(batch.items()).zip(arrival.objects).filter_map(|((index, item), object)| {
-            let name = arrival.station.name.full_name(&object.label?.name);
-            let ciphertext = Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index };
-            prefixes.iter().any(|prefix| name.starts_with(prefix)).then_some(Wanted { name, ciphertext })
+            let (label, ciphertext) =
+                (object.label?, Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index });
+            let (name, file) =
+                (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
+            Some(Named { name, file, ciphertext })
         });
-        objects.collect()
+        let objects = Vec::from_iter(objects);
+        let pinned = objects.iter().filter(|object| scope.has_name(&object.name));
+        for (file, name) in
+            BTreeSet::from_iter(pinned.filter_map(|object| Some((object.file?, object.name.clone()))))
+        {
+            self.keep_file(scope, producer, file, name).await?;
+        }
+        let ours = scope.clone();
+        self.within(scope, move |shelves| {
+            let mut wanted = Vec::new();
+            for object in &objects {
+                let names = match object.file {
+                    Some(file) => shelves.names_of(producer, file)?,
+                    None => Vec::from_iter(ours.has_name(&object.name).then(|| object.name.clone())),
+                };
+                wanted.extend(names.into_iter().map(|name| Named { name, ..object.clone() }));
+            }
+            Ok(wanted)
+        })
+        .await
+    }
+
+    /// Has all of a growing file kept under a name, with the parts that the walk has passed over under other names.
+    async fn keep_file(
+        &self,
+        scope: &Arc<Scope>,
+        producer: MachineId,
+        file: u64,
+        name: String,
+    ) -> Result<(), Stop> {
+        if self.within(scope, move |shelves| shelves.names_of(producer, file)).await?.contains(&name) {
+            return Ok(());
+        }
+        self.indexer.catch_up().await?;
+        let (wanted, ours) = (name.clone(), scope.clone());
+        let others = self
+            .indexer
+            .query(move |snapshot, _| snapshot.batches_of_other_names(producer, file, &wanted))
+            .await?;
+        self.within(scope, move |shelves| {
+            others.iter().try_for_each(|batch| shelves.owe(&ours, batch))?;
+            shelves.put_file(producer, file, &name)
+        })
+        .await
     }
 
     async fn keep_seals(
         &self,
-        walk: Walk,
+        scope: &Arc<Scope>,
         batch: &Batch,
         openers: &BTreeMap<CapsuleId, Keyed>,
-        objects: &[Wanted],
-    ) -> Result<()> {
+        objects: &[Named],
+    ) -> Result<(), Stop> {
         let capsules: Vec<_> =
             batch.capsules().filter_map(|id| Some((id, openers.get(&id)?.clone()))).collect();
-        let rows: Vec<_> =
-            objects.iter().map(|it| (it.name.clone(), it.ciphertext.id, it.ciphertext.size)).collect();
-        let batch = batch.clone();
-        self.locker
-            .run(move |shelves| {
-                capsules.iter().try_for_each(|(id, keyed)| shelves.put_capsule(*id, keyed, walk))?;
-                rows.iter().try_for_each(|(name, id, size)| shelves.put_object(name, *id, *size, &batch))
-            })
-            .await
+        let (batch, objects, for_all) = (batch.clone(), objects.to_vec(), scope.is_for_all());
+        self.within(scope, move |shelves| {
+            capsules.iter().try_for_each(|(id, keyed)| shelves.put_capsule(*id, keyed, for_all))?;
+            objects
+                .iter()
+                .try_for_each(|it| shelves.put_object(&it.name, it.ciphertext.id, it.ciphertext.size, &batch))
+        })
+        .await
     }
 
     /// Returns the numbers of the batches of which some block could not be fetched.
-    async fn keep_blocks(&self, objects: Vec<(i64, Ciphertext)>) -> Result<BTreeSet<i64>> {
+    async fn keep_blocks(
+        &self,
+        scope: &Arc<Scope>,
+        mut objects: Vec<(i64, Ciphertext)>,
+    ) -> Result<BTreeSet<i64>, Stop> {
+        objects.dedup_by_key(|(number, object)| (*number, object.id));
         let blocks = objects.into_iter().flat_map(|(number, object)| {
             (0..object.size).step_by(saturating_usize(BLOCK_BYTES)).map(move |start| (number, object, start))
         });
-        let keep =
-            |(number, object, start)| self.keep_block(object, start).map_ok(move |is_kept| (number, is_kept));
+        let keep = |(number, object, start)| {
+            self.keep_block(scope, object, start).map_ok(move |is_kept| (number, is_kept))
+        };
         let (mut kept, mut failed) =
             (stream::iter(blocks).map(keep).boxed().buffer_unordered(BLOCKS_AHEAD), BTreeSet::new());
         while let Some((number, is_kept)) = kept.try_next().await? {
@@ -211,15 +298,16 @@ impl Pins {
         Ok(failed)
     }
 
-    async fn keep_block(&self, object: Ciphertext, start: u64) -> Result<bool> {
+    async fn keep_block(&self, scope: &Arc<Scope>, object: Ciphertext, start: u64) -> Result<bool, Stop> {
         let id = object.id;
-        if self.locker.run(move |shelves| shelves.has_block(id, start)).await? {
+        if self.within(scope, move |shelves| shelves.has_block(id, start)).await? {
             return Ok(true);
         }
         let Some(bytes) = self.ranges.fetch(object, &(start..object.size.min(start + BLOCK_BYTES))).await
         else {
             return Ok(false);
         };
-        self.locker.run(move |shelves| shelves.put_block(id, start, &bytes)).await.map(|()| true)
+        self.fetched.fetch_add(1, Relaxed);
+        self.within(scope, move |shelves| shelves.put_block(id, start, &bytes)).await.map(|()| true)
     }
 }

@@ -1,15 +1,15 @@
 //! Where pinned ciphertext, and the seals that open it, lie on the disk. The file exists only once it is needed.
 //!
-//! All of it can be fetched again. So a row that fails its checksum is dropped, and the walks start over.
+//! All of it can be fetched again, but perhaps not now. So after any damage, the rows that are intact move to a new file, and
+//! the walks start over.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, ObjectId, saturating_usize};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, ObjectId, saturating_usize};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Keyed;
 use blindmesh_sync::limits::QUERY_RANGE_BYTES;
@@ -17,8 +17,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::{Pinned, Walk};
-use crate::catalog::remove_folder;
+use super::folder::Folder;
+use super::{Pinned, Scope};
 use crate::tasks::blocking;
 use crate::{Error, Result};
 
@@ -26,8 +26,10 @@ use crate::{Error, Result};
 pub(super) const BLOCK_BYTES: u64 = QUERY_RANGE_BYTES;
 
 pub(crate) struct Locker {
-    folder: PathBuf,
+    folder: Folder,
     exists: AtomicBool,
+    /// How often it has been found damaged, and mended.
+    mends: AtomicU64,
     db: Mutex<Option<Connection>>,
 }
 
@@ -36,17 +38,36 @@ pub(super) struct Shelves<'a>(&'a Connection);
 
 impl Locker {
     pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), exists: folder.exists().into(), db: Mutex::default() }
+        let (folder, (mends, db)) = (Folder::new(folder), Default::default());
+        Self { exists: folder.exists().into(), folder, mends, db }
     }
 
     pub(super) fn exists(&self) -> bool {
         self.exists.load(SeqCst)
     }
 
-    /// Does some work in one transaction, creating the file if need be. Blocks.
-    pub(super) fn with<R>(&self, work: impl FnOnce(Shelves<'_>) -> Result<R>) -> Result<R> {
+    /// Does some work in one transaction, creating the file if need be. If that meets damage, it is done again on what is
+    /// left. Blocks.
+    pub(super) fn with<R>(&self, work: impl Fn(Shelves<'_>) -> Result<R>) -> Result<R> {
         let mut slot = self.db.lock();
-        let db = slot.take().map_or_else(|| self.connect(), Ok)?;
+        match self.transact(&mut slot, &work) {
+            Err(Error::CatalogDamaged) => {
+                *slot = None;
+                self.mends.fetch_add(1, SeqCst);
+                self.folder.mend()?;
+                self.transact(&mut slot, &work)
+            }
+            result => result,
+        }
+    }
+
+    fn transact<R>(
+        &self,
+        slot: &mut Option<Connection>,
+        work: impl Fn(Shelves<'_>) -> Result<R>,
+    ) -> Result<R> {
+        let db = slot.take().map_or_else(|| self.folder.connect(), Ok)?;
+        self.exists.store(true, SeqCst);
         let transaction = slot.insert(db).transaction()?;
         let result = work(Shelves(&transaction))?;
         transaction.commit()?;
@@ -56,7 +77,7 @@ impl Locker {
     /// The same, on a thread that may block.
     pub(super) async fn run<R: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(Shelves<'_>) -> Result<R> + Send + 'static,
+        work: impl Fn(Shelves<'_>) -> Result<R> + Send + 'static,
     ) -> Result<R> {
         let this = self.clone();
         blocking(move || this.with(work)).await
@@ -67,7 +88,7 @@ impl Locker {
         if !self.exists() {
             return None;
         }
-        self.run(move |shelves| shelves.read(id, range)).await.ok()?
+        self.run(move |shelves| shelves.read(id, range.clone())).await.ok()?
     }
 
     /// Those of these capsules that are kept, with what opens them. If they cannot be read here, the archives are asked.
@@ -75,65 +96,84 @@ impl Locker {
         if ids.is_empty() || !self.exists() {
             return BTreeMap::new();
         }
-        let find = |shelves: Shelves<'_>| {
-            ids.into_iter()
+        let find = move |shelves: Shelves<'_>| {
+            ids.iter()
+                .copied()
                 .filter_map(|id| Some(shelves.capsule(id).transpose()?.map(|it| (id, it))))
                 .collect()
         };
         self.run(find).await.unwrap_or_default()
     }
 
-    /// Moves what was deleted out of the write-ahead log too.
-    pub(super) async fn scour(self: &Arc<Self>) -> Result<()> {
-        let this = self.clone();
-        let checkpoint = |db: &Connection| db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)");
-        Ok(blocking(move || this.db.lock().as_ref().map_or(Ok(()), checkpoint)).await?)
+    /// Reads every page and every row, and mends what it must. Returns whether all were intact.
+    pub(super) async fn verify(self: &Arc<Self>) -> Result<bool> {
+        let mends = self.mends.load(SeqCst);
+        self.run(|shelves| shelves.verify()).await?;
+        Ok(self.mends.load(SeqCst) == mends)
     }
 
-    pub(super) async fn discard(self: &Arc<Self>) -> Result<()> {
+    /// Makes all that was kept or deleted so far outlast a power cut, and overwrites the write-ahead log.
+    pub(super) async fn make_durable(self: &Arc<Self>) -> Result<()> {
+        let this = self.clone();
+        blocking(move || this.db.lock().as_ref().map_or(Ok(()), empty_log)).await
+    }
+
+    /// Erases it all, durably.
+    pub(super) async fn erase(self: &Arc<Self>) -> Result<()> {
         let this = self.clone();
         blocking(move || {
             let mut db = this.db.lock();
-            *db = None;
+            close(&mut db);
             this.exists.store(false, SeqCst);
-            remove_folder(&this.folder)
+            this.folder.erase()
         })
         .await
     }
 
-    fn connect(&self) -> Result<Connection> {
-        fs::create_dir_all(&self.folder)?;
-        self.exists.store(true, SeqCst);
-        let db = Connection::open(self.folder.join("pins.sqlite"))?;
-        if db.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
-            db.execute_batch(
-                "PRAGMA page_size = 16384; PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL",
-            )?;
-            db.execute_batch(&format!(
-                "BEGIN; {} PRAGMA user_version = 1; COMMIT",
-                include_str!("schema.sql")
-            ))?;
-        }
-        db.execute_batch("PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON")?;
-        Ok(db)
+    /// Goes on with an erasure that a crash interrupted.
+    pub(super) async fn finish_erasing(self: &Arc<Self>) -> Result<()> {
+        let this = self.clone();
+        blocking(move || {
+            let _db = this.db.lock();
+            this.folder.finish_erasing()
+        })
+        .await
+    }
+}
+
+impl Drop for Locker {
+    fn drop(&mut self) {
+        close(self.db.get_mut());
+    }
+}
+
+fn empty_log(db: &Connection) -> Result<()> {
+    Ok(db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+}
+
+/// SQLite would delete its log without overwriting it.
+fn close(db: &mut Option<Connection>) {
+    if let Some(Err(error)) = db.take().as_ref().map(empty_log) {
+        tracing::debug!(%error, "the log of the pins was not emptied");
     }
 }
 
 impl Shelves<'_> {
-    /// Where a walk has got to. If the prefixes have changed, it starts over, without what they no longer cover.
-    pub fn resume(&self, walk: Walk, prefixes: &[String]) -> Result<Cursor> {
-        let select = "SELECT cursor FROM walks WHERE walk = ? AND prefixes = ?";
-        let saved =
-            self.0.query_row(select, params![walk as u8, encode(prefixes)], |row| row.get(0)).optional()?;
-        if let Some(saved) = saved {
-            return decode(saved);
+    /// Where a walk has got to, unless it has had to start over, or has another scope by now.
+    pub fn cursor(&self, scope: &Scope) -> Result<Option<Cursor>> {
+        let mut select = self.0.prepare_cached("SELECT cursor FROM walks WHERE walk = ? AND scope = ?")?;
+        let saved = select.query_row(params![scope.walk as u8, scope.key], |row| row.get(0)).optional()?;
+        saved.map(decode).transpose()
+    }
+
+    /// Starts a walk over, without what its prefixes do not cover.
+    pub fn restart(&self, scope: &Scope) -> Result<()> {
+        self.0.execute("DELETE FROM owed WHERE walk = ?", [scope.walk as u8])?;
+        if !scope.is_for_all() {
+            self.0.execute("DELETE FROM files", [])?;
+            self.drop_all_but(&scope.prefixes)?;
         }
-        self.0.execute("DELETE FROM owed WHERE walk = ?", [walk as u8])?;
-        if walk == Walk::Pinned {
-            self.drop_all_but(prefixes)?;
-        }
-        self.advance(walk, prefixes, Cursor::default(), &[])?;
-        Ok(Cursor::default())
+        self.advance(scope, Cursor::default())
     }
 
     fn drop_all_but(&self, prefixes: &[String]) -> Result<()> {
@@ -147,28 +187,23 @@ impl Shelves<'_> {
         )?)
     }
 
-    /// Moves a walk on, past batches that it now owes.
-    pub fn advance(
-        &self,
-        walk: Walk,
-        prefixes: &[String],
-        cursor: Cursor,
-        batches: &[BatchRef],
-    ) -> Result<()> {
-        for batch in batches {
-            let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO owed VALUES (NULL, ?, ?)")?;
-            insert.execute(params![walk as u8, encode(batch)])?;
-        }
+    pub fn advance(&self, scope: &Scope, cursor: Cursor) -> Result<()> {
         let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO walks VALUES (?, ?, ?)")?;
-        Ok(insert.execute(params![walk as u8, encode(cursor), encode(prefixes)]).map(drop)?)
+        Ok(insert.execute(params![scope.walk as u8, encode(cursor), scope.key]).map(drop)?)
+    }
+
+    /// Puts a batch at the end of what a walk owes.
+    pub fn owe(&self, scope: &Scope, batch: &BatchRef) -> Result<()> {
+        let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO owed VALUES (NULL, ?, ?)")?;
+        Ok(insert.execute(params![scope.walk as u8, encode(batch)]).map(drop)?)
     }
 
     /// Some of what a walk owes, each with the number to go on from.
-    pub fn owed(&self, walk: Walk, after: i64, limit: usize) -> Result<Vec<(i64, BatchRef)>> {
+    pub fn owed(&self, scope: &Scope, after: i64, limit: usize) -> Result<Vec<(i64, BatchRef)>> {
         let select = "SELECT number, batch FROM owed WHERE number > ? AND +walk = ? ORDER BY number LIMIT ?";
         let mut select = self.0.prepare_cached(select)?;
-        let rows =
-            select.query_map(params![after, walk as u8, limit], |row| <(i64, Vec<u8>)>::try_from(row))?;
+        let rows = select
+            .query_map(params![after, scope.walk as u8, limit], |row| <(i64, Vec<u8>)>::try_from(row))?;
         rows.map(|row| row.map_err(Error::from).and_then(|(number, batch)| Ok((number, decode(batch)?))))
             .collect()
     }
@@ -178,13 +213,13 @@ impl Shelves<'_> {
     }
 
     pub fn capsule(&self, id: CapsuleId) -> Result<Option<Keyed>> {
-        let mut select = self.0.prepare_cached("SELECT keyed, crc, rowid FROM capsules WHERE id = ?")?;
+        let mut select = self.0.prepare_cached("SELECT keyed, crc FROM capsules WHERE id = ?")?;
         let row = select.query_row([id.as_bytes()], |row| row.try_into()).optional()?;
-        self.if_intact("capsules", id.as_bytes(), 0, row)?.map(decode).transpose()
+        checked(id.as_bytes(), 0, row)?.map(decode).transpose()
     }
 
-    pub fn put_capsule(&self, id: CapsuleId, keyed: &Keyed, walk: Walk) -> Result<()> {
-        let (keyed, for_all) = (encode(keyed), walk == Walk::All);
+    pub fn put_capsule(&self, id: CapsuleId, keyed: &Keyed, for_all: bool) -> Result<()> {
+        let keyed = encode(keyed);
         let insert =
             "INSERT INTO capsules VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET for_all = for_all OR ?4";
         let row = params![id.as_bytes(), keyed, checksum(id.as_bytes(), 0, &keyed), for_all];
@@ -195,6 +230,18 @@ impl Shelves<'_> {
         let (capsule, cover) = (batch.capsule(), batch.cover().map(|cover| *cover.as_bytes()));
         let mut insert = self.0.prepare_cached("INSERT OR REPLACE INTO objects VALUES (?, ?, ?, ?, ?)")?;
         Ok(insert.execute(params![name, id.as_bytes(), capsule.as_bytes(), cover, size]).map(drop)?)
+    }
+
+    /// The pinned names that a growing file has had.
+    pub fn names_of(&self, producer: MachineId, file: u64) -> Result<Vec<String>> {
+        let mut select = self.0.prepare_cached("SELECT name FROM files WHERE producer = ? AND file = ?")?;
+        let names = select.query_map(params![producer.as_bytes(), file.cast_signed()], |row| row.get(0))?;
+        Ok(names.collect::<Result<_, _>>()?)
+    }
+
+    pub fn put_file(&self, producer: MachineId, file: u64, name: &str) -> Result<()> {
+        let mut insert = self.0.prepare_cached("INSERT OR IGNORE INTO files VALUES (?, ?, ?)")?;
+        Ok(insert.execute(params![producer.as_bytes(), file.cast_signed(), name]).map(drop)?)
     }
 
     pub fn has_block(&self, id: ObjectId, start: u64) -> Result<bool> {
@@ -216,14 +263,13 @@ impl Shelves<'_> {
 
     /// A range of an object's ciphertext, if all of it is here.
     pub fn read(&self, id: ObjectId, range: Range<u64>) -> Result<Option<Bytes>> {
-        let mut select =
-            self.0.prepare_cached("SELECT bytes, crc, rowid FROM blocks WHERE id = ? AND start = ?")?;
+        let mut select = self.0.prepare_cached("SELECT bytes, crc FROM blocks WHERE id = ? AND start = ?")?;
         let mut bytes = Vec::new();
         for start in
             (range.start - range.start % BLOCK_BYTES..range.end).step_by(saturating_usize(BLOCK_BYTES))
         {
             let row = select.query_row(params![id.as_bytes(), start], |row| row.try_into()).optional()?;
-            let block = self.if_intact("blocks", id.as_bytes(), start, row)?;
+            let block = checked(id.as_bytes(), start, row)?;
             let wanted = saturating_usize(range.start.saturating_sub(start))
                 ..(range.end - start).min(BLOCK_BYTES) as usize;
             let Some(part) = block.as_ref().and_then(|block| block.get(wanted)) else { return Ok(None) };
@@ -240,32 +286,28 @@ impl Shelves<'_> {
         Ok(Pinned { prefix, objects, bytes })
     }
 
-    /// Reads every row that has a checksum. Returns whether all were intact.
-    pub fn verify(&self) -> Result<bool> {
-        let mut is_intact = true;
-        for (table, columns) in [("capsules", "id, 0, keyed"), ("blocks", "id, start, bytes")] {
-            let mut select = self.0.prepare(&format!("SELECT {columns}, crc, rowid FROM {table}"))?;
-            for row in select.query_map([], |row| <([u8; 32], u64, Vec<u8>, u32, i64)>::try_from(row))? {
-                let (id, start, bytes, crc, rowid) = row?;
-                is_intact &= self.if_intact(table, &id, start, Some((bytes, crc, rowid)))?.is_some();
+    /// Fails unless every page is intact, and every row that has a checksum.
+    fn verify(&self) -> Result<()> {
+        if self.0.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
+            return Err(Error::CatalogDamaged);
+        }
+        for select in ["SELECT id, 0, keyed, crc FROM capsules", "SELECT id, start, bytes, crc FROM blocks"] {
+            for row in
+                self.0.prepare(select)?.query_map([], |row| <([u8; 32], u64, Vec<u8>, u32)>::try_from(row))?
+            {
+                let (id, start, bytes, crc) = row?;
+                checked(&id, start, Some((bytes, crc)))?;
             }
         }
-        Ok(is_intact)
+        Ok(())
     }
+}
 
-    fn if_intact(
-        &self,
-        table: &str,
-        id: &[u8],
-        start: u64,
-        row: Option<(Vec<u8>, u32, i64)>,
-    ) -> Result<Option<Vec<u8>>> {
-        let Some((bytes, crc, rowid)) = row else { return Ok(None) };
-        if checksum(id, start, &bytes) == crc {
-            return Ok(Some(bytes));
-        }
-        self.0.execute(&format!("DELETE FROM {table} WHERE rowid = ?"), [rowid])?;
-        Ok(self.0.execute("DELETE FROM walks", []).map(|_| None)?)
+/// Rows have checksums of their own, by which those that are intact can be told on a damaged page.
+pub(super) fn checked(id: &[u8], start: u64, row: Option<(Vec<u8>, u32)>) -> Result<Option<Vec<u8>>> {
+    match row {
+        Some((bytes, crc)) if checksum(id, start, &bytes) != crc => Err(Error::CatalogDamaged),
+        row => Ok(row.map(|(bytes, _)| bytes)),
     }
 }
 
@@ -275,7 +317,7 @@ fn checksum(id: &[u8], start: u64, bytes: &[u8]) -> u32 {
     crc.finalize()
 }
 
-fn encode(value: impl minicbor::Encode<()>) -> Vec<u8> {
+pub(super) fn encode(value: impl minicbor::Encode<()>) -> Vec<u8> {
     minicbor::to_vec(value).expect("a Vec takes any write")
 }
 

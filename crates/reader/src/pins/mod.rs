@@ -4,25 +4,33 @@
 //! ciphertext under a prefix, and the seals of its capsules. A node that keeps every byte has the ciphertext in
 //! its store already, and keeps every seal. No rewrap takes those back from a thief.
 //!
-//! `keeper` follows the store's arrivals and fetches what is to be kept, and `locker` holds it.
+//! `keeper` follows the store's arrivals and fetches what is to be kept, and `locker` holds it, in a `folder`.
 
+mod folder;
 mod keeper;
 mod locker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use blindmesh_seal::BatchRef;
+use blindmesh_roster::Roster;
+use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::files;
+use blindmesh_sync::Reach;
+use blindmesh_sync::limits::COPIES;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use self::keeper::Stop;
 pub(crate) use self::locker::Locker;
 use crate::catalog::Object;
+use crate::indexer::Indexer;
 use crate::ranges::Ranges;
 use crate::rounds::Rounds;
 use crate::seeds::Capsules;
+use crate::whole::producers_under;
 use crate::{Absence, Absent, Answer, Doubt, Error, Network, Reader, Result, Store};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
@@ -48,12 +56,49 @@ enum Walk {
     Pinned,
 }
 
+/// What a walk keeps, as things stand at the start of a round.
+struct Scope {
+    walk: Walk,
+    prefixes: Vec<String>,
+    roster: Arc<Roster>,
+    /// Those whose names could start with a prefix.
+    producers: BTreeSet<MachineId>,
+    /// If this changes, a batch that the walk has passed over may be wanted after all.
+    key: Vec<u8>,
+}
+
+impl Scope {
+    fn new(walk: Walk, prefixes: Vec<String>, roster: Arc<Roster>) -> Arc<Self> {
+        let producers: BTreeSet<_> =
+            prefixes.iter().flat_map(|prefix| producers_under(&roster, prefix)).collect();
+        let named = producers.iter().filter(|_| walk == Walk::Pinned);
+        let stations = Vec::from_iter(named.map(|&id| (id, roster.station_of(id).name.prefix())));
+        let key = blake3::hash(&locker::encode((&prefixes, stations))).as_bytes().to_vec();
+        Arc::new(Self { walk, prefixes, roster, producers, key })
+    }
+
+    fn is_for_all(&self) -> bool {
+        self.walk == Walk::All
+    }
+
+    fn has_producer(&self, producer: MachineId) -> bool {
+        self.is_for_all() || self.producers.contains(&producer)
+    }
+
+    fn has_name(&self, name: &str) -> bool {
+        !self.is_for_all() && self.prefixes.iter().any(|prefix| name.starts_with(prefix))
+    }
+}
+
 pub(crate) struct Pins {
     network: Arc<dyn Network>,
     store: Arc<dyn Store>,
     capsules: Arc<Capsules>,
     ranges: Arc<Ranges>,
+    indexer: Arc<Indexer>,
     locker: Arc<Locker>,
+    /// How many blocks have been fetched since the start.
+    fetched: AtomicU64,
     /// In order. `None` until they have been read from the store.
     prefixes: Mutex<Option<Vec<String>>>,
     /// Ends the round that is under way, when the prefixes change.
@@ -64,16 +109,27 @@ pub(crate) struct Pins {
 
 impl Reader {
     /// Keeps every name that starts with `prefix` readable with no link, from now on. Returns once all that
-    /// exists so far is here. If that fails, the pin stays, and the node goes on trying.
+    /// exists so far is here, and would outlast a power cut. If that fails, the pin stays, and the node goes on trying.
     pub async fn pin(&self, prefix: &str) -> Result<Answer<()>> {
         let pins = &self.parts.pins;
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
-        let doubts = self.check(prefix).await?;
-        pins.fetch_owed().await?;
+        let (doubts, missed) = loop {
+            let (doubts, fetched) = (self.check(prefix).await?, pins.fetched.load(Relaxed));
+            pins.fetch_owed().await?;
+            match pins.missed(&pins.scope()?).await {
+                // On a poor link some blocks fail. It goes on for as long as others come.
+                Ok(missed) if missed.is_empty() || pins.fetched.load(Relaxed) == fetched => {
+                    break (doubts, missed);
+                }
+                Ok(_) | Err(Stop::Outdated) => {}
+                Err(Stop::Failed(error)) => return Err(error),
+            }
+        };
+        pins.make_durable().await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
         let of_archives = self.demand().accept(doubts.without(&[Absence::Lost, Absence::Reported]))?;
         let mut doubts = doubts.for_listing();
-        doubts.extend(pins.without_copy(!of_archives.may_hide_replicated()).await?);
+        doubts.extend(pins.without_copy(missed, !of_archives.may_hide_replicated())?);
         Ok(Answer { value: (), doubts })
     }
 
@@ -84,15 +140,18 @@ impl Reader {
             return Err(Error::NotPinned(prefix.to_owned()));
         }
         pins.change_prefixes(|prefixes| prefixes.retain(|pinned| pinned != prefix))?;
-        let prefixes = pins.prefixes()?;
-        pins.locker.run(move |shelves| shelves.resume(Walk::Pinned, &prefixes)).await?;
-        pins.locker.scour().await
+        let scope = pins.scope()?;
+        pins.locker.run(move |shelves| shelves.restart(&scope)).await?;
+        pins.locker.make_durable().await
     }
 
     /// Drops every pin, and erases all that was kept, the seals of `--keep all` too.
     pub async fn unpin_all(&self) -> Result<()> {
-        self.parts.pins.change_prefixes(Vec::clear)?;
-        self.parts.pins.locker.discard().await
+        let pins = &self.parts.pins;
+        // Before, so that no crash leaves what `pin` no longer lists; and after, for what was fetched in between.
+        pins.locker.erase().await?;
+        pins.change_prefixes(Vec::clear)?;
+        pins.locker.erase().await
     }
 
     /// The pins, in order.
@@ -102,7 +161,7 @@ impl Reader {
             return Ok(Vec::new());
         }
         let locker = &self.parts.pins.locker;
-        locker.run(|shelves| prefixes.into_iter().map(|prefix| shelves.total(prefix)).collect()).await
+        locker.run(move |shelves| prefixes.iter().map(|prefix| shelves.total(prefix.clone())).collect()).await
     }
 }
 
@@ -111,15 +170,18 @@ impl Pins {
         host: &Arc<impl Network + Store>,
         capsules: Arc<Capsules>,
         ranges: Arc<Ranges>,
+        indexer: Arc<Indexer>,
         locker: Arc<Locker>,
     ) -> Self {
-        let (prefixes, changed, rounds) = Default::default();
+        let (fetched, prefixes, changed, rounds) = Default::default();
         Self {
             network: host.clone(),
             store: host.clone(),
             capsules,
             ranges,
+            indexer,
             locker,
+            fetched,
             prefixes,
             changed,
             rounds,
@@ -128,7 +190,24 @@ impl Pins {
 
     /// Tries to fetch all that is owed, and waits for that.
     pub async fn fetch_owed(&self) -> Result<()> {
-        self.rounds.request().await
+        match self.rounds.request().await {
+            Err(Error::CatalogStuck(why)) => Err(Error::PinsStuck(why)),
+            fetched => fetched,
+        }
+    }
+
+    /// Makes all that a read with no link needs outlast a power cut: the batches, their names, and what is kept of them.
+    pub async fn make_durable(&self) -> Result<()> {
+        if self.locker.exists() {
+            self.indexer.make_durable().await?;
+            self.store.make_durable().await?;
+            self.locker.make_durable().await?;
+        }
+        Ok(())
+    }
+
+    fn scope(&self) -> Result<Arc<Scope>> {
+        Ok(Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster()))
     }
 
     /// Fails whoever waits for that, now or later.
@@ -139,29 +218,30 @@ impl Pins {
     /// The doubts about the pinned batches that no archive has. It fails if any other is still owed.
     ///
     /// With fewer than three archives unheard, what none of the rest holds is not replicated, and may never come.
-    async fn without_copy(&self, has_heard_enough: bool) -> Result<Vec<Doubt>> {
+    fn without_copy(&self, missed: Vec<BatchRef>, has_heard_enough: bool) -> Result<Vec<Doubt>> {
         let (roster, mut batches, mut without_copy) = (self.store.roster(), 0, BTreeMap::new());
-        self.each_missed(Walk::Pinned, |batch| {
-            if has_heard_enough && !self.is_claimed_in_reach(&batch) {
+        // The link may have gone since the archives were asked. Only one that sends its have-list says what it lacks.
+        let reach = self.network.reach();
+        let heard =
+            Vec::from_iter(reach.iter().filter(|(_, reach)| *reach == Reach::Followed).map(|(id, _)| *id));
+        let has_heard_enough = has_heard_enough && !heard.is_empty() && reach.len() - heard.len() < COPIES;
+        for batch in missed {
+            if has_heard_enough && !self.is_claimed_by(&heard, &batch) {
                 let none_yet = || Absent::new(&roster, batch.producer, Absence::NoCopy);
                 without_copy.entry(batch.producer).or_insert_with(none_yet).add(batch.positions());
             } else {
                 batches += 1;
             }
-        })
-        .await?;
+        }
         if batches > 0 {
             return Err(Error::NotAllPinned { batches });
         }
         Ok(without_copy.into_values().filter_map(Absent::into_doubt).collect())
     }
 
-    /// An archive that has just died still counts as a copy, until its last heartbeat expires.
-    fn is_claimed_in_reach(&self, batch: &BatchRef) -> bool {
-        self.network.reach().into_iter().any(|(archive, reach)| {
-            let runs = self.network.claimed(archive, batch.producer);
-            reach.can_be_asked() && runs.iter().any(|run| run.positions().contains(&batch.first))
-        })
+    fn is_claimed_by(&self, archives: &[MachineId], batch: &BatchRef) -> bool {
+        let mut runs = archives.iter().flat_map(|&archive| self.network.claimed(archive, batch.producer));
+        runs.any(|run| run.positions().contains(&batch.first))
     }
 
     /// Checks all that is kept, and returns whether it was intact. What was not is fetched again.
@@ -169,10 +249,7 @@ impl Pins {
         if !self.locker.exists() {
             return Ok(true);
         }
-        let is_intact = match self.locker.run(|shelves| shelves.verify()).await {
-            Err(Error::CatalogDamaged) => self.locker.discard().await.map(|()| false),
-            verified => verified,
-        };
+        let is_intact = self.locker.verify().await;
         self.rounds.nudge();
         is_intact
     }

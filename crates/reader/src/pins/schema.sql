@@ -1,5 +1,5 @@
--- How far each walk has followed the store's arrivals, and for the pinned walk, under which prefixes.
-CREATE TABLE walks (walk INTEGER PRIMARY KEY, cursor BLOB NOT NULL, prefixes BLOB NOT NULL);
+-- How far each walk has followed the store's arrivals, and for the pinned walk, under which prefixes and stations' names.
+CREATE TABLE walks (walk INTEGER PRIMARY KEY, cursor BLOB NOT NULL, scope BLOB NOT NULL);
 
 -- Batches that a walk has come to, and not yet kept.
 CREATE TABLE owed (number INTEGER PRIMARY KEY AUTOINCREMENT, walk INTEGER NOT NULL, batch BLOB NOT NULL, UNIQUE (walk, batch));
@@ -16,6 +16,9 @@ CREATE TABLE objects (
     size    INTEGER NOT NULL,
     PRIMARY KEY (name, id, capsule)
 ) WITHOUT ROWID;
+
+-- The growing files that have had a pinned name. All their parts are kept under it, whatever they were called at the time.
+CREATE TABLE files (producer BLOB NOT NULL, file INTEGER NOT NULL, name TEXT NOT NULL, PRIMARY KEY (producer, file, name)) WITHOUT ROWID;
 
 -- Their ciphertext, in blocks that each begin at a multiple of one size.
 CREATE TABLE blocks (id BLOB NOT NULL, start INTEGER NOT NULL, crc INTEGER NOT NULL, bytes BLOB NOT NULL, UNIQUE (id, start));

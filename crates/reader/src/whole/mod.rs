@@ -117,8 +117,8 @@ impl Checker {
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
         let mut sealed = self.sealed(&producers).await?;
-        if !sealed.is_empty() && !doubts.is_cut_off() {
-            self.await_keys(&producers).await?;
+        if sealed.any_lack() && !doubts.is_cut_off() {
+            self.await_keys(&producers, demand).await?;
             sealed = self.sealed(&producers).await?;
         }
         doubts.extend(sealed);
@@ -179,31 +179,37 @@ impl Checker {
     }
 
     /// Tries sealed batches again. If they stay shut, a sync may bring the envelope that opens them.
-    async fn await_keys(&self, producers: &BTreeSet<MachineId>) -> Result<()> {
+    async fn await_keys(&self, producers: &BTreeSet<MachineId>, demand: Demand) -> Result<()> {
         let opening = async {
             self.indexer.try_sealed().await?;
-            if !self.sealed(producers).await?.is_empty() && self.network.sync().await {
+            if self.sealed(producers).await?.any_lack()
+                && timeout(KEY_TIMEOUT, self.network.sync()).await == Ok(true)
+            {
                 self.indexer.try_sealed().await?;
             }
             Ok(())
         };
-        // What is still sealed by then becomes a doubt.
-        timeout(KEY_TIMEOUT, opening).await.unwrap_or(Ok(()))
+        // Seals take as long as the link needs. What is still sealed after that becomes a doubt.
+        let limit = if demand == Demand::Whole { Duration::MAX } else { KEY_TIMEOUT };
+        timeout(limit, opening).await.unwrap_or(Ok(()))
     }
 
     /// The batches that could not be opened. Those of which no name could be read anyway are left out.
-    async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Vec<Doubt>> {
+    async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Doubts> {
         let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
         let doubts = self.indexer.query(move |snapshot, visibility| {
-            let mut doubts = Vec::new();
+            let mut doubts = Doubts::default();
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
-                let mut absent = Absent::new(&visibility.roster, producer, Absence::Sealed);
+                // One that is written off may still have held a later version.
+                let mut absent = [Absence::Sealed, Absence::WrittenOff]
+                    .map(|why| Absent::new(&visibility.roster, producer, why));
                 snapshot.each_sealed_batch(producer, |batch| {
-                    if !visibility.is_suspect_batch(&batch) && !store.is_written_off(&batch) {
-                        absent.add(batch.positions());
+                    if !visibility.is_suspect_batch(&batch) {
+                        absent[usize::from(store.is_written_off(&batch))].add(batch.positions());
                     }
                 })?;
-                doubts.extend(absent.located_in(&logs.trusted_runs(producer)).into_doubt());
+                let runs = logs.trusted_runs(producer);
+                doubts.extend(absent.into_iter().filter_map(|absent| absent.located_in(&runs).into_doubt()));
             }
             Ok(doubts)
         });

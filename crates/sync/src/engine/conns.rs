@@ -92,6 +92,13 @@ impl Engine {
         }
     }
 
+    /// Counts bytes that have arrived, so that a reply which is slow is not taken for one that has failed.
+    pub fn count_received(&mut self, conn: ConnId, bytes: usize) {
+        if let Some(open) = self.conns.get_mut(conn) {
+            open.received_bytes += bytes as u64;
+        }
+    }
+
     /// Whether to go on reading from a connection. If not, wait for [`Action::Wake`].
     pub fn wants_input(&self, conn: ConnId) -> bool {
         // Two archives never stop reading for a backlog, since each could then wait for the other.

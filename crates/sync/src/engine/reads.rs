@@ -62,6 +62,15 @@ impl Engine {
         self.queries.ask(cx!(self), &self.follower, archive, query)
     }
 
+    /// How many bytes have come over the connection that an archive's replies take.
+    pub fn received_from(&mut self, archive: MachineId) -> u64 {
+        let conn = self
+            .conns
+            .to_archive(archive)
+            .or_else(|| self.queries.go_between(cx!(self), &self.follower, archive));
+        conn.and_then(|conn| self.conns.get(conn)).map_or(0, |open| open.received_bytes)
+    }
+
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;

@@ -44,6 +44,8 @@ pub(crate) struct Conn {
     /// When a byte last arrived, and when a frame was last complete.
     pub heard_at: Now,
     pub framed_at: Now,
+    /// How many bytes have arrived, if the driver counts them.
+    pub received_bytes: u64,
     pub sent_at: Now,
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
@@ -80,6 +82,7 @@ impl Conn {
             opened_at: now,
             heard_at: now,
             framed_at: now,
+            received_bytes: 0,
             sent_at: now,
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,

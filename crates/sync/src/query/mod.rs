@@ -6,6 +6,7 @@
 mod answer;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId};
@@ -13,7 +14,7 @@ use blindmesh_seal::{BatchRef, MachineId};
 pub(crate) use self::answer::{Responder, View};
 use crate::cx::Cx;
 use crate::follower::{Follower, unheard_archives};
-use crate::limits::{PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT};
+use crate::limits::{FRAME_BYTES, PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE};
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::statement::prefix;
@@ -32,6 +33,8 @@ struct Open {
     conn: ConnId,
     asker: Asker,
     at: Now,
+    /// How many bytes its connection had brought by then.
+    received_before: u64,
 }
 
 /// Who gets the reply.
@@ -126,7 +129,8 @@ impl Queries {
             self.open.retain(|_, open| open.asker != asker);
         }
         let number = cx.next_number();
-        self.open.insert(number, Open { conn, asker, at: cx.now });
+        let received_before = cx.conns.get(conn).map_or(0, |open| open.received_bytes);
+        self.open.insert(number, Open { conn, asker, at: cx.now, received_before });
         number
     }
 
@@ -171,7 +175,9 @@ impl Queries {
         let is_late = |open: &Open| {
             let Some(conn) = cx.conns.get(open.conn) else { return true };
             let is_silent = cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
-            !matches!(open.asker, Asker::Audit(_)) && (is_silent || cx.now > open.at + QUERY_TIMEOUT)
+            let received_bytes = (conn.received_bytes - open.received_before).min(FRAME_BYTES as u64);
+            let deadline = open.at + QUERY_TIMEOUT + Duration::from_secs(received_bytes) / SLOWEST_REPLY_RATE;
+            !matches!(open.asker, Asker::Audit(_)) && (is_silent || cx.now > deadline)
         };
         let late: Vec<_> =
             self.open.iter().filter(|(_, open)| is_late(open)).map(|(&n, open)| (n, open.conn)).collect();
@@ -218,5 +224,21 @@ mod tests {
             _ => unreachable!(),
         });
         assert!(replies.eq(asked.into_iter().zip([true, false, false])));
+    }
+
+    #[test]
+    fn a_query_lasts_while_its_reply_is_arriving_and_not_while_it_only_drips() {
+        for (bytes_per_s, is_given_up) in [(4_000, false), (10, true)] {
+            let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
+            let conn = kit.connect(ARCHIVES[0]);
+            queries.put(&mut kit.cx(), conn, Asker::Driver, Query::Due(None));
+            for _ in 0..2 * QUERY_TIMEOUT.as_secs() {
+                kit.advance(Duration::from_secs(1));
+                let open = kit.conns.get_mut(conn).unwrap();
+                (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes_per_s);
+                queries.expire(&mut kit.cx());
+            }
+            assert_eq!(queries.open.is_empty(), is_given_up);
+        }
     }
 }

@@ -1,0 +1,159 @@
+//! What `pin` has confirmed reads with no link, and what `unpin` has erased does not, whatever happens next.
+
+use std::fs;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_links::{Disk, Kind, Link, Network};
+
+use crate::field::*;
+use crate::station::Station;
+
+fn succeed(node: &Node, args: &[&str]) -> Result<()> {
+    node.output(node.plain_command(args)).map(drop)
+}
+
+fn with_no_link(mesh: &Fleet, laptop: &Node, name: &str) -> Option<Vec<u8>> {
+    laptop.stop();
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    laptop.output(laptop.plain_command(["get", "--stale", "--no-wait", name])).ok()
+}
+
+/// A second laptop, on a disk that can lose power. `None` means that the test is skipped.
+fn laptop_on_own_disk(mesh: &mut Fleet) -> Result<Option<(Arc<Node>, Disk)>> {
+    let laptop = mesh.add(Role::Analyst);
+    fs::create_dir_all(laptop.dir())?;
+    let Some(disk) = own_disk(laptop.dir(), 64 * MIB) else { return Ok(None) };
+    mesh.admit(&mesh["analyst-0"], std::slice::from_ref(&laptop), false)?;
+    mesh["analyst-0"].sync()?;
+    laptop.sync()?;
+    Ok(Some((laptop, disk)))
+}
+
+#[test]
+fn a_pin_whose_link_drops_does_not_succeed() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (analyst, link) = (&mesh["analyst-0"], network.add_node().unwrap());
+    mesh["gateway-0"].put_replicated("radar", &noise_bytes(0, 30 * MIB))?;
+    link.set_link(Link::new(Duration::ZERO, Some(2_000_000)));
+    analyst.set_flags(["--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    analyst.start()?;
+    let mut pin =
+        analyst.plain_command(["pin", "gateway-0/"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    analyst.wait_for("the first bytes", |status| status.link.received > 500_000)?;
+    link.disconnect();
+    assert_eq!(pin.wait()?.code(), Some(UNHEALTHY));
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_undoes_neither_a_pin_nor_an_unpin() -> Result<()> {
+    for is_unpinned in [false, true] {
+        let mut mesh = mesh()?;
+        let Some((laptop, mut disk)) = laptop_on_own_disk(&mut mesh)? else { return Ok(()) };
+        mesh["gateway-0"].put_replicated("level", b"1.42")?;
+        laptop.start()?;
+        succeed(&laptop, &["pin", "gateway-0/"])?;
+        if is_unpinned {
+            laptop.stop();
+            rustix::fs::syncfs(fs::File::open(laptop.dir())?).unwrap();
+            succeed(&laptop, &["unpin", "--all"])?;
+        }
+        laptop.kill();
+        disk.cut_power().unwrap();
+        assert_eq!(with_no_link(&mesh, &laptop, "gateway-0/level"), (!is_unpinned).then(|| b"1.42".to_vec()));
+    }
+    Ok(())
+}
+
+#[test]
+fn unpinning_overwrites_the_file_that_it_deletes_and_a_start_finishes_that() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, spare) = (&mesh["analyst-0"], mesh.root().join("same-blocks"));
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    let pins = analyst.data_dir().join("pins");
+    for is_interrupted in [false, true] {
+        succeed(analyst, &["pin", "gateway-0/"])?;
+        fs::hard_link(pins.join("pins.sqlite"), &spare)?;
+        if is_interrupted {
+            fs::rename(&pins, pins.with_extension("erasing"))?;
+            analyst.sync()?;
+        } else {
+            succeed(analyst, &["unpin", "--all"])?;
+        }
+        assert!(fs::read(&spare)?.iter().all(|&byte| byte == 0));
+        fs::remove_file(&spare)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pin_keeps_the_rows_that_its_file_had_under_an_earlier_name() -> Result<()> {
+    let station = Station::new()?;
+    fs::create_dir(station.logger.join("2027"))?;
+    station.watch(&["--watch-gather-for=0s"])?;
+    for row in ["1\n", "2\n"] {
+        station.log("current.csv", row)?;
+        station.gateway().sync()?;
+    }
+    fs::rename(station.logger.join("current.csv"), station.logger.join("2027/04.csv"))?;
+    station.wait_to_read("2027/04.csv", "1\n2\n")?;
+    succeed(station.analyst(), &["pin", "gateway-0/2027/"])?;
+    assert_eq!(
+        with_no_link(&station.mesh, station.analyst(), "gateway-0/2027/04.csv"),
+        Some(b"1\n2\n".into())
+    );
+    Ok(())
+}
+
+#[test]
+fn a_flipped_bit_in_any_pages_count_of_rows_loses_nothing_that_is_pinned_past_a_verify() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, files) = (&mesh["analyst-0"], ["a", "b", "c"]);
+    mesh["gateway-0"].put_many(&["--wait"], files.map(|name| (name.to_owned(), name)), drop)?;
+    succeed(analyst, &["pin", "gateway-0/"])?;
+    let (image, path) = (Image::of(analyst)?, analyst.data_dir().join("pins/pins.sqlite"));
+    let kept = fs::read(&path)?;
+    for page in
+        (0..kept.len()).step_by(16_384).filter(|&page| [10, 13].contains(&kept[page]) && kept[page + 4] == 3)
+    {
+        image.restore(analyst)?;
+        let mut rotten = kept.clone();
+        rotten[page + 4] ^= 1;
+        fs::write(&path, rotten)?;
+        mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+        attempt(analyst, &["verify"])?;
+        analyst.sync()?;
+        for name in files {
+            assert_eq!(
+                with_no_link(&mesh, analyst, &format!("gateway-0/{name}")),
+                Some(name.into()),
+                "page at {page}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_by_id_of_what_is_pinned_warns_of_a_retraction_that_the_archives_know_of() -> Result<()> {
+    let (mut mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (laptop, link) = (mesh.enrol(Role::Analyst, 1)?.remove(0), network.add_node().unwrap());
+    mesh["analyst-0"].sync()?;
+    let wrong = mesh["gateway-0"].put_replicated("level", b"9.99")?.id.to_string();
+    succeed(&laptop, &["pin", "gateway-0/"])?;
+    succeed(&mesh["analyst-0"], &["retract", &wrong])?;
+    let digest = mesh["analyst-0"].sync()?.roster.digest;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("the retraction", |status| status.roster.digest == digest)?;
+    }
+    link.set_link(Link::new(Duration::from_millis(100), None));
+    fs::write(laptop.dir().join("config.toml"), format!("proxy = 'socks5://{}'", link.proxy().unwrap()))?;
+    let read = attempt(&laptop, &["get", &wrong])?;
+    assert!(
+        read.stdout == b"9.99" && String::from_utf8_lossy(&read.stderr).contains("retracted"),
+        "{read:?}"
+    );
+    Ok(())
+}

@@ -1,0 +1,199 @@
+//! The locker's files: making them, mending them, and erasing them.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use blindmesh_platform::files::sync_dir;
+use rusqlite::types::Value;
+use rusqlite::{Connection, Row, params_from_iter};
+
+use super::locker::checked;
+use crate::Result;
+use crate::database::{self, Leftovers};
+
+const DATABASE: &str = "pins.sqlite";
+
+pub(super) struct Folder {
+    path: PathBuf,
+    /// Where a new database is put together.
+    mending: PathBuf,
+    /// What has this name is never opened again, and is erased at the next start if not before.
+    erasing: PathBuf,
+}
+
+impl Folder {
+    pub fn new(path: &Path) -> Self {
+        Self {
+            path: path.to_owned(),
+            mending: path.with_extension("mending"),
+            erasing: path.with_extension("erasing"),
+        }
+    }
+
+    /// Whether there is a database, or will be once [`finish_erasing`](Self::finish_erasing) has run.
+    pub fn exists(&self) -> bool {
+        self.path.exists() || self.mending.exists()
+    }
+
+    /// Opens the database, or creates it. One from before pages had checksums is given them.
+    pub fn connect(&self) -> Result<Connection> {
+        self.finish_erasing()?;
+        let (path, mut header) = (self.path.join(DATABASE), Vec::new());
+        // If it cannot be read, opening it says why.
+        _ = File::open(&path).and_then(|file| file.take(100).read_to_end(&mut header));
+        if database::lacks_checksums(&header)
+            && let Err(error) = self.mend()
+        {
+            // What it has can still be read, as on a disk with no room for a second copy.
+            tracing::warn!(%error, "what is pinned could not be moved to a new file, so nothing more can be pinned");
+            let db = database::open_unchecked(&path)?;
+            db.execute_batch("PRAGMA secure_delete = ON")?;
+            return Ok(db);
+        }
+        open_in(&self.path)
+    }
+
+    /// Puts a new database in the place of this one, with all that is kept and still intact. It has no walks.
+    pub fn mend(&self) -> Result<()> {
+        erase_folder(&self.mending)?;
+        if let Err(error) = self.copy_what_is_intact() {
+            return erase_folder(&self.mending).and(Err(error));
+        }
+        // From here on, `finish_erasing` completes it after a crash.
+        self.set_aside()?;
+        self.finish_erasing()
+    }
+
+    pub fn erase(&self) -> Result<()> {
+        erase_folder(&self.mending)?;
+        self.set_aside()?;
+        erase_folder(&self.erasing)
+    }
+
+    /// Completes whatever a crash interrupted.
+    pub fn finish_erasing(&self) -> Result<()> {
+        if self.mending.exists() && !self.path.exists() {
+            fs::rename(&self.mending, &self.path)?;
+            sync_parent(&self.path)?;
+        }
+        erase_folder(&self.mending)?;
+        erase_folder(&self.erasing)
+    }
+
+    fn set_aside(&self) -> Result<()> {
+        erase_folder(&self.erasing)?;
+        if self.path.exists() {
+            fs::rename(&self.path, &self.erasing)?;
+        }
+        sync_parent(&self.path)
+    }
+
+    fn copy_what_is_intact(&self) -> Result<()> {
+        let mut new = open_in(&self.mending)?;
+        // With no log, it takes no more room than the copy itself.
+        new.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")?;
+        let copy = new.transaction()?;
+        if let Ok(old) = database::open_unchecked(&self.path.join(DATABASE)) {
+            copy_table(&old, &copy, "objects", "name", |_| true)?;
+            copy_table(&old, &copy, "capsules", "rowid", |row| is_intact(row, Ok(0), "keyed"))?;
+            copy_table(&old, &copy, "blocks", "rowid", |row| is_intact(row, row.get("start"), "bytes"))?;
+        }
+        copy.commit()?;
+        Ok(sync_dir(&self.mending)?)
+    }
+}
+
+fn open_in(folder: &Path) -> Result<Connection> {
+    fs::create_dir_all(folder)?;
+    let db = database::open(&folder.join(DATABASE), Leftovers::Overwritten)?;
+    if db.pragma_query_value(None, "user_version", |row| row.get::<_, i64>(0))? == 0 {
+        db.execute_batch("PRAGMA page_size = 16384; PRAGMA auto_vacuum = FULL")?;
+        db.execute_batch(&format!("BEGIN; {} PRAGMA user_version = 2; COMMIT", include_str!("schema.sql")))?;
+        sync_dir(folder)?;
+        sync_parent(folder)?;
+    }
+    db.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON; PRAGMA secure_delete = ON")?;
+    Ok(db)
+}
+
+/// Reads up to the first page that makes no sense, and then from the other end.
+fn copy_table(
+    old: &Connection,
+    new: &Connection,
+    table: &str,
+    key: &str,
+    is_sound: impl Fn(&Row) -> bool,
+) -> Result<()> {
+    for direction in ["ASC", "DESC"] {
+        let Ok(mut select) = old.prepare(&format!("SELECT * FROM {table} ORDER BY {key} {direction}")) else {
+            break;
+        };
+        let count = select.column_count();
+        let mut insert =
+            new.prepare(&format!("INSERT OR IGNORE INTO {table} VALUES ({})", vec!["?"; count].join(", ")))?;
+        let mut rows = select.raw_query();
+        while let Ok(Some(row)) = rows.next() {
+            // A flipped bit can leave text that is not UTF-8.
+            let values: Option<Vec<_>> = (0..count).map(|column| value_of(row, column)).collect();
+            if let Some(values) = values.filter(|_| is_sound(row)) {
+                insert.execute(params_from_iter(values))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn value_of(row: &Row, column: usize) -> Option<Value> {
+    match row.get_ref(column).ok()? {
+        text @ rusqlite::types::ValueRef::Text(_) => Some(Value::Text(text.as_str().ok()?.to_owned())),
+        other => Some(other.into()),
+    }
+}
+
+fn is_intact(row: &Row, start: rusqlite::Result<u64>, column: &str) -> bool {
+    let check = || checked(&row.get::<_, Vec<u8>>("id")?, start?, Some((row.get(column)?, row.get("crc")?)));
+    check().is_ok()
+}
+
+/// Overwrites every file in a folder, and then deletes it.
+fn erase_folder(folder: &Path) -> Result<()> {
+    if !folder.exists() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(folder)? {
+        let mut file = File::options().write(true).open(entry?.path())?;
+        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+        file.sync_all()?;
+    }
+    fs::remove_dir_all(folder)?;
+    sync_parent(folder)
+}
+
+fn sync_parent(path: &Path) -> Result<()> {
+    Ok(path.parent().map_or(Ok(()), sync_dir)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_pinned_before_pages_had_checksums_is_kept() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::new(&root.path().join("pins"));
+        fs::create_dir(&folder.path).unwrap();
+        let (old, crc) = (
+            Connection::open(folder.path.join(DATABASE)).unwrap(),
+            crc32fast::hash(b"i\0\0\0\0\0\0\0\0kept"),
+        );
+        old.execute_batch(&format!("PRAGMA journal_mode = WAL; {}", include_str!("schema.sql"))).unwrap();
+        old.execute("INSERT INTO blocks VALUES (?1, 0, ?2, ?3), (?1, 1, ?2, ?3)", (b"i", crc, b"kept"))
+            .unwrap();
+        drop(old);
+
+        let count = "SELECT count(*) FROM blocks";
+        assert_eq!(folder.connect().unwrap().query_row(count, [], |row| row.get(0)), Ok(1));
+        assert!(!database::lacks_checksums(&fs::read(folder.path.join(DATABASE)).unwrap()));
+    }
+}

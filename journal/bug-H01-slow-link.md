@@ -1,0 +1,11 @@
+# H01: `get` and `pin` always failed on a slow link
+
+**How it showed.** 4 MB at 512 kbit/s ended with "no archive has a copy".
+
+**Cause.** A read asked for 2 MiB at once, and within seconds asked every other archive for the same. The copies crowded each other out, until each query met its limit of 60 s.
+
+**Fix.** The engine counts each connection's bytes. Every wait for an answer, in the engine and in the `Hedger`, grows by a second for each 2,000 bytes that arrive, up to a frame's worth. Once the link is known to be faster, it takes a 32nd of that rate, so that a liar cannot hold a read up by dripping. `Throttle` begins with one query on the link, and allows more while answers come within 2 s. The wait for seals has no limit on the whole, and a read makes four attempts however long each takes. 1 MB was then read at 64 kbit/s from 30 archives.
+
+**Test.** `a_read_over_a_slow_link_ends_and_fetches_its_bytes_once` failed without the fix. `an_answer_that_is_arriving_is_asked_for_once_unless_the_link_is_known_to_be_far_faster` and `a_query_lasts_while_its_reply_is_arriving_and_not_while_it_only_drips` hold the two rules.
+
+**Cost.** The first read after 30 s of rest takes a few more round trips to reach full speed. Until the link's rate is known, an archive that sends 2 kB a second can hold one query for up to nine minutes.

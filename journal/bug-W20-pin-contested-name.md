@@ -1,0 +1,11 @@
+# W20: a pin missed what came while a name was contested
+
+**How it showed.** After `keep`, those files could not be read offline.
+
+**Cause.** The walk had passed them under the suffixed name, and started over only if the prefixes changed.
+
+**Fix.** A walk's `Scope` has the names of the stations too, and one roster serves a whole round.
+
+**Test.** `a_pin_keeps_what_came_while_its_stations_name_was_contested` counted one object of two without the fix.
+
+**Cost.** A pin walks again when a station under it is admitted or renamed.

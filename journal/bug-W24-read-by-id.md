@@ -1,0 +1,11 @@
+# W24: `get ID` did not warn of a retraction
+
+**How it showed.** A laptop read a pinned object by its id, with archives in reach, and did not say that it was retracted.
+
+**Cause.** A known id was never checked, so the read could end before the roster had come.
+
+**Fix.** It goes through the same check as a name. If no archive is heard, it reads and says so.
+
+**Test.** `a_read_by_id_of_what_is_pinned_warns_of_a_retraction_that_the_archives_know_of`. Without the fix there was no warning.
+
+**Cost.** A read by id waits for a roll call.
