@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, MachineKey, MeshId};
+use blindmesh_store::IndexLocation;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -106,9 +107,12 @@ impl Folder {
         self.root.join("data")
     }
 
-    /// The store's index.
     pub(crate) fn index_path(&self) -> PathBuf {
         self.data_dir().join("index.db")
+    }
+
+    pub(crate) fn index(&self) -> IndexLocation {
+        IndexLocation::File(self.index_path())
     }
 
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.

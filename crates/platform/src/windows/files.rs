@@ -1,6 +1,5 @@
 #![allow(missing_docs, reason = "see unix/files.rs")]
 
-use std::collections::HashSet;
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::windows::ffi::OsStrExt;
@@ -26,6 +25,7 @@ use crate::files::{FileId, Stat};
 pub const TIME_STEP_NS: u64 = 100;
 pub const CAN_SEE_OPEN_FILES: bool = false;
 pub const BAD_SECTOR: i32 = ERROR_CRC.cast_signed();
+pub const SQLITE_VFS: &str = "win32";
 pub(crate) const USUAL_FILE_SYSTEM: &str = "NTFS";
 
 /// Windows counts time in steps since 1601.
@@ -176,6 +176,11 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(bytes)
 }
 
+pub fn is_bad_inode(error: &io::Error) -> bool {
+    const ERROR_FILE_CORRUPT: i32 = 1392;
+    matches!(error.raw_os_error(), Some(BAD_SECTOR | ERROR_FILE_CORRUPT))
+}
+
 pub(crate) fn is_unsupported(error: &io::Error) -> bool {
     matches!(error.raw_os_error().map(i32::cast_unsigned), Some(ERROR_INVALID_FUNCTION | ERROR_NOT_SUPPORTED))
 }
@@ -191,10 +196,6 @@ pub fn attribute<const BYTES: usize>(_: &Path, _name: &str) -> Option<[u8; BYTES
 /// A name that is not Unicode gives a path that leads nowhere.
 pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
     String::from_utf8_lossy(&bytes).as_ref().into()
-}
-
-pub fn held_open(_root: &Path) -> HashSet<PathBuf> {
-    HashSet::new()
 }
 
 /// Opens a file or a folder.
