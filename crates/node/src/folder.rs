@@ -107,8 +107,12 @@ impl Folder {
         self.root.join("data")
     }
 
+    pub(crate) fn index_path(&self) -> PathBuf {
+        self.data_dir().join("index.db")
+    }
+
     pub(crate) fn index(&self) -> IndexLocation {
-        IndexLocation::File(self.data_dir().join("index.db"))
+        IndexLocation::File(self.index_path())
     }
 
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.

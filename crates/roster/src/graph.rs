@@ -153,6 +153,16 @@ impl Graph {
             if seats.binary_search_by_key(&machine, |seat| seat.id).is_ok())
     }
 
+    /// Whether what a record says of a machine, or that machine's record, outlasts a restatement.
+    pub(crate) fn spares(&self, restatement: Index, record: Index, machine: MachineId) -> bool {
+        self.saw(record, restatement) || self.is_recovery_key(machine) || self.lists(restatement, machine)
+    }
+
+    /// The same for every restatement.
+    pub(crate) fn survives(&self, record: Index, machine: MachineId) -> bool {
+        self.restatements.iter().all(|&it| self.spares(it, record, machine))
+    }
+
     /// Orders records alike on every node, and after all that they had seen.
     pub(crate) fn rank(&self, index: Index) -> (usize, RecordId) {
         (self.past(index).len(), self.record(index).id())
