@@ -222,3 +222,6 @@ pub const COURIER_ENTRY_BYTES: usize = 32 << 20;
 pub const DELIVERIES: usize = 64;
 /// No more are begun while those have this much, since a large one waits in a copy on this disk.
 pub const DELIVERY_BYTES: u64 = 32 << 20;
+
+/// How many of one producer's batches an archive remembers the time of signing for.
+pub const STAMPS_PER_PRODUCER: usize = 64;

@@ -398,3 +398,29 @@ fn a_removed_gateways_garbage_capsule_does_not_keep_the_rewrap_from_ending() -> 
     }
     admin.ls().map(drop)
 }
+
+#[test]
+fn a_forgery_that_is_dated_between_the_last_honest_object_and_the_theft_stops_a_removal_by_time() -> Result<()>
+{
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let save_at = |clock, bytes: &[u8]| {
+        gateway.stop();
+        set_clock(gateway, clock);
+        gateway.start()?;
+        gateway.put_replicated("level", bytes)
+    };
+    save_at("-90m", b"honest")?;
+    let theft = now();
+    save_at("-45m", b"forged")?;
+    mend_clock(gateway);
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        archive.start()?;
+    }
+
+    let said = stopped(admin, "--trust-before", &theft)?;
+    admin.remove("gateway-0", &offered(&said, "1 in all"))?;
+    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    Ok(())
+}

@@ -213,3 +213,41 @@ fn gateways_publish_with_no_analyst_left_and_a_new_admin_reads_it() -> Result<()
     recover(&mesh, &fresh, &["join", "--name", fresh.name(), "--from", roster.to_str().unwrap()])?;
     await_reads(&fresh, [&orphan])
 }
+
+#[test]
+fn joining_from_a_roster_that_is_older_than_a_restatement_fails_and_says_how_to_go_on() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 1)?;
+    let object = publish(&mesh["gateway-0"], "level")?;
+    let old = mesh.root().join("old-roster");
+    fs::copy(mesh["archive-0"].dir().join("identity/roster"), &old)?;
+    recover(&mesh, &mesh["analyst-0"], &["restate", "--yes"])?;
+    mesh.converge()?;
+
+    let [void, fresh] = [mesh.add(Role::Analyst), mesh.add(Role::Analyst)];
+    let join = ["join", "--name", void.name(), "--from", old.to_str().unwrap()];
+    assert!(refusal(with_phrase(&mesh, &void, mesh.recovery_phrase(), &join)).contains("--from"));
+    recover(&mesh, &fresh, &["join", "--name", fresh.name(), "--from", void.dir().to_str().unwrap()])?;
+    await_reads(&fresh, [&object])
+}
+
+#[test]
+fn the_phrase_opens_what_a_gateway_mended_after_every_archive_had_lost_it() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    admin.stop();
+    let object = publish(gateway, "level")?;
+    gateway.stop();
+    mesh.of(Role::Archive).try_for_each(|archive| archive.wipe())?;
+    mesh.start_all()?;
+    gateway.sync()?;
+
+    admin.wait_for("an alert", |status| status.alerts.iter().any(|alert| alert.code == "keys_lost"))?;
+    recover(&mesh, admin, &["keys"])?;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("its copy", |status| status.objects.held == 1)?;
+    }
+    await_reads(admin, [&object])?;
+    admin
+        .wait_for("the alert to end", |status| status.alerts.iter().all(|alert| alert.code != "keys_lost"))
+        .map(drop)
+}

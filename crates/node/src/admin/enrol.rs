@@ -27,6 +27,8 @@ pub struct Founded {
 pub struct Joined {
     /// The mesh.
     pub mesh: MeshId,
+    /// Its key.
+    pub id: MachineId,
     /// Its name there.
     pub name: String,
 }
@@ -133,7 +135,7 @@ pub(super) fn settle(folder: &Folder, Ticket { mut roster, envelopes }: Ticket) 
     }
     folder.write_identity(IdentityFile::Roster, &roster.to_bytes())?;
     folder.save_profile(&Profile { mesh: Some(mesh), ..profile })?;
-    Ok(Joined { mesh, name })
+    Ok(Joined { mesh, id, name })
 }
 
 fn existing_profile(folder: &Folder) -> Result<Option<Profile>> {

@@ -17,6 +17,8 @@ use blindmesh_seal::{
 
 /// A large object is dated when it is begun, and a clock is corrected now and then.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+/// One archive may lie, or have a wrong clock.
+const WITNESSES: usize = 2;
 /// A thief can make thousands of stretches.
 const MAX_STRETCHES_SHOWN: usize = 20;
 
@@ -84,6 +86,10 @@ enum Ambiguity {
         "a laptop that is removed could open that object's keys, so a thief with both machines could have put forgeries before it"
     )]
     Exposed,
+    #[error(
+        "some objects are dated before that time, but two archives do not show that they had them by then. A thief may have set the clock back"
+    )]
+    Unwitnessed,
 }
 
 /// A choice of batches that only the operator can make.
@@ -315,6 +321,25 @@ impl Log {
             return Err(self.offering(Ambiguity::ClockWentBack, self.ends_of(&early).chain([newest])));
         }
         self.check_no_replay(&early).and(Ok(early))
+    }
+
+    /// Checks that enough archives had all these batches in time. Each `stamped` list is one archive's word.
+    pub fn check_witnessed(&self, batches: &Batches, stamped: &[Vec<BatchId>]) -> Result<(), Unclear> {
+        let behind = |tips: &Vec<BatchId>| {
+            let mut found = Batches::new();
+            for &tip in tips {
+                let new = self.chain(tip).map(|entry| entry.batch.id).take_while(|id| !found.contains(id));
+                found.extend(new.collect::<Vec<_>>());
+            }
+            found
+        };
+        let had: Vec<_> = stamped.iter().map(behind).collect();
+        let is_witnessed = |id: &BatchId| had.iter().filter(|had| had.contains(id)).count() >= WITNESSES;
+        let witnessed: Batches = batches.iter().copied().filter(is_witnessed).collect();
+        if witnessed == *batches {
+            return Ok(());
+        }
+        Err(self.offering(Ambiguity::Unwitnessed, self.ends_of(&witnessed).chain(self.ends_of(batches))))
     }
 
     /// Checks that no object is at two places in these batches.

@@ -6,12 +6,18 @@ use blindmesh_reader::SuspectFiles;
 use blindmesh_roster::{Deeds, Roster, Tip, Trust};
 use blindmesh_seal::{BatchId, MachineId, ObjectId};
 use blindmesh_store::{Run, Shelf};
+use blindmesh_sync::{Query, Reply};
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::log::{Batches, Entry, Log, Place, Unclear};
 use super::{Admin, AdminError};
 use crate::walk::StoreWalk;
 use crate::{Error, Result};
+
+/// An archive that takes longer to say when it had a batch is no witness.
+const ARCHIVES_WAIT: Duration = Duration::from_secs(10);
 
 /// How much of a machine's log to trust, of what this laptop has listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +27,8 @@ pub enum Cutoff {
     Everything,
     /// None of it.
     Nothing,
-    /// The batches whose objects were all saved before this time. The times are the machine's own word, so a
-    /// thief can pass off what it added before any honest later batch.
+    /// The batches whose objects were all saved before this time. The times are the machine's own word, so
+    /// archives must also have had those batches by then.
     Before {
         /// Since 1970.
         time_ns: u64,
@@ -96,7 +102,12 @@ impl Admin {
             Cutoff::Through(object) => self.tips_through(producer, *object, leaving).await,
             Cutoff::Before { time_ns } => {
                 let (log, _) = self.read_log(producer, None).await?;
-                Ok(log.tips(&log.dated_before(*time_ns).map_err(|why| self.unclear(producer, why))?))
+                let early = log.dated_before(*time_ns).map_err(|why| self.unclear(producer, why))?;
+                if !early.is_empty() {
+                    let stamped = self.stamped_before(producer, *time_ns).await;
+                    log.check_witnessed(&early, &stamped).map_err(|why| self.unclear(producer, why))?;
+                }
+                Ok(log.tips(&early))
             }
             Cutoff::Batches(batches) => {
                 let (log, _) = self.read_log(producer, None).await?;
@@ -111,6 +122,21 @@ impl Admin {
                 Ok(log.tips(&chains.map(|entry| entry.batch.id).collect()))
             }
         }
+    }
+
+    /// For each archive that answers, the batches that it remembers signing for before a time.
+    async fn stamped_before(&self, producer: MachineId, time_ns: u64) -> Vec<Vec<BatchId>> {
+        if !self.driver.is_started() {
+            return Vec::new();
+        }
+        let archives: Vec<_> = self.driver.roster().archives().map(|archive| archive.id).collect();
+        self.hear_from(&archives, ARCHIVES_WAIT).await;
+        let ask = |archive| async move {
+            let reply = timeout(ARCHIVES_WAIT, self.driver.ask(archive, Query::Stamps(producer))).await;
+            let Ok(Some(Reply::Stamps(stamps))) = reply else { return Vec::new() };
+            stamps.into_iter().filter(|&(at_ns, _)| at_ns < time_ns).map(|(_, batch)| batch).collect()
+        };
+        join_all(archives.into_iter().map(ask)).await
     }
 
     async fn tips_through(

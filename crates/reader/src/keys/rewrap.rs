@@ -150,6 +150,7 @@ impl KeyDuties {
         loop {
             let (batches, next) = batches_here.arrivals(cursor, QUERY_DUE_CAPSULES)?;
             if batches.is_empty() {
+                outcome.capsules += self.rewrap_unkeyed(recovery).await;
                 return Ok(outcome);
             }
             cursor = next;
@@ -166,6 +167,22 @@ impl KeyDuties {
                 join_all(takers.into_iter().map(|taker| self.network.ask(taker, Query::Due(None)))).await;
             answers.into_iter().flatten().next().ok_or(Error::CannotRewrap)?;
         }
+    }
+
+    /// An archive claims no batch that it has nothing to open, so no laptop lists those. Returns how many capsules it rewrapped.
+    async fn rewrap_unkeyed(&self, recovery: &RecoveryKey) -> u64 {
+        let mut count = 0;
+        for archive in self.network.sources(None) {
+            let mut seen = BTreeSet::new();
+            while let Some(Reply::Due(mut page)) = self.network.ask(archive, Query::Unkeyed).await {
+                page.retain(|&capsule| seen.insert(capsule));
+                match self.rewrap(archive, &page, Effort::Recovering(recovery)).await {
+                    0 => break,
+                    rewrapped => count += rewrapped,
+                }
+            }
+        }
+        count
     }
 
     /// The capsules of these batches that were not `seen` before, less those known to be under a usable generation.

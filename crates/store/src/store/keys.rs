@@ -125,6 +125,11 @@ impl Store {
         batches.map(|batch| batch.map(|batch| batch.first..batch.end())).collect()
     }
 
+    /// The first few such batches, of any producer.
+    pub fn unkeyed_batches(&self, max: usize) -> Result<Vec<BatchRef>> {
+        self.ledger.index.values(Tag::Unkeyed.key(&[])).take(max).collect()
+    }
+
     /// Erases the reader seals that a store which keeps none has from a time when it did.
     pub(super) fn erase_unwanted_seals(&mut self) -> Result<()> {
         let rows: Vec<_> = self.key_rows(Tag::Seal, None).collect::<Result<_>>()?;

@@ -122,6 +122,9 @@ faults! {
     CannotAccept = 12, "cannot_accept",
         "other machines cannot connect to this one",
         "Raise the node's limit on open files, or free some memory.";
+    KeysLost = 43, "keys_lost",
+        "every archive has lost the keys to some data, which only the recovery phrase opens now, and reads leave it out",
+        "Run `blindmesh recover keys` on an admin's laptop.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",
         "Check that the disk has room and can be written, and restart the node.";

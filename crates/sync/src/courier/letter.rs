@@ -32,7 +32,7 @@ pub struct Letter {
     #[n(5)]
     pub time: Option<u32>,
     #[n(6)]
-    enclosure: Option<Enclosure>,
+    enclosure: Option<Box<Enclosure>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -60,12 +60,12 @@ impl Letter {
         let records = framed(generations.iter().map(Record::bytes));
         let envelopes = framed(envelopes.iter().map(Note::bytes));
         let signature = signer.sign(Domain::Letter, &Self::enclosed_bytes(&records, &envelopes));
-        Self { enclosure: Some(Enclosure { records, envelopes, signature }), ..self }
+        Self { enclosure: Some(Box::new(Enclosure { records, envelopes, signature })), ..self }
     }
 
     /// Merges the enclosed generations, if a member has signed for them, and returns their envelopes.
     pub(crate) fn open_enclosure(&self, roster: &mut Roster) -> Option<Vec<Note>> {
-        let Enclosure { records, envelopes, signature } = self.enclosure.as_ref()?;
+        let Enclosure { records, envelopes, signature } = self.enclosure.as_deref()?;
         roster.member(self.author)?;
         signature
             .verify(self.mesh, self.author, Domain::Letter, &Self::enclosed_bytes(records, envelopes))

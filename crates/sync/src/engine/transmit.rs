@@ -84,8 +84,8 @@ impl Engine {
         let was_paused = !self.wants_input(conn);
         self.out.take_frames(conn, out, max_bytes);
         self.membership.on_sent(cx!(self), conn);
-        if let Side::Archive { responder, keys, .. } = &mut self.side {
-            responder.on_sent(cx!(self), View { follower: &self.follower, keys }, conn);
+        if let Side::Archive { responder, keys, holder, .. } = &mut self.side {
+            responder.on_sent(cx!(self), View { follower: &self.follower, keys, holder }, conn);
         }
         if was_paused && self.wants_input(conn) {
             self.out.wake(conn);

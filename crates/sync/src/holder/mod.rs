@@ -4,6 +4,7 @@
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+//! - `stamps` remembers when.
 
 mod frontier;
 mod gathering;
@@ -11,6 +12,7 @@ mod partners;
 mod receipts;
 mod relay;
 mod reread;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod visits;
@@ -28,6 +30,7 @@ use receipts::Unsigned;
 use relay::{Partner, Relay};
 pub(crate) use reread::RereadOutcome;
 use reread::Rereads;
+use stamps::Stamps;
 use visits::Visits;
 
 use crate::ConnId;
@@ -46,6 +49,7 @@ pub(crate) struct Holder {
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
+    stamps: Stamps,
 }
 
 /// What the holder reads of the other parts.
@@ -93,5 +97,6 @@ impl Holder {
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);
+        self.save_stamps_if_due(cx);
     }
 }

@@ -12,11 +12,13 @@ use super::{are_enough_to_erase, is_live, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
-use crate::limits::{BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, REWRAPS_PER_CAPSULE};
+use crate::limits::{
+    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, REWRAPS_PER_CAPSULE,
+};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{Keyed, Message, NoteMessage};
-use crate::{ConnId, Refusal};
+use crate::{ConnId, Refusal, Reply};
 
 type Stored<T> = Result<T, blindmesh_store::Error>;
 
@@ -113,12 +115,15 @@ impl Keys {
     ) -> Handled {
         let id = capsule.id();
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
-        // Nobody rewraps a capsule that is not stale, so there a rewrap could only be a way to drop its seal.
-        let mut rewraps = if is_stale {
+        let mut rewraps = if is_stale || !capsule.has_reader_seal() {
             verify(cx.roster.mesh(), self.sift_notes(cx, rewraps, Some(id))?)?
         } else {
             Vec::new()
         };
+        // One that is not stale is rewrapped only with the phrase. Any other rewrap could only be a way to drop its seal.
+        if !is_stale {
+            rewraps.retain(|note| is_live(cx.roster, note) && cx.roster.is_admin(note.author()));
+        }
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
@@ -266,6 +271,15 @@ fn is_sure_to_open(cx: &mut Cx, id: CapsuleId) -> Stored<bool> {
 /// The same for all of a batch's capsules.
 pub(crate) fn has_sure_keys(cx: &mut Cx, batch: &Batch) -> Stored<bool> {
     batch.capsules().try_fold(true, |all, id| Ok(all && is_sure_to_open(cx, id)?))
+}
+
+/// Answers [`Query::Unkeyed`](crate::Query::Unkeyed). A gateway keeps no seals, so what it mends comes without.
+pub(crate) fn unkeyed_capsules(cx: &mut Cx) -> Stored<Reply> {
+    let mut capsules = BTreeSet::new();
+    for batch in cx.store.unkeyed_batches(QUERY_CAPSULES)? {
+        capsules.extend(cx.store.batch(&batch)?.capsules());
+    }
+    Ok(Reply::Due(capsules.into_iter().filter(|id| !cx.store.has_capsule(id)).collect()))
 }
 
 fn warn_unstored(error: blindmesh_store::Error) {

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, IsTerminal, Read as _, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::admin::{self, Recovered, RecoveryKey, Restated, Restatement, RestatementOutline};
 use blindmesh_node::{Folder, Node};
 use blindmesh_roster::{Roster, Ticket};
@@ -129,6 +129,12 @@ impl Join {
         let keys = Keys { phrase: recovery.phrase(), syncing: self.syncing };
         // The machine has joined whether or not an archive can be reached just now.
         let synced = self.syncing.client(context)?.ask(&keys).is_ok_and(|report| report.synced);
+        ensure!(
+            admin::roster_in(&context.folder, recovery)?.member(joined.id).is_some(),
+            "that roster was older than a restatement, which leaves this laptop out. It has the later roster now: run \
+             this again with another --dir and --name, and with --from {}",
+            context.folder.path().display()
+        );
         if context.json {
             return Ok(say_json(&json!({"mesh": joined.mesh, "name": joined.name, "synced": synced}))?);
         }

@@ -1,0 +1,65 @@
+//! When this archive signed for some of each producer's batches, by its own clock.
+//!
+//! A thief can give an object any date, but cannot get it here before the theft. A batch names all before it, so a few
+//! stamps will do. One that is lost or thinned out only makes `--trust-before` stop and ask.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+
+use super::Holder;
+use crate::cx::Cx;
+use crate::limits::STAMPS_PER_PRODUCER;
+use crate::{Now, Reply};
+
+const STAMPS_FILE: &str = "stamps";
+const SAVE_EVERY: Duration = Duration::from_secs(300);
+/// Added to each stamp's age, so that a burst of batches does not push out the stamps of earlier days.
+const HOUR_NS: u128 = 3_600_000_000_000;
+
+#[derive(Default)]
+pub(super) struct Stamps {
+    /// Nanoseconds since 1970, in the order of signing.
+    by_producer: BTreeMap<MachineId, Vec<(u64, BatchId)>>,
+    unsaved_since: Option<Now>,
+}
+
+impl Stamps {
+    pub fn add(&mut self, cx: &Cx, batch: BatchRef) {
+        let Some(now_ns) = (cx.config.clock_ns)() else { return };
+        let stamps = self.by_producer.entry(batch.producer).or_default();
+        stamps.push((now_ns, batch.id));
+        if stamps.len() > STAMPS_PER_PRODUCER {
+            // The one goes that leaves the least gap for its age.
+            let gap = |at: usize| u128::from(stamps[at + 1].0.saturating_sub(stamps[at - 1].0));
+            let age = |at: usize| u128::from(now_ns.saturating_sub(stamps[at].0)) + HOUR_NS;
+            let least = (1..stamps.len() - 1).min_by_key(|&at| gap(at) * HOUR_NS / age(at));
+            stamps.remove(least.unwrap_or(0));
+        }
+        self.unsaved_since.get_or_insert(cx.now);
+    }
+}
+
+impl Holder {
+    pub fn load_stamps(&mut self, cx: &mut Cx) {
+        self.stamps.by_producer = cx.load_state(STAMPS_FILE);
+    }
+
+    pub fn save_stamps(&mut self, cx: &mut Cx) {
+        if self.stamps.unsaved_since.take().is_some() {
+            cx.save_state(STAMPS_FILE, &self.stamps.by_producer);
+        }
+    }
+
+    pub(super) fn save_stamps_if_due(&mut self, cx: &mut Cx) {
+        if self.stamps.unsaved_since.is_some_and(|since| cx.now >= since + SAVE_EVERY) {
+            self.save_stamps(cx);
+        }
+    }
+
+    /// Answers [`Query::Stamps`](crate::Query::Stamps).
+    pub fn stamps_of(&self, producer: MachineId) -> Reply {
+        Reply::Stamps(self.stamps.by_producer.get(&producer).cloned().unwrap_or_default())
+    }
+}

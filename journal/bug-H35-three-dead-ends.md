@@ -1,0 +1,17 @@
+# H35: `recover join` from an old roster exited with 0, and left the laptop out
+
+**How it showed.** Three things had each been seen once. The first was reproduced: a laptop joined from a roster that was older than a
+restatement, was told that it had joined, and was out.
+
+**Cause.** The restatement leaves out an admission that had not seen it, and bars that key. The command took every failure after the
+admission for a lack of network.
+
+**Fix.** It fails, and says to run it again in another folder, from the later roster that this one has just fetched. The handbook now says
+that a backlog which returns after every laptop was lost may need `recover keys`.
+
+**Test.** `joining_from_a_roster_that_is_older_than_a_restatement_fails_and_says_how_to_go_on`. Without the fix the command exited with 0.
+
+**Cost.** None.
+
+**Still open.** A machine that was away while all its archives were replaced knows no address that answers. That was not reproduced or
+changed.
