@@ -127,7 +127,7 @@ pub(crate) struct Parts<'a> {
 struct Found {
     layout: Layout,
     flaws: Vec<Flaw>,
-    ambiguous: Option<ObjectId>,
+    ambiguous: Vec<ObjectId>,
 }
 
 impl<'a> Parts<'a> {
@@ -157,9 +157,16 @@ impl<'a> Parts<'a> {
         self.found.get().map_or_else(of_last, |found| found.flaws.clone())
     }
 
-    /// An unmarked part that may be of another history than the rest, if the parts have been gone through.
-    pub fn ambiguous(&self) -> Option<ObjectId> {
-        self.found.get()?.ambiguous
+    /// The unmarked parts that may be of another history than the rest, if the parts have been gone through.
+    pub fn ambiguous(&self) -> &[ObjectId] {
+        self.found.get().map_or(&[], |found| &found.ambiguous)
+    }
+
+    /// If the last object is an unmarked part: where it begins in its file, and its own bytes alone.
+    pub fn lone_unmarked(&self) -> Option<(u64, Layout)> {
+        let part = self.last.details.part.filter(|part| part.marks.is_none())?;
+        let stat = Stat { size: self.last.details.size, ..Stat::of(&self.last) };
+        Some((part.offset, Layout::whole(stat, locate(&self.last))))
     }
 
     /// Whether the file begins with all the bytes up to the end of another of its parts.
@@ -208,7 +215,7 @@ impl<'a> Parts<'a> {
         let (stat, mut lapse) = (Stat::of(last), visibility.lapse(last));
         let Some(end) = file_part(last, locate(last), false) else {
             let layout = Layout::whole(stat, locate(last));
-            return Ok(Found { layout, flaws: Vec::from_iter(lapse), ambiguous: None });
+            return Ok(Found { layout, flaws: Vec::from_iter(lapse), ambiguous: Vec::new() });
         };
         let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
         let (mut is_unsent, mut was_ever_cut) = (true, false);
@@ -242,7 +249,7 @@ impl<'a> Parts<'a> {
         if size < end.end() {
             flaws.push(Flaw::RetractedParts);
         }
-        Ok(Found { layout, flaws, ambiguous: ambiguous.map(|part| part.id) })
+        Ok(Found { layout, flaws, ambiguous: ambiguous.iter().map(|part| part.id).collect() })
     }
 }
 

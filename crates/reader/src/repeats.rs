@@ -60,6 +60,12 @@ impl Layout {
         // Only the parts of a file that grew have digests.
         self.stat.file?;
         if conflict.cause == Cause::Branch {
+            if let Some((offset, part)) = lone_unmarked(&self.stat.name, conflict.version, evidence).await {
+                // The first release saved rows again after a crash, and gave them no digest.
+                let size = part.stat.size;
+                let ours = evidence.hash_of(self.clone(), offset..offset.saturating_add(size)).await?;
+                return Some(ours == evidence.hash_of(part, 0..size).await?);
+            }
             // The order is known, and the only doubt is whether the other has rows that this lacks.
             return self.has_all_of(conflict.version, evidence).await;
         }
@@ -159,6 +165,17 @@ impl Reader {
             answer.value.push(version);
         }
     }
+}
+
+/// Where a part of the first format begins, and its own bytes. `None` for any other object.
+async fn lone_unmarked(name: &str, part: ObjectId, catalog: &impl Lookup) -> Option<(u64, Layout)> {
+    let name = name.to_owned();
+    let found = catalog.query(move |snapshot, visibility| {
+        Ok(resolve(&name, Which::Version(part), snapshot, visibility)?
+            .found()
+            .and_then(|it| it.lone_unmarked()))
+    });
+    found.await.ok()?
 }
 
 /// How a version is laid out, for comparing it and not for showing it.

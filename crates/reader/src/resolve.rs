@@ -159,6 +159,11 @@ impl<'a> Choice<'a> {
         Ok(last.part_end().filter(|_| last.is_unfinished()).map(|end| end.saturating_add(1)))
     }
 
+    /// See [`Parts::lone_unmarked`].
+    pub fn lone_unmarked(&self) -> Option<(u64, Layout)> {
+        self.parts.lone_unmarked()
+    }
+
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
         let layout = self.parts.layout()?.clone();

@@ -21,7 +21,7 @@ use crate::output::{printable, remark};
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// How long to wait for a node that is starting, or for another command to let go of the folder.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer wait for another command is explained.
 const SILENT_WAIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);

@@ -1,6 +1,6 @@
 //! A node that one command opens for itself, because none is running.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
@@ -8,8 +8,9 @@ use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
 use blindmesh_platform::local::{self, Stream};
 use tokio::runtime::Handle;
-use tokio::sync::oneshot;
+use tokio::sync::{OnceCell, oneshot};
 
+use super::pipes::Guests;
 use super::{Claim, Socket};
 use crate::settings::Settings;
 
@@ -17,11 +18,23 @@ use crate::settings::Settings;
 pub struct Host {
     node: Node,
     runtime: Handle,
-    network: NetOptions,
-    online: AtomicBool,
+    network: Arc<Network>,
     /// Set once other commands can use the node too.
     claim: Option<Claim>,
     driver: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+/// Its node's way to the peers, which is opened when it is first needed.
+pub struct Network {
+    options: NetOptions,
+    started: OnceCell<()>,
+}
+
+impl Network {
+    pub async fn start(&self, node: &Node) -> Result<()> {
+        self.started.get_or_try_init(|| async { node.start(self.options.clone()).await.map(drop) }).await?;
+        Ok(())
+    }
 }
 
 impl Host {
@@ -32,32 +45,26 @@ impl Host {
         let node = runtime.block_on(Node::open(folder, settings.options()))?;
         watch::stand_in(&node);
 
+        let options = NetOptions { listen: None, ..settings.network() };
+        let (network, guests) = (Arc::new(Network { options, started: OnceCell::new() }), Guests::default());
+        node.spawn(guests.clone().serve(node.clone(), network.clone()));
+
         let (handle, driven) = (runtime.handle().clone(), node.clone());
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().spawn(move || {
             runtime.block_on(async {
                 // Nothing is ever sent: the signal is that the sender is dropped.
                 let _ = stopped.await;
+                guests.see_off().await;
                 driven.shutdown().await;
             });
             runtime.shutdown_background();
         })?;
-        let network = NetOptions { listen: None, ..settings.network() };
-        Ok(Self {
-            node,
-            runtime: handle,
-            network,
-            online: false.into(),
-            claim: None,
-            driver: Some((stop, thread)),
-        })
+        Ok(Self { node, runtime: handle, network, claim: None, driver: Some((stop, thread)) })
     }
 
     pub fn go_online(&self) -> Result<()> {
-        if !self.online.swap(true, Ordering::Relaxed) {
-            self.runtime.block_on(self.node.start(self.network.clone()))?;
-        }
-        Ok(())
+        self.runtime.block_on(self.network.start(&self.node))
     }
 
     /// Answers other commands, as `run` would, until this is dropped.

@@ -8,6 +8,7 @@
 mod client;
 mod frame;
 mod host;
+mod pipes;
 mod server;
 mod socket;
 
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 pub use client::{Client, Failure, Receiver, Sender};
 pub use frame::CHUNK_BYTES;
+pub use pipes::Piped;
 pub use server::{Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 

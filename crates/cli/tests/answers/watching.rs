@@ -103,6 +103,51 @@ fn a_restart_does_not_end_the_alert_for_a_card_that_has_dropped_out() -> Result<
 }
 
 #[test]
+fn a_card_inside_the_folder_that_drops_out_is_an_alert_and_the_rest_is_still_saved() -> Result<()> {
+    let station = Station::new()?;
+    let (image, inside) = (station.mesh.root().join("card"), station.logger.join("second"));
+    fs::create_dir(&inside)?;
+    let Some(card) = CoarseCard::mount(&image, &inside) else { return Ok(()) };
+    station.watch(&[])?;
+    station.log("second/level.csv", "1\n")?;
+    drop(card);
+    assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("no longer mounted"));
+    station.watch(&[])?;
+    station.log("rain.csv", "1\n")?;
+    wait_for_alert(station.gateway(), "watch_gone")?;
+
+    let _card = CoarseCard::mount(&image.with_extension("new"), &inside);
+    wait_for_no_alert(station.gateway(), "watch_gone")
+}
+
+#[test]
+fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Result<()> {
+    let station = Station::new()?;
+    station.gateway().put("backlog", b"1")?;
+    let Some(share) = HungShare::mount(&station.logger) else { return Ok(()) };
+    station.watch(&[])?;
+    station.wait_to_read("backlog", "1")?;
+    assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("does not answer"));
+    drop(share);
+    wait_for_no_alert(station.gateway(), "watch_gone")
+}
+
+#[test]
+fn a_file_that_was_away_while_its_name_was_put_is_the_latest_once_it_is_back() -> Result<()> {
+    let station = Station::new()?;
+    let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    station.gateway().stop();
+    fs::rename(&path, &aside)?;
+    station.gateway().put_replicated("level.csv", b"other\n")?;
+    fs::rename(aside, path)?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n")?, Read::plainly("1\n"));
+    Ok(())
+}
+
+#[test]
 fn a_logger_that_writes_the_same_bytes_again_replaces_what_was_put_under_their_name() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;
@@ -273,6 +318,27 @@ impl CoarseCard {
 impl Drop for CoarseCard {
     fn drop(&mut self) {
         let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+/// A file system that nothing serves, so that every use of it waits until this is dropped.
+struct HungShare {
+    _device: File,
+    _mounted: CoarseCard,
+}
+
+impl HungShare {
+    fn mount(at: &Path) -> Option<Self> {
+        let mount = || {
+            let device = File::options().read(true).write(true).open("/dev/fuse").ok()?;
+            let mut mount = Command::new("mount");
+            mount
+                .args(["-cin", "-t", "fuse", "-o", "fd=0,rootmode=40000,user_id=0,group_id=0", "share"])
+                .arg(at);
+            let is_mounted = mount.stdin(device.try_clone().ok()?).output().ok()?.status.success();
+            is_mounted.then(|| Self { _device: device, _mounted: CoarseCard(at.to_owned()) })
+        };
+        mount().ok_or("cannot mount a FUSE file system").map_err(skip_test).ok()
     }
 }
 

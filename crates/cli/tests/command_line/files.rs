@@ -1,11 +1,11 @@
 //! `put` and `get` among real files, and input that goes wrong halfway.
 
 use std::fs::{self, Permissions};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Output, Stdio};
 
-use blindmesh_lab::harness::{Fleet, Role, Saved, noise_bytes};
+use blindmesh_lab::harness::{Fleet, Role, Saved, noise_bytes, wait_until};
 
 use crate::{BINARY, assert_fails, run};
 
@@ -79,6 +79,7 @@ fn each_file_of_a_slow_tar_stream_is_acknowledged_before_the_next_is_sent() {
         input.write_all(&tar_entry(name, b"1.42")).unwrap();
         assert!(lines.next().unwrap().unwrap().contains(name));
     }
+    input.write_all(&[0; 1024]).unwrap();
     drop(input);
     assert!(put.wait().unwrap().success());
 }
@@ -174,4 +175,41 @@ fn a_folder_has_the_files_that_were_saved_here_and_not_yet_sent() {
     analyst.sync().unwrap();
     assert_eq!((analyst.ls().unwrap().len(), analyst.get("analyst-0/level").unwrap()), (3, b"1.61".into()));
     analyst.output(analyst.command(["verify"])).unwrap();
+}
+
+#[test]
+fn a_tar_stream_that_breaks_off_between_files_is_a_failure() {
+    let fleet = lone_gateway();
+    let put = |stream: &[u8]| run(fleet["gateway-0"].command(["put", "--tar", "-"]), stream);
+    assert_fails(&put(b""), "end marker");
+    assert_fails(&put(&tar_entry("a", b"1")), "end marker");
+    assert!(put(&[tar_entry("a", b"1"), vec![0; 1024]].concat()).status.success());
+}
+
+#[test]
+fn a_file_that_is_rewritten_as_it_is_put_is_not_saved_and_one_that_grows_is() {
+    let fleet = lone_gateway();
+    let (gateway, path, old) = (&fleet["gateway-0"], fleet.root().join("survey"), noise_bytes(0, 16 << 20));
+    gateway.start().unwrap();
+    let put_while = |change: &dyn Fn() -> io::Result<()>| {
+        fs::write(&path, &old).unwrap();
+        let mut file = fs::File::open(&path).unwrap();
+        gateway.pause();
+        let mut put = gateway.command(["put", "--name", "survey", "-"]);
+        let put = put
+            .stdin(file.try_clone().unwrap())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        wait_until("it to begin reading", || Ok(file.stream_position()? > 0)).unwrap();
+        change().unwrap();
+        gateway.resume();
+        (put.wait_with_output().unwrap(), gateway.ls().unwrap().len())
+    };
+    let (put, saved) = put_while(&|| fs::write(&path, noise_bytes(1, 16 << 20)));
+    assert_fails(&put, "changed while it was being read");
+    assert_eq!(saved, 0);
+    let (put, saved) = put_while(&|| fs::File::options().append(true).open(&path)?.write_all(b"more"));
+    assert_eq!((put.status.code(), saved), (Some(0), 1));
 }

@@ -1,7 +1,7 @@
 //! One folder, many processes: the socket, the lock, the config file and the log.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
@@ -189,4 +189,27 @@ fn other_commands_are_answered_while_one_follows_with_no_node_running() {
     following.kill().unwrap();
     following.wait().unwrap();
     assert_eq!(analyst.status().unwrap().state, State::Stopped);
+}
+
+#[test]
+fn get_can_be_piped_into_put_with_no_node_running_whichever_has_the_folder_first() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let (node, rows) = (&fleet["analyst-0"], noise_bytes(0, 1 << 20));
+    node.put("rows", &rows).unwrap();
+    let get = || node.command(["get", "--stale", "analyst-0/rows"]);
+    let put = |name: &str| node.command(["put", "--name", name, "-"]);
+
+    let mut first = put("put-first").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    // More than a pipe holds, so it has begun to read.
+    first.stdin.as_mut().unwrap().write_all(&rows).unwrap();
+    assert!(get().stdout(first.stdin.take().unwrap()).status().unwrap().success());
+    assert!(first.wait_with_output().unwrap().status.success());
+
+    let mut first = get().stdout(Stdio::piped()).spawn().unwrap();
+    first.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    assert!(put("get-first").stdin(first.stdout.take().unwrap()).output().unwrap().status.success());
+    assert!(first.wait().unwrap().success());
+
+    let read = |name| node.command(["get", "--stale", name]).output().unwrap().stdout;
+    assert!(read("analyst-0/put-first") == rows.repeat(2) && read("analyst-0/get-first") == rows[1..]);
 }

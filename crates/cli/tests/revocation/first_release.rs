@@ -1,6 +1,9 @@
 //! A gateway that is never upgraded. `scripts/test-first-release.sh` builds its program, and runs these.
 
-use blindmesh_lab::harness::{Alert, Result, Role, State, wait_until};
+use std::fs::{self, File};
+use std::io::Write;
+
+use blindmesh_lab::harness::{Alert, Result, Role, State, copy_folder, wait_until};
 use serde_json::Value;
 
 use crate::attacker::{Attacker, assert_new_objects_are_closed_to};
@@ -131,4 +134,37 @@ fn it_is_turned_away_and_named_while_an_analyst_is_suspended_and_loses_nothing()
     gateway.sync()?;
     await_reads(admin, [&waiting[0]])?;
     wait_until("the alert to end everywhere", || Ok(archives_that_name(&mesh, "gateway")? == 0))
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn rows_that_it_saved_twice_after_a_crash_are_no_conflict_once_it_is_upgraded() -> Result<()> {
+    let mesh = mesh_with_old_gateways()?;
+    let (gateway, analyst, logger) = (&mesh["gateway-0"], &mesh["analyst-0"], tempfile::tempdir()?);
+    let (cursors, copy) = (gateway.data_dir().join("watch"), gateway.dir().with_extension("cursors"));
+    let mut file = File::create(logger.path().join("level.csv"))?;
+    gateway.stop();
+    gateway.add_flags([format!("--watch={}", logger.path().display()), "--watch-interval=20ms".to_owned()]);
+    let mut log = |row: &str| {
+        file.write_all(row.as_bytes())?;
+        gateway.start()?;
+        wait_until("the row", || {
+            gateway.sync()?;
+            Ok(analyst.get("gateway-0/level.csv").is_ok_and(|rows| rows.ends_with(row.as_bytes())))
+        })?;
+        gateway.stop();
+        Result::<()>::Ok(())
+    };
+    log("1\n")?;
+    copy_folder(&cursors, &copy)?;
+    log("2\n")?;
+    fs::remove_dir_all(&cursors)?;
+    fs::rename(copy, cursors)?;
+    log("3\n")?;
+    gateway.set_env("PROGRAM", env!("CARGO_BIN_EXE_blindmesh"));
+    log("4\n")?;
+
+    let read = analyst.command(["get", "gateway-0/level.csv"]).output()?;
+    assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"1\n2\n3\n4\n"[..], ""));
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! A cursor moves only after its part is durable, and it does no harm to save bytes twice. So cursors are
 //! seldom synced: each has a sector of one file, which is overwritten in place and wears a card little.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -173,11 +173,9 @@ impl Cursors {
         let mut cursors =
             Self { path, file, sync, all, losses, free_slots, slots, dirty, needs_sync, is_unsound };
         for slot in 0..slots {
-            let mut bytes = [0; SLOT_BYTES];
-            let read = cursors.file.read_exact_at(&mut bytes, slot * SLOT_BYTES as u64);
-            cursors.is_unsound |=
-                read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof);
-            cursors.take(slot, read.ok().and_then(|()| Slot::decode(&bytes)));
+            let read = read_slot(&cursors.file, slot);
+            cursors.is_unsound |= read.is_err();
+            cursors.take(slot, read.unwrap_or_default());
         }
         Ok(cursors)
     }
@@ -299,6 +297,25 @@ impl Cursors {
             None if slot == 0 => Slot::Losses(self.losses).encode(),
             None => Ok([0; SLOT_BYTES]),
         }
+    }
+}
+
+/// The names in the cursors in `dir`, which a watcher may be using.
+pub fn names_in(dir: &Path) -> HashSet<NameHash> {
+    let Ok(file) = File::open(dir.join(FILE)) else { return HashSet::new() };
+    let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
+    let name_in = |slot| match read_slot(&file, slot) {
+        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name,
+        _ => None,
+    };
+    (1..slots).filter_map(name_in).collect()
+}
+
+fn read_slot(file: &File, slot: u64) -> io::Result<Option<Slot>> {
+    let mut bytes = [0; SLOT_BYTES];
+    match file.read_exact_at(&mut bytes, slot * SLOT_BYTES as u64) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| Slot::decode(&bytes)),
     }
 }
 

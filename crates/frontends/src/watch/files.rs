@@ -61,8 +61,8 @@ impl Stamp {
 /// Every file to save, by name.
 ///
 /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
-pub fn list(root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
-    let mut listing = Listing { files: Vec::new(), folders: vec![String::new()] };
+pub fn list(root: &Path, trouble: &mut Trouble) -> Listing {
+    let mut listing = Listing { folders: vec![String::new()], ..Listing::default() };
     while let Some(folder) = listing.folders.pop() {
         let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
         for entry in entries.into_iter().flatten() {
@@ -78,11 +78,14 @@ pub fn list(root: &Path, trouble: &mut Trouble) -> Vec<(String, Stamp)> {
             }
         }
     }
-    listing.files
+    listing
 }
 
-struct Listing {
-    files: Vec<(String, Stamp)>,
+#[derive(Default)]
+pub struct Listing {
+    pub files: Vec<(String, Stamp)>,
+    /// The folders on which something is mounted.
+    pub mounts: Vec<String>,
     /// Those still to be read, each ending in a slash.
     folders: Vec<String>,
 }
@@ -93,6 +96,9 @@ impl Listing {
         Label::check_name(name).map_err(io::Error::other)?;
         if kind.is_dir() {
             self.folders.push(format!("{name}/"));
+            if is_mount_point(&entry.path())? {
+                self.mounts.push(name.to_owned());
+            }
         } else if kind.is_file() {
             self.add_file(name, &entry.path())?;
         }
@@ -130,6 +136,10 @@ fn put_back(doomed: &Path, path: &Path) -> io::Result<()> {
             format!("{} may have unsaved rows: give it a name of its own ({error})", doomed.display());
         io::Error::new(error.kind(), advice)
     })
+}
+
+pub fn is_mount_point(folder: &Path) -> io::Result<bool> {
+    Ok(Stat::at(folder)?.id.device != Stat::at(&folder.join(".."))?.id.device)
 }
 
 fn is_left_alone(name: &str) -> bool {

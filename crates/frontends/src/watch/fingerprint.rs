@@ -97,6 +97,7 @@ impl Walk {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
             read => read?,
         }
+        super::pulse::note_answer();
         let chain = self.reached.at_end;
         let link = |bytes: &[u8]| leaving_no_plaintext(|| *blake3::keyed_hash(&chain, bytes).as_bytes());
         let known = self.from.len.saturating_sub(self.offset);

@@ -20,7 +20,9 @@ mod matching;
 mod outlet;
 mod piece;
 mod presence;
+mod pulse;
 mod round;
+mod taken;
 #[cfg(test)]
 mod tests;
 mod tracker;
@@ -39,14 +41,16 @@ pub mod model {
 use std::path::{self, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::{fs, io, thread};
 
-use blindmesh_node::{Gatherer, Node, OutboxMarks, blocking, replace_file};
+use blindmesh_node::{Fault, Gatherer, Node, OutboxMarks, blocking, replace_file};
 use blindmesh_platform::files::path_from_bytes;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use self::pulse::Pulse;
 use self::round::{gather, round};
+pub use self::taken::WatchedNames;
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
 
@@ -54,6 +58,12 @@ use self::trouble::Trouble;
 const FOLDER_FILE: &str = "folder";
 /// Between attempts to open the cursors.
 const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A folder that has given no answer for this long counts as gone. It is this many intervals, within these bounds.
+const SILENT_INTERVALS: u32 = 8;
+const LEAST_SILENCE: Duration = Duration::from_secs(15);
+const MOST_SILENCE: Duration = Duration::from_secs(600);
+/// How long a start waits to hear where the folder really is.
+const START_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What to watch, and how.
 #[derive(Clone, Debug)]
@@ -92,7 +102,7 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
     options.folder = path::absolute(&options.folder).map_err(|error| Error::Folder(options.folder, error))?;
-    if presence::overlaps(&options.folder, &own_folders(node)) {
+    if is_known_to_overlap(options.folder.clone(), own_folders(node)) {
         return Err(Error::Overlaps(options.folder));
     }
     let at_start = node.outbox_marks();
@@ -101,6 +111,13 @@ pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
         None => node.spawn(watch_once_possible(node.clone(), options, at_start)),
     };
     Ok(())
+}
+
+/// A folder that hangs must not keep the node from starting. Each scan asks again.
+fn is_known_to_overlap(folder: PathBuf, own: Vec<PathBuf>) -> bool {
+    let (answer, answered) = mpsc::channel();
+    let asking = thread::Builder::new().spawn(move || answer.send(presence::overlaps(&folder, &own)));
+    asking.is_ok() && answered.recv_timeout(START_PATIENCE) == Ok(true)
 }
 
 /// Opens the cursors for watching, or raises an alert.
@@ -180,7 +197,21 @@ async fn watch(node: Node, tracker: Tracker, gatherer: Gatherer) {
             }
         }
     };
-    tokio::join!(blocking(move || make_rounds(&node, tracker, &asked)), pass_on_requests);
+    let alarm = raise_if_hung(node.clone(), tracker.options().clone());
+    tokio::join!(blocking(move || make_rounds(&node, tracker, &asked)), pass_on_requests, alarm);
+}
+
+/// The end of the round ends the alert.
+async fn raise_if_hung(node: Node, Options { folder, interval, .. }: Options) {
+    let mut pulse = Pulse::default();
+    loop {
+        sleep(interval.saturating_mul(SILENT_INTERVALS).clamp(LEAST_SILENCE, MOST_SILENCE)).await;
+        if pulse.has_stopped() {
+            node.alerts()
+                .track(Fault::WatchGone, Err::<(), _>(format!("{}: it does not answer", folder.display())));
+            node.look_at_alerts();
+        }
+    }
 }
 
 /// Makes a round at every interval, and gathers whenever it is asked to, until the node shuts down.

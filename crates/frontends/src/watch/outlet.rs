@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use blindmesh_node::{Node, OutboxMarks, Saving, Upload};
 
-use super::Error;
 use super::piece::Piece;
 use super::round::Outlet;
 use super::trouble::Trouble;
+use super::{Error, pulse};
 
 impl Outlet for Node {
     fn now(&self) -> Instant {
@@ -30,7 +30,7 @@ impl Outlet for Node {
     /// Yields first, so that a shutdown can end a long round.
     async fn step<R>(&self, work: impl FnOnce() -> R) -> R {
         tokio::task::yield_now().await;
-        work()
+        pulse::step(work)
     }
 
     /// Queues every piece before it waits for any, so that they share fsyncs.

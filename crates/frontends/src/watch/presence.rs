@@ -1,16 +1,21 @@
 //! Whether the watched folder is there. It may be on a card that comes and goes, even while the node is stopped.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use blindmesh_node::replace_file;
-use blindmesh_platform::files::Stat;
 
+use super::cursors::hash_name;
+use super::files::is_mount_point;
 use super::trouble::Trouble;
 
 /// Beside the cursors: the path of the folder, once something has been seen mounted on it.
 const MOUNTED_FILE: &str = "mounted";
+/// The same for the folders inside it: a hash of its path, and then one of each of their names.
+const MOUNTED_BELOW_FILE: &str = "mounted-below";
+const RECORD: &str = "the record of what is mounted";
 
 pub struct Presence {
     mounted_file: PathBuf,
@@ -33,7 +38,7 @@ impl Presence {
         }
         let path = folder.as_os_str().as_encoded_bytes();
         let was_mounted = fs::read(&self.mounted_file).is_ok_and(|noted| noted == path);
-        let is_mounted = Stat::at(folder)?.id.device != Stat::at(&folder.join(".."))?.id.device;
+        let is_mounted = is_mount_point(folder)?;
         if was_mounted && !is_mounted {
             return Err(io::Error::other(format!(
                 "it is no longer mounted. If it is to be a plain folder from now on, delete {}",
@@ -44,7 +49,27 @@ impl Presence {
             && !was_mounted
             && let Err(error) = replace_file(&self.mounted_file, path)
         {
-            trouble.note("the record of what is mounted", error);
+            trouble.note(RECORD, error);
+        }
+        Ok(())
+    }
+
+    /// Says so if a card that has been seen inside the folder is not among these mounts. The rest can still be read.
+    pub fn check_below(&self, folder: &Path, mounts: &[String], trouble: &mut Trouble) -> io::Result<()> {
+        let record = self.mounted_file.with_file_name(MOUNTED_BELOW_FILE);
+        let (heading, noted) = (hash_name(&folder.to_string_lossy()), fs::read(&record).unwrap_or_default());
+        let seen = noted.strip_prefix(&heading[..]).unwrap_or_default().as_chunks::<32>().0;
+        let all: BTreeSet<_> =
+            mounts.iter().map(|name| *hash_name(name)).chain(seen.iter().copied()).collect();
+        if all.len() > seen.len() {
+            let bytes = Vec::from_iter([&*heading].into_iter().chain(&all).flatten().copied());
+            replace_file(&record, &bytes).unwrap_or_else(|error| trouble.note(RECORD, error));
+        }
+        if all.len() > mounts.len() {
+            return Err(io::Error::other(format!(
+                "a card that was inside it is no longer mounted. If it has gone for good, delete {}",
+                record.display()
+            )));
         }
         Ok(())
     }

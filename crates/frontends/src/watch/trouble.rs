@@ -5,7 +5,7 @@ use std::io;
 
 use blindmesh_node::{Alerts, Fault};
 
-use super::files;
+use super::{files, pulse};
 
 /// How many files an alert names.
 const NAMED: usize = 3;
@@ -31,6 +31,7 @@ impl Trouble {
 
     /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted.
     pub fn attempt<T: Default>(&mut self, subject: &str, outcome: io::Result<T>) -> T {
+        pulse::note_answer();
         outcome.or_else(files::unless_gone).map_err(|error| self.note(subject, error)).unwrap_or_default()
     }
 

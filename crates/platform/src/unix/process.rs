@@ -117,3 +117,13 @@ pub fn raise_file_limit() {
 pub fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
+
+/// Lets whoever reads standard output see its end, though this process goes on.
+pub fn close_stdout() -> io::Result<()> {
+    io::Write::flush(&mut io::stdout())?;
+    let nowhere = File::options().write(true).open("/dev/null")?;
+    #[allow(unsafe_code, reason = "std cannot replace a standard stream")]
+    // SAFETY: both descriptors are open, and the second stays so.
+    let replaced = unsafe { libc::dup2(std::os::fd::AsRawFd::as_raw_fd(&nowhere), libc::STDOUT_FILENO) };
+    if replaced < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}

@@ -60,6 +60,19 @@ pub fn flag_stop_requests(flag: &Arc<AtomicBool>) -> io::Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGINT, flag.clone()).map(drop)
 }
 
+pub fn close_stdout() -> io::Result<()> {
+    io::Write::flush(&mut io::stdout())?;
+    let nowhere = File::options().write(true).open("NUL")?.into_raw_handle();
+    let old = io::stdout().as_raw_handle();
+    #[allow(unsafe_code, reason = "std cannot replace a standard stream")]
+    // SAFETY: the new handle is never closed. std asks for the standard one at each write, so nothing uses the old again.
+    unsafe {
+        super::check(SetStdHandle(STD_OUTPUT_HANDLE, nowhere))?;
+        drop(OwnedHandle::from_raw_handle(old));
+    }
+    Ok(())
+}
+
 pub fn announce_ready() {}
 
 pub fn announce_stopping() {}

@@ -100,8 +100,8 @@ pub(crate) struct Stitched<T> {
     pub pieces: Vec<Piece<T>>,
     /// The bytes that were cut out, as they were written, in order. Each has the place at which they would be read.
     pub cuts: Vec<(u64, Range<u64>)>,
-    /// If it goes on from unmarked parts that overlap, and so may be of two histories: one of those.
-    pub ambiguous: Option<T>,
+    /// If it goes on from unmarked parts that overlap, and so may be of two histories: those.
+    pub ambiguous: Vec<T>,
 }
 
 /// What is wrong with a route, worst first.
@@ -126,7 +126,7 @@ struct Route<T> {
 impl<T> Route<T> {
     fn starting_at(joint: Joint, follows_unmarked: bool) -> Self {
         let cost = Cost { missing_bytes: if follows_unmarked { 0 } else { joint.0 }, ..Cost::default() };
-        let file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: None };
+        let file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: Vec::new() };
         Self { cost, origin: (joint.0, follows_unmarked), file, page: (joint, 0) }
     }
 
@@ -229,11 +229,13 @@ impl<T: Clone> Stitcher<T> {
             None => Route::starting_at((last.end(), Mark::default()), true),
         };
         let (origin, follows_unmarked) = route.origin;
-        let mut file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: None };
+        let mut file = Stitched { pieces: Vec::new(), cuts: Vec::new(), ambiguous: Vec::new() };
         if follows_unmarked {
             let retracted = self.unmarked.iter().filter(|it| it.is_retracted && it.part.offset < origin);
             file.cuts.extend(retracted.map(|it| (0, it.part.offset..it.end())));
-            file.ambiguous = last.part.marks.and_then(|_| unmarked::overlapping(&self.unmarked, origin));
+            if last.part.marks.is_some() {
+                file.ambiguous = unmarked::overlapping(&self.unmarked, origin);
+            }
             file.pieces = unmarked::stitch(self.unmarked, origin);
         } else {
             Piece::push(&mut file.pieces, Content::Gap, 0..origin);
@@ -382,10 +384,10 @@ pub(super) mod tests {
         let mut parts = vec![unmarked(0, "ab", 1), unmarked(2, "cd", 2), unmarked(4, "zz", 3)];
         parts.extend([part("abcd>"), part("abcd|ef")]);
         let file = ending_with_last(parts.clone());
-        assert_eq!((text(&file.pieces, 0..99).as_str(), file.ambiguous), ("abcdef", None));
+        assert_eq!((text(&file.pieces, 0..99).as_str(), file.ambiguous), ("abcdef", vec![]));
 
         parts.insert(0, unmarked(2, "xy", 0));
-        assert!(ending_with_last(parts).ambiguous.is_some());
+        assert_eq!(ending_with_last(parts).ambiguous, ["xy", "cd"]);
         assert_eq!(
             text(&ending_with_last(vec![unmarked(0, "ab", 1), part("abcd>e")]).pieces, 0..99),
             "ab??e"

@@ -19,11 +19,18 @@ pub(super) fn stitch<T>(mut parts: Vec<FilePart<T>>, end: u64) -> Vec<Piece<T>> 
     lay_out(parts, end)
 }
 
-/// A part that has bytes before `end` at the same offsets as another has.
-pub(super) fn overlapping<T: Clone>(parts: &[FilePart<T>], end: u64) -> Option<T> {
+/// The parts that have bytes before `end` at the same offsets as another has.
+pub(super) fn overlapping<T: Clone>(parts: &[FilePart<T>], end: u64) -> Vec<T> {
     let mut parts: Vec<_> = parts.iter().filter(|it| it.size > 0 && it.part.offset < end).collect();
     parts.sort_by_key(|it| it.part.offset);
-    parts.windows(2).find(|pair| pair[1].part.offset < pair[0].end()).map(|pair| pair[1].object.clone())
+    let (mut found, mut reached) = (Vec::new(), 0);
+    for (index, it) in parts.iter().enumerate() {
+        if it.part.offset < reached || parts.get(index + 1).is_some_and(|next| next.part.offset < it.end()) {
+            found.push(it.object.clone());
+        }
+        reached = it.end().max(reached);
+    }
+    found
 }
 
 /// For each part, whether it is among those that lead back from `end` to 0, each ending where the next begins.

@@ -8,11 +8,13 @@ use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use blindmesh_platform::process;
 use indicatif::ProgressBar;
 use walkdir::WalkDir;
 
 use super::Heading;
-use crate::local::{CHUNK_BYTES, Sender};
+use super::steady::Steady;
+use crate::local::{CHUNK_BYTES, Piped, Sender};
 use crate::output::{WARN, paint};
 
 /// Where objects come from.
@@ -42,6 +44,12 @@ struct Feed<'a, 'b> {
 struct Live<'a, 'b, R> {
     stream: R,
     sender: &'a RefCell<&'b mut Sender>,
+}
+
+/// A stream that knows whether it has been read to its end.
+struct Ending<R> {
+    stream: R,
+    has_ended: bool,
 }
 
 impl Source {
@@ -94,8 +102,14 @@ impl Feed<'_, '_> {
     fn source(&mut self, source: &Source) -> Result<()> {
         let within = |path: &Path| path.display().to_string();
         match source {
-            Source::Stdin { name } => self.object(name, None, io::stdin().lock(), None),
-            Source::Tar(None) => self.tar(io::stdin().lock()).context("the tar stream"),
+            Source::Stdin { name } => {
+                let input = Piped(io::stdin().lock());
+                match process::stdin_as_file() {
+                    Ok(file) => self.object(name, None, Steady::new(input, file)?, None),
+                    Err(_) => self.object(name, None, input, None),
+                }
+            }
+            Source::Tar(None) => self.tar(Piped(io::stdin().lock())).context("the tar stream"),
             Source::Tar(Some(path)) => self.tar(File::open(path).with_context(|| within(path))?),
             Source::File { path, name } => self.file(path, name),
             Source::Folder { path, name } => self.folder(path, name),
@@ -118,14 +132,15 @@ impl Feed<'_, '_> {
         let mut send = || {
             let file = File::open(path)?;
             let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).ok();
-            self.object(&object_name(name)?, written, file, None)
+            self.object(&object_name(name)?, written, Steady::new(Piped(&file), file.try_clone()?)?, None)
         };
         send().with_context(|| path.display().to_string())
     }
 
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
-        for entry in tar::Archive::new(stream).entries()? {
+        let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
+        for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
             if kind.is_file() || kind.is_gnu_sparse() || kind.is_contiguous() {
@@ -141,6 +156,11 @@ impl Feed<'_, '_> {
                 self.skip(&entry.path()?);
             }
         }
+        // A whole stream has blocks of zeros after its last file, and the reading stops at the first of them.
+        ensure!(
+            !archive.into_inner().has_ended,
+            "it breaks off before tar's end marker, so any files after those that are listed are not saved"
+        );
         Ok(())
     }
 
@@ -185,6 +205,14 @@ impl<R: Read> Read for Live<'_, '_, R> {
         // If the node has gone, the next send finds that out.
         let _ = self.sender.borrow_mut().flush();
         self.stream.read(buffer)
+    }
+}
+
+impl<R: Read> Read for Ending<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.stream.read(buffer)?;
+        self.has_ended |= len == 0 && !buffer.is_empty();
+        Ok(len)
     }
 }
 

@@ -19,7 +19,7 @@ use super::matching::{Matcher, Scan, random};
 use super::piece::Piece;
 use super::presence::Presence;
 use super::trouble::Trouble;
-use super::{Options, gathering, losses, upgrade};
+use super::{Options, gathering, losses, taken, upgrade};
 
 /// The most of a file of lines that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
@@ -49,6 +49,7 @@ impl Default for Surroundings {
 /// What is known of one watched folder.
 pub struct Tracker {
     options: Options,
+    state: PathBuf,
     cursors: Cursors,
     presence: Presence,
     matcher: Matcher,
@@ -83,6 +84,7 @@ impl Tracker {
         let matcher = Matcher::new(!options.delete);
         Ok(Self {
             options,
+            state: state.to_owned(),
             cursors,
             presence,
             matcher,
@@ -101,6 +103,8 @@ impl Tracker {
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         let checked = losses::check(&mut self.cursors, outbox);
         self.trouble.attempt(CURSORS, checked);
+        let heeded = taken::heed(&self.state, &mut self.cursors);
+        self.trouble.attempt(CURSORS, heeded);
         self.look(now);
         let pieces = self.new_pieces();
         if self.commit() { pieces } else { Vec::new() }
@@ -197,6 +201,10 @@ impl Tracker {
         self.commit();
     }
 
+    pub(super) fn options(&self) -> &Options {
+        &self.options
+    }
+
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
         if self.has_backlog { Duration::ZERO } else { self.options.interval }
@@ -223,7 +231,7 @@ impl Tracker {
 
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
-        let (folder, before) = (&self.options.folder, std::mem::take(&mut self.found));
+        let (folder, mut before) = (&self.options.folder, std::mem::take(&mut self.found));
         let presence = self.presence.check(folder, &mut self.trouble);
         self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
@@ -231,8 +239,15 @@ impl Tracker {
             return;
         }
         let left_unsaved = std::mem::take(&mut self.left_unsaved);
-        for (name, stamp) in files::list(folder, &mut self.trouble) {
-            let mut found = Found::new(&name, stamp, before.get(&name), now, self.options.finished_after);
+        let listing = files::list(folder, &mut self.trouble);
+        let cards = self.presence.check_below(folder, &listing.mounts, &mut self.trouble);
+        self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
+        if self.trouble.gone.is_some() {
+            self.matcher.lose_sight();
+        }
+        for (name, stamp) in listing.files {
+            let mut found =
+                Found::new(&name, stamp, before.remove(&name).as_ref(), now, self.options.finished_after);
             // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
             if left_unsaved.contains(&hash_name(&name)) {
                 found.make_overdue();
@@ -249,6 +264,9 @@ impl Tracker {
         };
         self.matcher.assign(&mut scan, &mut self.found);
         self.has_displaced = scan.has_displaced;
+        if self.trouble.gone.is_some() {
+            self.matcher.lose_sight();
+        }
         self.note_held_names();
         for found in self.found.values_mut().filter(|found| is_saved(&self.cursors, found)) {
             found.note_progress();
