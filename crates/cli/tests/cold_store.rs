@@ -174,7 +174,6 @@ fn a_bucket_cures_a_disk_that_is_full_to_its_last_block() -> Result<()> {
     let saved = fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, field::MIB))?;
     archive.stop();
     let Some(_card) = field::move_to_card(archive, 48 * field::MIB, 4096)? else { return Ok(()) };
-    fs::create_dir(archive.dir().join("run"))?;
     archive.add_flags(["--cold-store", LOCATION]);
     server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
     for start in 0..2 {

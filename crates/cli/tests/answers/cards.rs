@@ -206,3 +206,63 @@ fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     assert_eq!((get.status.code(), &fs::read(&path)?[..]), (Some(1), &b"1.42"[..]));
     Ok(())
 }
+
+/// Gives each of a stopped node's files a bad inode in turn, on a copy of its folder, and runs it.
+fn with_each_file_unreadable(node: &Node, is_left_out: fn(&str) -> bool, check: impl Fn() -> Result<()>) -> Result<()> {
+    fs::remove_file(node.dir().join("run/socket")).ok();
+    let (image, files) = (Image::of(node)?, files_under(node.dir()));
+    for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
+        eprintln!("with a bad inode for {}", file.display());
+        image.restore(node)?;
+        let Some(card) = move_to_card(node, 128 * MIB, 4096)? else { return Ok(()) };
+        card.spoil_inode(file).expect("the disk is mounted");
+        node.start()?;
+        check()?;
+        node.kill();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.start()?;
+    gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
+    gateway.stop();
+    let backlog = gateway.put("level.csv", b"1.42")?.id;
+    with_each_file_unreadable(gateway, |path| path.contains("/outbox/"), || {
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+        wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
+    })
+}
+
+#[test]
+fn an_archive_starts_mends_itself_and_takes_more_whichever_file_has_a_bad_inode() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, archive) = (&fleet["gateway-0"], &fleet["archive-0"]);
+    let photo = gateway.put_replicated("photo", &noise_bytes(0, MIB))?.id;
+    archive.stop();
+    with_each_file_unreadable(archive, |_| false, || {
+        attempt(archive, &["verify"])?;
+        wait_until("its repair", || Ok(exit_code(archive, &["verify"])? == 0 && archive.get_raw(photo).is_ok()))?;
+        gateway.put_replicated("level.csv", b"1.42").map(drop)
+    })
+}
+
+#[test]
+fn each_role_starts_for_the_first_time_on_a_disk_that_is_full_to_its_last_block() -> Result<()> {
+    let fleet = mesh()?;
+    let backlog = fleet["gateway-0"].put("level.csv", b"1.42")?.id;
+    for node in ["gateway-0", "analyst-0", "archive-0"].map(|name| &fleet[name]) {
+        node.stop();
+        fs::remove_dir_all(node.dir().join("run")).ok();
+        let Some(_card) = move_to_card(node, 24 * MIB, 4096)? else { return Ok(()) };
+        fill_to_the_last_block(&node.dir().join("other"))?;
+        node.start()?;
+        wait_for_alert(node, "disk_full")?;
+        wait_until("the backlog", || Ok(fleet["archive-1"].get_raw(backlog).is_ok()))?;
+        node.kill();
+    }
+    Ok(())
+}

@@ -109,10 +109,11 @@ pub fn own_disk(path: &Path, size_bytes: usize) -> Option<Disk> {
 /// Moves a stopped node's folder to a disk of its own. `None` means that the test is skipped.
 pub fn move_to_card(node: &Node, size_bytes: usize, block_bytes: u32) -> Result<Option<Disk>> {
     let aside = node.dir().with_added_extension("aside");
-    fs::remove_dir_all(node.dir().join("run")).ok();
+    fs::remove_file(node.dir().join("run/socket")).ok();
     fs::rename(node.dir(), &aside)?;
     let card = Disk::create_with_blocks(node.dir(), size_bytes as u64, block_bytes).map_err(skip_test).ok();
     copy_folder(&aside, node.dir())?;
+    fs::remove_dir_all(aside)?;
     Ok(card)
 }
 
