@@ -30,14 +30,14 @@ pub struct Folder {
 /// The sole right to change a folder. The kernel takes it back when the process ends, however it ends.
 #[derive(Debug)]
 pub struct FolderLock {
-    file: File,
+    files: Vec<File>,
 }
 
 /// Closing is not enough: a process that another thread is starting shares the file until it has begun.
 impl Drop for FolderLock {
     fn drop(&mut self) {
         // If this fails, closing the file still frees it, a moment later.
-        self.file.unlock().ok();
+        self.files.iter().rev().for_each(|file| drop(file.unlock()));
     }
 }
 
@@ -114,19 +114,43 @@ impl Folder {
     /// Takes the lock, making the folder if need be. Blocks for up to `timeout` while another has it.
     pub fn lock(&self, timeout: Duration) -> Result<FolderLock> {
         create_private_dir(&self.root)?;
-        let path = self.root.join("lock");
-        let file = open_private(&path).map_err(Error::at(&path))?;
-        let started = Instant::now();
+        let (path, deadline) = (self.root.join("lock"), Instant::now() + timeout);
+        let (mut lock, lacking_locks) =
+            (FolderLock { files: Vec::new() }, |error| Error::at(&path)(lacking("locks")(error)));
+        // A bad inode can be neither opened nor replaced. The folder itself is locked as well, and then has to do alone.
+        let needs_folder = match open_private(&path) {
+            Err(error) if files::is_bad_inode(&error) => true,
+            file => {
+                let file = file.map_err(Error::at(&path))?;
+                lock.files.push(self.wait_for_lock(file, deadline)?.map_err(lacking_locks)?);
+                check_locked(&path).map(|()| false)?
+            }
+        };
+        let folder =
+            File::open(&self.root).map_or_else(|error| Ok(Err(error)), |it| self.wait_for_lock(it, deadline));
+        match folder? {
+            Ok(folder) => lock.files.push(folder),
+            Err(error) if needs_folder => return Err(lacking_locks(error)),
+            Err(_) => {}
+        }
+        Ok(lock)
+    }
+
+    /// The inner error means that this cannot be locked at all.
+    fn wait_for_lock(&self, file: File, deadline: Instant) -> Result<io::Result<File>> {
         loop {
             match file.try_lock() {
-                Ok(()) => return check_locked(&path).map(|()| FolderLock { file }),
-                Err(TryLockError::WouldBlock) if started.elapsed() < timeout => {
-                    std::thread::sleep(LOCK_RETRY)
-                }
+                Ok(()) => return Ok(Ok(file)),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(LOCK_RETRY),
                 Err(TryLockError::WouldBlock) => return Err(Error::InUse(self.root.clone())),
-                Err(TryLockError::Error(error)) => return Err(Error::at(&path)(lacking("locks")(error))),
+                Err(TryLockError::Error(error)) => return Ok(Err(error)),
             }
         }
+    }
+
+    /// Deletes the index, which the next start makes again, for a start that needs a block or two of a full disk.
+    pub fn make_room(&self, lock_timeout: Duration) -> Result<()> {
+        self.lock(lock_timeout).map(|_lock| self.index().discard())
     }
 
     /// Marks `data/` as this producer's, unless it is another's. What one machine has saved, no other can send.
@@ -142,7 +166,8 @@ impl Folder {
     pub(crate) fn mark_data(&self, name: &str) -> Result<()> {
         let data = self.data_dir();
         let marker = data.join(name);
-        if !marker.exists() {
+        // By its name alone, which is there even if its inode is bad.
+        if !self.marks_of_data(name).any(|rest| rest.is_empty()) {
             create_private_dir(&data)?;
             File::create(&marker).and_then(|_| sync_dir(&data)).map_err(Error::at(&marker))?;
         }
@@ -176,7 +201,7 @@ impl Folder {
     /// The bytes of an identity file, if it exists.
     pub fn read_identity(&self, file: IdentityFile) -> Result<Option<Zeroizing<Vec<u8>>>> {
         let path = self.identity_path(file);
-        match fs::read(&path) {
+        match self.read_or_spare(file) {
             Ok(bytes) => self.reveal(file, Zeroizing::new(bytes)).map(Some),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(source) => Err(Error::File { path, source }),
@@ -190,6 +215,7 @@ impl Folder {
             create_private_dir(&dir)?;
             sync_dir(&self.root).map_err(Error::at(&self.root))?;
         }
+        self.remove_spare(file)?;
         let path = self.identity_path(file);
         replace_file(&path, self.conceal(file, bytes).as_deref().unwrap_or(bytes)).map_err(Error::at(&path))
     }

@@ -1,18 +1,59 @@
-//! An identity file that has a record on each line, on a disk that cannot read all of it.
+//! Identity files on a disk that cannot read them.
 //!
-//! Such a file is never replaced, since the error may pass. It is set aside, and goes on being read with the new one.
+//! Those that a start cannot do without have a spare. One that has a record on each line is read as far as it can be.
+//! Neither is replaced, since the error may pass: the second kind is set aside, and goes on being read with the new one.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use blindmesh_platform::files::FileExt;
+use blindmesh_platform::files::{FileExt, is_bad_inode};
+use zeroize::Zeroizing;
 
-use crate::{Error, Folder, IdentityFile, Result};
+use crate::folder::replace_file;
+use crate::{Alerts, Error, Fault, Folder, IdentityFile, Result, Role};
 
 const SECTOR_BYTES: usize = 4096;
 
 impl Folder {
+    /// Brings the spares up to date, and says so if one is standing in. A laptop's keys have none, since no copy of them
+    /// may outlive the setting of a passphrase.
+    pub(crate) fn keep_spares(&self, role: Role, alerts: &Alerts) {
+        let key = (role != Role::Analyst).then_some(IdentityFile::MachineKey);
+        for file in key.into_iter().chain([IdentityFile::Profile]) {
+            let (read, spare) =
+                (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));
+            if let Some(bytes) =
+                alerts.track_about(Fault::DiskErrors, &format!("reading identity/{}", file.name()), read)
+                && !fs::read(&spare).map(Zeroizing::new).is_ok_and(|kept| kept == bytes)
+                && let Err(error) = replace_file(&spare, &bytes)
+            {
+                tracing::debug!(%error, file = file.name(), "no spare could be made; the next start tries again");
+            }
+        }
+    }
+
+    /// A file that is missing is not made up for: it may have been deleted on purpose.
+    pub(crate) fn read_or_spare(&self, file: IdentityFile) -> io::Result<Vec<u8>> {
+        match fs::read(self.identity_path(file)) {
+            Err(error) if is_bad_inode(&error) => fs::read(self.spare_path(file)).or(Err(error)),
+            read => read,
+        }
+    }
+
+    /// For a file that is about to change.
+    pub(crate) fn remove_spare(&self, file: IdentityFile) -> Result<()> {
+        let path = self.spare_path(file);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_inode(&error) => Ok(()),
+            removed => removed.map_err(Error::at(&path)),
+        }
+    }
+
+    fn spare_path(&self, file: IdentityFile) -> PathBuf {
+        self.identity_path(file).with_added_extension("spare")
+    }
+
     /// The lines that can be read of a file and of those set aside for it, and whether the file itself was whole.
     pub(crate) fn salvage_identity(&self, file: IdentityFile) -> (Vec<u8>, bool) {
         let mut lines = Vec::new();

@@ -28,6 +28,16 @@ pub(crate) fn uncommitted_path(batch: BatchId) -> String {
     format!("{UNCOMMITTED}/{batch}")
 }
 
+/// Such a name can be neither opened, replaced nor removed. A large file that is to have it stays in [`UNCOMMITTED`].
+pub(crate) fn has_bad_inode(disk: &dyn Disk, path: &str) -> bool {
+    matches!(disk.open(path).map_err(Error::from), Err(Error::Damaged))
+}
+
+/// Removes a name, unless it is one of those.
+pub(crate) fn remove_unless_bad(disk: &dyn Disk, path: &str) -> Result<()> {
+    disk.remove(path).or_else(|error| if has_bad_inode(disk, path) { Ok(()) } else { Err(error.into()) })
+}
+
 /// Opens a batch's large file, even while a commit is moving it into place.
 pub(crate) fn open_large(disk: &dyn Disk, batch: &Batch) -> Result<LargeFile> {
     let item = batch.items().next().ok_or(Error::Missing)?;

@@ -122,7 +122,15 @@ impl Args {
 
 fn claim(folder: &Folder) -> Result<Claim> {
     let path = folder.path().display();
-    Socket::of(folder.path()).claim().with_context(|| path.to_string())?.with_context(|| {
+    let socket = Socket::of(folder.path());
+    let claimed = match socket.claim() {
+        Err(error) if error.kind() == std::io::ErrorKind::StorageFull => {
+            folder.make_room(COMMAND_TIMEOUT)?;
+            socket.claim()
+        }
+        claimed => claimed,
+    };
+    claimed.with_context(|| path.to_string())?.with_context(|| {
         format!("{path} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir")
     })
 }

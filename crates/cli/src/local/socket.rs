@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use blindmesh_platform::files::{create_private_dir, lacking, open_private};
+use blindmesh_platform::files::{create_private_dir, is_bad_inode, lacking, open_private};
 use blindmesh_platform::local::{self, ADDRESS_FILE, Listener, Stream};
 
 /// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
@@ -38,14 +38,22 @@ impl Socket {
 
     /// Whether a `run` is alive, though it may not listen yet.
     pub fn is_claimed(&self) -> bool {
-        File::open(self.folder.join("lock"))
+        self.open_lock(|path| File::open(path))
             .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// A bad inode can be neither opened nor replaced, so the folder then stands in.
+    fn open_lock(&self, open: fn(&Path) -> io::Result<File>) -> io::Result<File> {
+        match open(&self.folder.join("lock")) {
+            Err(error) if is_bad_inode(&error) => File::open(&self.folder),
+            opened => opened,
+        }
     }
 
     /// `None` if another process has the claim.
     pub fn claim(&self) -> io::Result<Option<Claim>> {
         create_private_dir(&self.folder)?;
-        let lock = open_private(&self.folder.join("lock"))?;
+        let lock = self.open_lock(open_private)?;
         let start = Instant::now();
         loop {
             match lock.try_lock() {

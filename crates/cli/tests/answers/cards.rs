@@ -208,7 +208,11 @@ fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
 }
 
 /// Gives each of a stopped node's files a bad inode in turn, on a copy of its folder, and runs it.
-fn with_each_file_unreadable(node: &Node, is_left_out: fn(&str) -> bool, check: impl Fn() -> Result<()>) -> Result<()> {
+fn with_each_file_unreadable(
+    node: &Node,
+    is_left_out: fn(&str) -> bool,
+    check: impl Fn() -> Result<()>,
+) -> Result<()> {
     fs::remove_file(node.dir().join("run/socket")).ok();
     let (image, files) = (Image::of(node)?, files_under(node.dir()));
     for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
@@ -231,10 +235,14 @@ fn a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode()
     gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
     gateway.stop();
     let backlog = gateway.put("level.csv", b"1.42")?.id;
-    with_each_file_unreadable(gateway, |path| path.contains("/outbox/"), || {
-        assert_eq!(gateway.sync()?.objects.unreplicated, 0);
-        wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
-    })
+    with_each_file_unreadable(
+        gateway,
+        |path| path.contains("/outbox/"),
+        || {
+            assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+            wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
+        },
+    )
 }
 
 #[test]
@@ -243,11 +251,17 @@ fn an_archive_starts_mends_itself_and_takes_more_whichever_file_has_a_bad_inode(
     let (gateway, archive) = (&fleet["gateway-0"], &fleet["archive-0"]);
     let photo = gateway.put_replicated("photo", &noise_bytes(0, MIB))?.id;
     archive.stop();
-    with_each_file_unreadable(archive, |_| false, || {
-        attempt(archive, &["verify"])?;
-        wait_until("its repair", || Ok(exit_code(archive, &["verify"])? == 0 && archive.get_raw(photo).is_ok()))?;
-        gateway.put_replicated("level.csv", b"1.42").map(drop)
-    })
+    with_each_file_unreadable(
+        archive,
+        |_| false,
+        || {
+            attempt(archive, &["verify"])?;
+            wait_until("its repair", || {
+                Ok(exit_code(archive, &["verify"])? == 0 && archive.get_raw(photo).is_ok())
+            })?;
+            gateway.put_replicated("level.csv", b"1.42").map(drop)
+        },
+    )
 }
 
 #[test]

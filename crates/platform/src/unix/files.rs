@@ -103,7 +103,7 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 /// The number of the error with which a read of a bad sector fails.
 pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
 
-/// Whether a file failed to open because its inode cannot be read, or has been found corrupt.
+/// Whether the disk could not read a file's inode, or has found it corrupt. A bad sector within the file looks the same.
 pub fn is_bad_inode(error: &io::Error) -> bool {
     #[cfg(target_os = "linux")]
     const CORRUPT: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];

@@ -15,7 +15,7 @@ use crate::index::{Checkpoint, Index, IndexLocation};
 use crate::key_record::{CAPSULE, ERASED, KEYS};
 use crate::log::{Log, LogName};
 use crate::log_set::Unsynced;
-use crate::segment::{LARGE, large_path, uncommitted_path};
+use crate::segment::{LARGE, UNCOMMITTED, has_bad_inode, large_path, uncommitted_path};
 use crate::{Disk, Error, Result};
 
 pub(super) struct Flush {
@@ -92,6 +92,11 @@ impl Flush {
             match self.disk.rename(&from, &to).map_err(Error::from) {
                 // It was put twice, or has been dropped for the budget.
                 Err(Error::Missing) => continue,
+                // It is read from where it is.
+                Err(_) if has_bad_inode(&*self.disk, &to) => {
+                    self.disk.sync_dir(UNCOMMITTED)?;
+                    continue;
+                }
                 renamed => renamed?,
             }
             // A rename does nothing if both names are of one file.

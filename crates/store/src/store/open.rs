@@ -16,7 +16,7 @@ use crate::index::{Index, IndexLocation};
 use crate::key_record::KEYS;
 use crate::ledger::Ledger;
 use crate::log_set::LogSet;
-use crate::segment::{LARGE, SEGMENTS, UNCOMMITTED, large_path};
+use crate::segment::{LARGE, SEGMENTS, UNCOMMITTED, has_bad_inode, large_path, remove_unless_bad};
 use crate::{Disk, Error, Result};
 
 const INDEX_VERSION: u8 = 1;
@@ -30,7 +30,9 @@ impl Store {
         store.disk.sync_dir(LARGE)?;
         // Nothing was signed for these, and their records may not have survived.
         for name in store.disk.list(UNCOMMITTED)? {
-            store.disk.remove(&format!("{UNCOMMITTED}/{name}"))?;
+            if !has_bad_inode(&*store.disk, &format!("{LARGE}/{name}")) {
+                remove_unless_bad(&*store.disk, &format!("{UNCOMMITTED}/{name}"))?;
+            }
         }
         match store.resume().and_then(|()| store.check_large_files()) {
             Err(Error::Index) => {

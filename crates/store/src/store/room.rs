@@ -6,7 +6,7 @@ use super::Store;
 use super::commit::CommitState;
 use crate::large::file_bytes;
 use crate::log::LogName;
-use crate::segment::{large_path, uncommitted_path};
+use crate::segment::{large_path, remove_unless_bad, uncommitted_path};
 use crate::{Error, Result};
 
 /// A budget is split into this many segments, so that dropping one costs only a part of it.
@@ -104,7 +104,7 @@ impl Store {
         // Large files go first: without their segment, nothing would name them again.
         for row in self.rows_in(segment)?.iter().filter(|row| row.filed.large) {
             self.owners_disk.remove(&uncommitted_path(row.batch.id))?;
-            self.owners_disk.remove(&large_path(row.batch.id))?;
+            remove_unless_bad(&*self.owners_disk, &large_path(row.batch.id))?;
         }
         self.forget_segment(segment)?;
         if let CommitState::Postponed(commit) = &mut self.progress.state {
