@@ -116,3 +116,16 @@ fn syncs_while_the_link_is_down_cost_no_dial_and_use_up_no_turn() {
     assert!(gateway.kit.take_actions(|action| matches!(action, Action::Dial { .. })).is_empty());
     assert_eq!(gateway.challenge(ARCHIVES[0]).1.witnesses, before.witnesses);
 }
+
+/// An archive hangs up once a restatement has made room, and by then may have sent only the removal that goes ahead.
+#[test]
+fn a_gateway_that_is_stopped_comes_straight_back_when_its_archive_hangs_up() {
+    for embargo in [None, Some(crate::Embargo::Awaited), Some(crate::Embargo::Flooded)] {
+        let mut gateway = Gateway::new();
+        let conn = gateway.check_in(ARCHIVES[0]);
+        gateway.wait(SECOND, Some(conn));
+        gateway.kit.embargo = embargo;
+        gateway.hang_up(conn);
+        assert_eq!(dials(&gateway.wait(SECOND, None)).is_empty(), embargo.is_none());
+    }
+}
