@@ -45,4 +45,4 @@ with Mesh() as mesh:
         subprocess.Popen(archive.command("get", "--raw", id), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     race(not FAULT or within(60, has_hung.exists), "all of the index is in memory")
     is_dark = within(60, lambda: "holders_dark" in alerts(other))
-    verdict(not is_dark, "one read of the index hangs, and the other archives call this one dark")
+    verdict(not is_dark, "one read of the index hangs, and the other archives call this one dark", is_race=True)

@@ -6,22 +6,33 @@ Right: it is noticed within a few times --watch-finished-after, as for a file th
 short.)
 """
 
+import itertools
+import time
+
+from ..links import in_background
 from ..mesh import Mesh, append, pause, resume, rows
-from ..outcome import FAULT, said, verdict
+from ..outcome import FAULT, said, until, verdict
+
+
+def keep_logging(file):
+    for row in itertools.count():
+        append(file, rows(row, row))
+
 
 with Mesh() as mesh:
     (gauge,), folder = mesh.usual(), mesh.folder()
     file = folder / "level.csv"
     file.write_bytes(b"offset,0.00\n" + rows(1, 400_000 if FAULT else 400))
+    start = file.read_bytes()
+    in_background(keep_logging, file)
     gauge.start("--watch", folder, "--watch-interval", "1s", "--watch-finished-after", "4s")
-    mesh.until_reads("gauge/level.csv", file.read_bytes())
+    until(lambda: mesh.read("gauge/level.csv").stdout.startswith(start), "the file does not arrive")
     pause(gauge)  # The edit and the next row come between two scans.
     with open(file, "r+b") as edited:
         edited.write(b"offset,0.25\n")
     append(file, rows(0, 0))
     resume(gauge)
-    for row in range(60):
-        append(file, rows(row, row))
+    time.sleep(24)
     gauge.call("sync")
     run = mesh.read("gauge/level.csv")
     verdict(

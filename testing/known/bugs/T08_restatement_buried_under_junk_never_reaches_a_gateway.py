@@ -68,7 +68,7 @@ with Mesh() as mesh:
 
     print("The thief removes the honest archives, and gives them that behind junk. The gateway gets it without.")
     lie = list(before)
-    past = key.record(lie, key.heads(before), removal(*map(id_of, theft.honest)))
+    key.record(lie, key.heads(before), removal(*map(id_of, theft.honest)))
     theft.send(lie, theft.thiefs)
     syncs_until(gauge, lambda: "north" in out(gauge), "the gateway does not take the thief's removal")
     junk = list(before)

@@ -17,7 +17,8 @@ with Mesh() as mesh:
     syncs_until(ben, lambda: all("gauge" in out(it) for it in mesh.archives), "the removal does not spread")
     if FAULT:
         link.cut()
-    restate(ada, "--without", "ben")
+    # An admin who has heard of the removal is asked about it.
+    restate(ada, "--without", "ben", *([] if FAULT else ["--without", "gauge"]))
     link.up = True
     syncs_until(ada, lambda: all("ben" in out(it) for it in mesh.archives), "the restatement does not spread")
 

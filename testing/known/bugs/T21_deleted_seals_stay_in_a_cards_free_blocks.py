@@ -26,4 +26,8 @@ with Mesh() as mesh:
     link.up = True
     syncs_until(gauge, lambda: not is_in_a_file(), "the seal stays in a file")
     subprocess.run(["sync", "--file-system", gauge.dir], check=True)
-    verdict(piece not in (mesh.root / "gauge.ext4").read_bytes(), "no file has the seal, and the card still has")
+    verdict(
+        piece not in (mesh.root / "gauge.ext4").read_bytes(),
+        "no file has the seal, and the card still has",
+        is_race=True,
+    )
