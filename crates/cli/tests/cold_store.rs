@@ -1,5 +1,8 @@
 //! An archive that keeps its finished files in a real S3 server, in a running mesh.
 
+#[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
+#[path = "answers/field.rs"]
+mod field;
 #[path = "../../tier/tests/tier/server.rs"]
 mod server;
 
@@ -7,7 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use blindmesh_lab::harness::{Fleet, Node, Role, Saved, wait_until};
+use blindmesh_lab::harness::{Fleet, Node, Role, Saved, files_under, wait_until};
 use serde_json::Value;
 use server::{LOCATION, Server};
 
@@ -97,6 +100,41 @@ fn an_analyst_reads_from_the_bucket_alone() -> Result<()> {
 }
 
 #[test]
+fn a_read_goes_on_for_as_long_as_an_archive_says_that_its_bytes_are_on_their_way() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.fleet["analyst-0"].sync()?;
+    mesh.fleet["archive-1"].kill();
+    mesh.fleet["archive-2"].kill();
+    mesh.cold().stop();
+    mesh.server.stop();
+    mesh.cold().start()?;
+    let Mesh { fleet, server, objects } = &mut mesh;
+    let read = std::thread::scope(|scope| {
+        let read = scope.spawn(|| fleet["analyst-0"].get(objects[3].0.id));
+        // The fault: the bucket takes longer than a read waits for what every archive lacks.
+        std::thread::sleep(std::time::Duration::from_secs(25));
+        server.resume();
+        read.join().unwrap()
+    });
+    assert!(read? == objects[3].1);
+    Ok(())
+}
+
+#[test]
+fn the_phrase_does_not_take_a_segment_that_the_bucket_has_lost_for_an_empty_one() -> Result<()> {
+    let mesh = Mesh::start()?;
+    mesh.fleet.nodes().iter().for_each(|node| node.kill());
+    let is_segment = |path: &PathBuf| path.parent().is_some_and(|folder| folder.ends_with("segments"));
+    files_under(&mesh.server.folder()).into_iter().filter(is_segment).try_for_each(fs::remove_file)?;
+    let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
+    fs::write(&phrase, mesh.fleet.recovery_phrase())?;
+    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
+    assert_eq!(recover.output()?.status.code(), Some(3));
+    Ok(())
+}
+
+#[test]
 fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()> {
     let mesh = Mesh::start()?;
     mesh.fleet.nodes().iter().for_each(|node| node.kill());
@@ -162,4 +200,40 @@ fn what_the_bucket_loses_is_found_by_the_scrub_and_put_back() -> Result<()> {
     wait_until("the large files to be back", || Ok(files(&prefix.join("large")).len() == 2))?;
     mesh.cold().wait_for("the repair", |status| status.objects.held == 4)?;
     mesh.assert_whole(mesh.cold())
+}
+
+#[test]
+fn a_bucket_cures_a_disk_that_is_full_to_its_last_block() -> Result<()> {
+    let (fleet, server) = (field::mesh()?, Server::start());
+    let archive = &fleet["archive-0"];
+    let saved = fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, field::MIB))?;
+    archive.stop();
+    let Some(_card) = field::move_to_card(archive, 48 * field::MIB, 4096)? else { return Ok(()) };
+    fs::create_dir(archive.dir().join("run"))?;
+    archive.add_flags(["--cold-store", LOCATION]);
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    for start in 0..2 {
+        field::fill_to_the_last_block(&archive.dir().join(format!("log-{start}")))?;
+        archive.start()?;
+        wait_until("the file to move", || Ok(files(&archive.data_dir().join("large")).is_empty()))?;
+        assert_eq!(*blake3::hash(&archive.get_raw(saved.id)?).as_bytes(), saved.id.0);
+        archive.kill();
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_running_archive_writes_to_its_bucket() -> Result<()> {
+    let (fleet, server) = (field::mesh()?, Server::start());
+    let archive = &fleet["archive-0"];
+    fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, 20 * field::MIB))?;
+    archive.stop();
+    fs::write(
+        archive.dir().join("config.toml"),
+        format!("cold-store = \"{LOCATION}\"\nhot-bytes = \"0\"\n"),
+    )?;
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    archive.output(archive.command(["verify"]))?;
+    assert!(!server.folder().exists());
+    Ok(())
 }

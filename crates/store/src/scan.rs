@@ -2,13 +2,17 @@
 //!
 //! The folder may be torn, rotten, or in use. Checksums are checked; signatures and hashes are not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
 use bytes::Bytes;
 
+use crate::index::rows::Tag;
+use crate::index::{Index, IndexLocation};
 use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
+use crate::log_set::Extent;
 use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
 pub use crate::store::files::load as file;
@@ -65,6 +69,10 @@ pub fn batches<E: From<Error>>(
 ) -> Result<u64, E> {
     let mut damaged = 0;
     for log in logs(disk, SEGMENTS)? {
+        if is_unopenable(&log) {
+            damaged += 1;
+            continue;
+        }
         let ((log, size), mut reached) = (log?, 0);
         for entry in Entries::new(mesh, &log, 0, size) {
             let entry = entry?;
@@ -80,10 +88,30 @@ pub fn batches<E: From<Error>>(
     Ok(damaged)
 }
 
+/// How many segments of an archive's store are gone or cut short, by all the evidence that its folder has: segments are
+/// numbered from 0, and its index says how long each was. `index` is a copy of that, which may be missing or damaged.
+pub fn lost_segments(disk: &dyn Disk, index: &Path) -> Result<u64> {
+    let sizes = logs(disk, SEGMENTS)?
+        .filter(|log| !is_unopenable(log))
+        .map(|log| log.map(|(log, size)| (log.name(), size)));
+    let sizes = sizes.collect::<Result<BTreeMap<_, _>>>()?;
+    let mut sound = BTreeSet::from_iter(sizes.keys().map(|name| name.number));
+    let mut last = LogName::list(disk, SEGMENTS)?.iter().map(|name| name.number).max();
+    if let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) {
+        for (name, extent) in index.values::<(LogName, Extent)>(Tag::Segment.key(&[])).map_while(Result::ok) {
+            if sizes.get(&name).copied().unwrap_or(0) < extent.indexed {
+                sound.remove(&name.number);
+                last = last.max(Some(name.number));
+            }
+        }
+    }
+    Ok(last.map_or(0, |last| last.saturating_add(1) - sound.len() as u64))
+}
+
 /// Reads every intact capsule and note.
 pub fn keys(disk: &dyn Disk, mesh: MeshId) -> Result<Keys> {
     let (mut keys, mut seals) = (Keys::default(), Vec::new());
-    for log in logs(disk, KEYS)? {
+    for log in logs(disk, KEYS)?.filter(|log| !is_unopenable(log)) {
         let (log, size) = log?;
         for record in log.reader(0, size) {
             match KeyRecord::parse(mesh, &record?) {
@@ -108,7 +136,7 @@ pub fn capsules<E: From<Error>>(
     mesh: MeshId,
     mut visit: impl FnMut(Capsule) -> Result<(), E>,
 ) -> Result<(), E> {
-    for log in logs(disk, KEYS)? {
+    for log in logs(disk, KEYS)?.filter(|log| !is_unopenable(log)) {
         let (log, size) = log?;
         for record in log.reader(0, size) {
             if let Some(KeyRecord::Capsule(capsule)) = KeyRecord::parse(mesh, &record?) {
@@ -147,6 +175,11 @@ fn logs(disk: &dyn Disk, dir: &str) -> Result<impl Iterator<Item = Result<(Log, 
         Ok((log, size))
     };
     Ok(LogName::list(disk, dir)?.into_iter().map(open).filter(|log| !matches!(log, Err(Error::Missing))))
+}
+
+/// A bad inode costs its own file and no more.
+fn is_unopenable(log: &Result<(Log, u64)>) -> bool {
+    matches!(log, Err(Error::Damaged))
 }
 
 fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry) -> Result<Found> {

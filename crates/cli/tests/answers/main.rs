@@ -2,12 +2,15 @@
 //! clocks, spare cards, full disks, and rot.
 
 mod alerts;
+mod cards;
 mod gathering;
 mod lives;
 mod losses;
 mod mirror;
 mod order;
+mod pins;
 mod proof;
+mod slow_links;
 mod times;
 mod watching;
 mod whole;

@@ -1,6 +1,5 @@
-use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{DirBuilder, File, Metadata, Permissions};
 use std::io::{self, IoSlice};
 use std::os::unix::ffi::OsStringExt;
 pub use std::os::unix::fs::FileExt;
@@ -15,7 +14,7 @@ use crate::files::{FileId, Stat};
 /// The finest difference that a good file system keeps between two files' times.
 pub const TIME_STEP_NS: u64 = 1;
 
-/// Whether [`held_open`] finds anything.
+/// Whether a [`Lease`](crate::files::Lease) can be had at all.
 pub const CAN_SEE_OPEN_FILES: bool = cfg!(target_os = "linux");
 
 pub(crate) const USUAL_FILE_SYSTEM: &str = "ext4";
@@ -104,6 +103,15 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 /// The number of the error with which a read of a bad sector fails.
 pub const BAD_SECTOR: i32 = Errno::IO.raw_os_error();
 
+/// Whether a file failed to open because its inode cannot be read, or has been found corrupt.
+pub fn is_bad_inode(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    const CORRUPT: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+    #[cfg(not(target_os = "linux"))]
+    const CORRUPT: [Errno; 2] = [Errno::IO, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|errno| CORRUPT.contains(&errno))
+}
+
 pub(crate) fn is_unsupported(error: &io::Error) -> bool {
     const UNSUPPORTED: [Errno; 5] = [Errno::INVAL, Errno::NOSYS, Errno::OPNOTSUPP, Errno::NOLCK, Errno::PERM];
     Errno::from_io_error(error).is_some_and(|errno| UNSUPPORTED.contains(&errno))
@@ -126,11 +134,6 @@ pub fn path_from_bytes(bytes: Vec<u8>) -> PathBuf {
     OsString::from_vec(bytes).into()
 }
 
-/// The files under `root` that some process has open, as far as this one is allowed to see.
-pub fn held_open(root: &Path) -> HashSet<PathBuf> {
-    let Ok(real_root) = root.canonicalize() else { return HashSet::new() };
-    let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
-    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.path().join("fd")));
-    let paths = descriptors.filter_map(|fd| fs::read_link(fd.path()).ok());
-    paths.filter_map(|path| Some(root.join(path.strip_prefix(&real_root).ok()?))).collect()
-}
+/// How SQLite is to reach a database that only this process uses. This one maps no file into memory, where a full disk
+/// or a bad sector would end the process with SIGBUS.
+pub const SQLITE_VFS: &str = "unix-excl";

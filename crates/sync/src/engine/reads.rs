@@ -62,6 +62,15 @@ impl Engine {
         self.queries.ask(cx!(self), &self.follower, archive, query)
     }
 
+    /// How many bytes have come over the connection that an archive's replies take.
+    pub fn received_from(&mut self, archive: MachineId) -> u64 {
+        let conn = self
+            .conns
+            .to_archive(archive)
+            .or_else(|| self.queries.go_between(cx!(self), &self.follower, archive));
+        conn.and_then(|conn| self.conns.get(conn)).map_or(0, |open| open.received_bytes)
+    }
+
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;
@@ -79,6 +88,11 @@ impl Engine {
     /// Changes whenever the envelopes here do.
     pub fn envelopes_digest(&mut self) -> [u8; 32] {
         self.side.with_keys(|it| it.envelopes_digest())
+    }
+
+    /// How many archives have every record and envelope that this node has, durably, and no others.
+    pub fn archives_with_our_keys(&mut self) -> usize {
+        self.side.with_keys(|it| it.archives_in_step(cx!(self)))
     }
 
     /// How the rewrap stands on each connected archive that has the same roster as this node.
