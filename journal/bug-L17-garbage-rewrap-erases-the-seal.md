@@ -11,6 +11,8 @@ another who is no admin adds its own.
 **Test.** `a_seal_is_not_erased_on_the_word_of_one_analyst_who_is_no_admin`: without the fix the seal was gone after the first rewrap.
 `two_analysts_who_are_no_admins_get_the_old_seals_erased` shows that erasure still comes.
 
+The simulator's analysts now add that second rewrap too, or its search with erasure would wait for one for ever.
+
 **Cost.** If the only laptop that runs after a removal is not an admin's, the old seals stay until a second one has run.
 
 **Still open.** A stolen admin's laptop can still do it, and

@@ -241,13 +241,16 @@ fn the_phrase_opens_what_a_gateway_mended_after_every_archive_had_lost_it() -> R
     mesh.start_all()?;
     gateway.sync()?;
 
-    admin.wait_for("an alert", |status| status.alerts.iter().any(|alert| alert.code == "keys_lost"))?;
+    admin
+        .wait_for("an alert", |status| status.alerts.iter().any(|alert| alert.code == "archive_keys_lost"))?;
     recover(&mesh, admin, &["keys"])?;
     for archive in mesh.of(Role::Archive) {
         archive.wait_for("its copy", |status| status.objects.held == 1)?;
     }
     await_reads(admin, [&object])?;
     admin
-        .wait_for("the alert to end", |status| status.alerts.iter().all(|alert| alert.code != "keys_lost"))
+        .wait_for("the alert to end", |status| {
+            status.alerts.iter().all(|alert| alert.code != "archive_keys_lost")
+        })
         .map(drop)
 }
