@@ -130,6 +130,7 @@ impl Folder {
         if self.marks_of_data(OWNER_PREFIX).any(|owner| owner != id) {
             return Err(Error::OtherMachinesData(self.data_dir()));
         }
+        self.bar_first_release();
         self.mark_data(&format!("{OWNER_PREFIX}{id}"))
     }
 
@@ -139,6 +140,8 @@ impl Folder {
         let marker = data.join(name);
         if !marker.exists() {
             create_private_dir(&data)?;
+            // The folder's own name first, or a power cut could take all that is saved in it.
+            sync_dir(self.path()).map_err(Error::at(self.path()))?;
             File::create(&marker).and_then(|_| sync_dir(&data)).map_err(Error::at(&marker))?;
         }
         Ok(())

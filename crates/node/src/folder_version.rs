@@ -2,25 +2,29 @@
 //!
 //! It is written in two places, since either can be restored without the other: in the profile, and as the
 //! name of an empty file in `data/`. The first release looks at neither. But it stops at a profile that it
-//! cannot parse, before it has touched anything, and it cannot parse ours.
+//! cannot parse, before it has touched anything, and it cannot parse ours. In case its own profile is put back, a
+//! producer's `data/` also has a folder where it expects a log. It fails at that before it comes to the outbox.
 
 use std::io;
 
+use blindmesh_platform::files::{create_private_dir, sync_dir};
 use blindmesh_roster::Role;
 use blindmesh_seal::MeshId;
+use blindmesh_store::log::LogName;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
 const VERSION: u32 = 3;
+const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
 /// The second version wrote no number. It always made this folder in `data/`, which the first never did.
 const SIGN_OF_SECOND_VERSION: &str = "uncommitted";
 
 /// For whoever the first release has told that the profile is damaged.
 const NOTE: &str = "If blindmesh calls this file damaged, that program is older than this folder. Install the \
-    newer one again. Do not restore this file from a backup: the older program would delete unsent data.";
+    newer one again. Do not restore this file from a backup: the older program cannot use the data.";
 
 /// `profile.json`.
 #[derive(Serialize, Deserialize)]
@@ -79,6 +83,21 @@ impl Folder {
             self.save_profile(profile)?;
         }
         self.mark_data(&format!("{MARKER_PREFIX}{VERSION}"))
+    }
+
+    /// Makes the first release fail at this `data/`, whose backlog it would take for rot and delete.
+    pub(crate) fn bar_first_release(&self) {
+        let keys = self.data_dir().join(KEYS);
+        let bar = keys.join(LogName::RESERVED.to_string());
+        let make = || {
+            create_private_dir(&bar).and_then(|()| sync_dir(&keys)).and_then(|()| sync_dir(&self.data_dir()))
+        };
+        // A full card must still send its backlog. The next start tries again.
+        if !bar.exists()
+            && let Err(error) = make()
+        {
+            tracing::warn!(%error, "this folder could not be closed to the first release");
+        }
     }
 
     /// Fails if this program must not open the folder. Otherwise gives the version that its profile states.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub, ScrubStep};
+use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -34,10 +34,9 @@ pub(crate) async fn outbox(
     let mut checked = 0;
     while let Some(cut) = walk.next().await? {
         checked += cut.draft.items.len() as u64;
-        if let CutBodies::Large(file) = cut.bodies
-            && if_intact(tasks.long_job(move || read_all(&file)).await)?.is_none()
-        {
-            walk.outbox().note_lost(cut.draft.first);
+        if let CutBodies::Large(file) = cut.bodies {
+            let outbox = walk.outbox().clone();
+            if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;
         }
         progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });
     }
@@ -72,6 +71,8 @@ pub(crate) async fn store(
     }
 }
 
-fn read_all(file: &LargeFile) -> store::Result<()> {
-    (0..file.size()).step_by(STEP_BYTES).try_for_each(|offset| file.read(offset, STEP_BYTES).map(drop))
+fn read_all(outbox: &Outbox, file: &LargeFile) -> store::Result<()> {
+    (0..file.size())
+        .step_by(STEP_BYTES)
+        .try_for_each(|offset| outbox.read_large(file, offset, STEP_BYTES).map(drop))
 }

@@ -53,3 +53,23 @@ impl From<io::Error> for Error {
         }
     }
 }
+
+/// Why some bytes cannot be had. Where they may be the only copy, the two must not be confused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Harm {
+    /// They are gone, or the disk gave bytes that fail their check.
+    Rotten,
+    /// The disk gave an error, so they may be intact.
+    Unread,
+}
+
+impl Harm {
+    pub fn of_gap(has_met_read_error: bool) -> Self {
+        if has_met_read_error { Self::Unread } else { Self::Rotten }
+    }
+
+    /// Why a file could not be opened.
+    pub fn of_opening(error: &Error) -> Self {
+        Self::of_gap(!matches!(error, Error::Missing))
+    }
+}

@@ -54,7 +54,7 @@ pub use disk::{Disk, File, FsDisk, MemDisk, QueuedIo, Snapshot};
 pub use error::{Error, Result};
 pub use index::IndexLocation;
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
-pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody};
+pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody, SetAside};
 pub use run::{Run, Shelf};
 pub use store::files;
 #[cfg(feature = "testing")]

@@ -122,11 +122,15 @@ pub fn capsules<E: From<Error>>(
 /// Reads every intact record of the outbox.
 pub fn unsent(disk: &dyn Disk, mesh: MeshId) -> Result<Unsent> {
     let mut unsent = Unsent::default();
-    for log in logs(disk, outbox::DIR)? {
-        let (log, size) = log?;
-        for record in log.reader(0, size) {
+    let in_use = LogName::list(disk, outbox::DIR)?.into_iter().map(|name| (name, name.path(outbox::DIR)));
+    for (name, path) in outbox::logs_set_aside(disk)?.into_iter().chain(in_use) {
+        let log = match Log::open_at(disk, &path, name) {
+            Err(Error::Missing | Error::Damaged) => continue,
+            log => log?,
+        };
+        for record in log.reader(0, log.file().size()?) {
             let record = record?;
-            let place = |it: entry::Entry| (it.item.id, log.name().path(outbox::DIR), record.end());
+            let place = |it: entry::Entry| (it.item.id, path.clone(), record.end());
             match record.kind {
                 entry::CAPSULE => unsent.capsules.extend(Capsule::parse(mesh, record.payload.clone())),
                 entry::OBJECT => {

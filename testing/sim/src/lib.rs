@@ -3,6 +3,7 @@
 //! A run has three acts. Machines save objects while faults rain down. Then everything is healed but
 //! the liar, and every saved object must become replicated. Then the liar reforms, and all must converge.
 
+mod cards;
 mod cast;
 mod erasure;
 mod faults;
@@ -51,15 +52,30 @@ pub struct Tally {
 
 /// Plays one seed. With `verbose`, it tells the story on standard error.
 pub fn run(seed: u64, verbose: bool) -> Result<Tally, Violation> {
-    let mut world = World::found(seed, verbose);
+    play(World::found(seed, verbose), false)
+}
+
+/// The same, while producers' cards fail their reads. Those faults last until all else has been sent.
+pub fn run_cards(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    play(World::found(seed, verbose), true)
+}
+
+fn play(mut world: World, has_bad_cards: bool) -> Result<Tally, Violation> {
     for _ in 0..world.dice.usize(10..60) {
         world.act()?;
+        if has_bad_cards && world.dice.bool() {
+            world.harm_card();
+        }
         let pause_ms = [20, 300, 3_000][world.dice.usize(..3)];
         let pause = Duration::from_millis(world.dice.u64(..pause_ms));
         world.run_for(pause)?;
     }
     world.heal()?;
     world.run_until(World::check_drained)?;
+    if has_bad_cards {
+        world.mend_cards()?;
+        world.run_until(World::check_drained)?;
+    }
     world.reform_liar()?;
     world.run_until(World::check_converged)?;
     world.check_disks()?;

@@ -10,6 +10,7 @@ use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::{Config, Engine, Now};
 use fastrand::Rng;
 
+use crate::cards::Card;
 use crate::cast::entropy;
 use crate::line::Line;
 
@@ -36,6 +37,7 @@ pub struct Machine {
 pub struct Node {
     pub engine: Engine,
     outbox: Option<Arc<Outbox>>,
+    pub card: Card,
     chain: Option<Chain>,
     started_at: Now,
     /// When its next tick is on the agenda.
@@ -97,9 +99,10 @@ impl Machine {
             start_bytes: if self.role == Role::Archive && self.life % 2 == 1 { 64 << 10 } else { u64::MAX },
             ..Options::default()
         };
-        let store = Store::open(disk.clone(), mesh, options)?;
+        let store = Store::open(disk, mesh, options)?;
+        let card = Card::new(self.disk.clone(), mesh);
         let outbox = (self.role != Role::Archive)
-            .then(|| Outbox::open(disk, mesh, &mut entropy(dice)))
+            .then(|| Outbox::open(Arc::new(card.clone()), mesh, &mut entropy(dice)))
             .transpose()?
             .inspect(Outbox::recover_trail)
             .map(Arc::new);
@@ -107,8 +110,15 @@ impl Machine {
         let engine =
             Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
         self.life += 1;
-        self.node =
-            Some(Node { engine, outbox, chain: None, started_at: now, tick_at: None, has_ticked: false });
+        self.node = Some(Node {
+            engine,
+            outbox,
+            card,
+            chain: None,
+            started_at: now,
+            tick_at: None,
+            has_ticked: false,
+        });
         Ok(())
     }
 

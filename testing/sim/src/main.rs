@@ -30,6 +30,9 @@ struct Args {
     /// Play thefts in which a real gateway has to dial its way past the thief's archives.
     #[arg(long, conflicts_with_all = ["erasure", "theft"])]
     eclipse: bool,
+    /// Also give producers' cards read errors that pass, and sectors that stay bad.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse"])]
+    cards: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -43,6 +46,8 @@ impl Args {
             blindmesh_sim::run_eclipse(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
+        } else if self.cards {
+            blindmesh_sim::run_cards(seed, verbose)
         } else {
             blindmesh_sim::run(seed, verbose)
         }

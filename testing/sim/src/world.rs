@@ -113,6 +113,7 @@ impl World {
     /// Ends a process. After a power cut, its peers are not told.
     pub fn stop(&mut self, machine: usize, power_cut: bool) -> Result<(), Violation> {
         let Some(process) = self.process(machine) else { return Ok(()) };
+        self.check_deletions(machine)?;
         if self.machines[machine].disk.is_failing_syncs() {
             self.erasure.stopped_failing.insert(machine);
         }
@@ -241,6 +242,7 @@ impl World {
             }
         }
         self.set_timer(process);
+        self.check_deletions(process.0)?;
         self.ledger.waited.map_or(Ok(()), |it| Err(Violation::Waited(self.machines[it].name.clone())))
     }
 

@@ -38,6 +38,19 @@ fn a_backlog_that_is_not_sealed_again_is_caught() {
 }
 
 #[test]
+fn a_read_error_that_is_taken_for_rot_is_caught() {
+    let violation = first_violation("take-errors-for-rot", &["--cards"]);
+    assert!(violation.contains(": deleted: "), "{violation}");
+}
+
+#[test]
+fn a_cursor_that_slips_loses_nothing_unless_the_gate_trusts_it() {
+    assert_caught("skip-objects,trust-the-cursor", "deleted");
+    let summary = first_violation("skip-objects", &["--seeds=40"]);
+    assert!(summary.ends_with(": 0 failed\n"), "{summary}");
+}
+
+#[test]
 fn a_seal_that_is_not_erased_is_caught() {
     let violation = first_violation("keep-old-seals", &["--erasure"]);
     assert!(violation.contains(": revoked: "), "{violation}");

@@ -60,3 +60,12 @@ fn every_gateway_that_can_reach_an_honest_archive_hears_the_response_to_a_theft(
         }
     }
 }
+
+#[test]
+fn cards_that_fail_their_reads_lose_nothing() {
+    for seed in 0..60 {
+        if let Err(violation) = blindmesh_sim::run_cards(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --cards --replay {seed}");
+        }
+    }
+}

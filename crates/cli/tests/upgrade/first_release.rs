@@ -77,3 +77,24 @@ fn a_gateway_that_is_upgraded_too_soon_says_so_and_going_back_loses_nothing() ->
     assert_eq!(fleet["analyst-0"].get("gateway-0/confirmed")?, b"confirmed as saved");
     Ok(())
 }
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn going_back_with_the_old_profile_loses_nothing() -> Result<()> {
+    let fleet = old_mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let profile = gateway.dir().join("identity/profile.json");
+    let backup = fs::read(&profile)?;
+    upgrade(gateway)?;
+    gateway.put("confirmed", b"confirmed as saved")?;
+
+    gateway.unset_env("PROGRAM");
+    fs::write(&profile, backup)?;
+    assert!(!gateway.plain_command(["sync", "--timeout", "30s"]).output()?.status.success());
+
+    fleet.nodes().iter().try_for_each(|node| upgrade(node))?;
+    gateway.start()?;
+    gateway.sync()?;
+    assert_eq!(fleet["analyst-0"].get("gateway-0/confirmed")?, b"confirmed as saved");
+    Ok(())
+}

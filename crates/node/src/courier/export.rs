@@ -1,6 +1,8 @@
 //! Writing a courier's file: the roster, what others need to hear of their own batches, and what waits in the outbox.
 
-use blindmesh_store::{CutBodies, LargeFile, OutboxCursor};
+use std::sync::Arc;
+
+use blindmesh_store::{Cut, CutBodies, LargeFile, Outbox, OutboxCursor};
 use blindmesh_sync::courier::{Entry, Proof, last_batches};
 use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
@@ -105,34 +107,60 @@ impl Export<'_> {
 
     async fn write_outbox(&mut self, mut cursor: OutboxCursor, enough_bytes: u64) -> Result<()> {
         let Some(outbox) = self.courier.store.outbox() else { return Ok(()) };
+        self.write_strays(outbox, enough_bytes).await?;
         let mut walk = OutboxWalk::new(outbox.clone(), cursor.position..outbox.held().start);
         while self.done.bytes < enough_bytes
             && let Some(cut) = walk.next().await?
         {
-            let positions = cut.positions();
-            if let CutBodies::Large(file) = &cut.bodies
-                && !self.write_pieces(file).await?
-            {
-                outbox.note_lost(positions.start);
-                continue;
-            }
-            let prev = cursor.prev.filter(|_| cursor.position == positions.start);
-            let signed =
-                self.courier.unless_embargoed(|engine, _| engine.sign_for_export(&cut, prev)).await?;
-            let Some((batch, parcel)) = signed else { break };
-            self.write(&Entry::Parcel(parcel)).await?;
-            self.done.objects += positions.end - positions.start;
-            cursor = OutboxCursor { position: positions.end, prev: Some(batch) };
+            cursor = self.write_cut(outbox, &cut, cursor).await?;
         }
         Ok(())
     }
 
-    /// False if the object has rotted.
-    async fn write_pieces(&mut self, file: &LargeFile) -> Result<bool> {
+    async fn write_strays(&mut self, outbox: &Arc<Outbox>, enough_bytes: u64) -> Result<()> {
+        let (reviewed, mut cursor) = (outbox.clone(), OutboxCursor::default());
+        blocking(move || reviewed.review()).await;
+        while self.done.bytes < enough_bytes {
+            let (cutting, from) = (outbox.clone(), cursor.position);
+            let Some(cut) = blocking(move || cutting.cut_strays(from, usize::MAX)).await else { break };
+            cursor = self.write_cut(outbox, &cut, cursor).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes a batch that may follow `before`, unless its body is harmed, and says where it ends.
+    async fn write_cut(
+        &mut self,
+        outbox: &Arc<Outbox>,
+        cut: &Cut,
+        before: OutboxCursor,
+    ) -> Result<OutboxCursor> {
+        let positions = cut.positions();
+        let mut after = OutboxCursor { position: positions.end, prev: None };
+        if let CutBodies::Large(file) = &cut.bodies
+            && !self.write_pieces(outbox, file).await?
+        {
+            return Ok(after);
+        }
+        let prev = before.prev.filter(|_| before.position == positions.start);
+        if let Some((batch, parcel)) =
+            self.courier.unless_embargoed(|engine, _| engine.sign_for_export(cut, prev)).await?
+        {
+            self.write(&Entry::Parcel(parcel)).await?;
+            self.done.objects += positions.end - positions.start;
+            after.prev = Some(batch);
+        }
+        Ok(after)
+    }
+
+    /// False if the object is harmed.
+    async fn write_pieces(&mut self, outbox: &Arc<Outbox>, file: &LargeFile) -> Result<bool> {
         let size = file.size();
         for offset in (0..size).step_by(PIECE_BYTES) {
-            let file = file.clone();
-            let Some(bytes) = if_intact(blocking(move || file.read(offset, PIECE_BYTES)).await)? else {
+            let (outbox, file) = (outbox.clone(), file.clone());
+            let Some(bytes) =
+                if_intact(blocking(move || outbox.read_large(&file, offset, PIECE_BYTES)).await)?
+            else {
                 return Ok(false);
             };
             self.write(&Entry::Piece { size, offset, bytes }).await?;

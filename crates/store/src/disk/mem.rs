@@ -13,6 +13,8 @@ use super::{Disk, File};
 
 /// What a write that is cut short keeps or loses as a whole.
 const SECTOR_BYTES: usize = 512;
+/// What the operating system reads or writes as a whole.
+const PAGE_BYTES: usize = 4096;
 
 /// A disk in memory. Clones are handles to the same disk.
 #[derive(Clone, Default)]
@@ -33,6 +35,7 @@ struct State {
     /// How many more syncs succeed, if not all do.
     syncs_left: Option<u64>,
     is_uncached: bool,
+    is_failing_reads: bool,
     /// How many calls a real disk could have made wait.
     waits: u64,
     changes: u64,
@@ -56,6 +59,9 @@ struct Inode {
     handles: usize,
     /// Reads that reach beyond this offset fail.
     unreadable: Option<(u64, ErrorKind)>,
+    /// The pages that cannot be read, nor written in part.
+    bad_pages: BTreeSet<usize>,
+    is_unopenable: bool,
 }
 
 impl MemDisk {
@@ -168,9 +174,37 @@ impl MemDisk {
 
     /// Makes reads of a file fail beyond an offset, or work again.
     pub fn fail_reads(&self, path: &str, beyond: Option<(u64, ErrorKind)>) {
+        self.with_inode(path, |inode| inode.unreadable = beyond);
+    }
+
+    /// Makes every read fail, as in a brown-out, or work again. No byte is changed.
+    pub fn fail_all_reads(&self, failing: bool) {
+        self.0.lock().is_failing_reads = failing;
+    }
+
+    /// Makes the page at this offset of a file unreadable, until it is written whole.
+    pub fn spoil_sector(&self, path: &str, offset: u64) {
+        self.with_inode(path, |inode| _ = inode.bad_pages.insert(saturating_usize(offset) / PAGE_BYTES));
+    }
+
+    /// Makes a file fail to open, as with a bad inode, or open again.
+    pub fn fail_opening(&self, path: &str, failing: bool) {
+        self.with_inode(path, |inode| inode.is_unopenable = failing);
+    }
+
+    /// Ends every fault of reading, and finds all the bytes as they were.
+    pub fn mend_reads(&self) {
+        let mut state = self.0.lock();
+        state.is_failing_reads = false;
+        for inode in state.image.inodes.values_mut() {
+            (inode.unreadable, inode.bad_pages, inode.is_unopenable) = Default::default();
+        }
+    }
+
+    fn with_inode(&self, path: &str, change: impl FnOnce(&mut Inode)) {
         let image = &mut self.0.lock().image;
         if let Some(inode) = image.names.get(path).and_then(|inode| image.inodes.get_mut(inode)) {
-            inode.unreadable = beyond;
+            change(inode);
         }
     }
 
@@ -236,6 +270,19 @@ impl Image {
 }
 
 impl Inode {
+    fn has_bad_page(&self, offset: u64, len: usize) -> bool {
+        let start = saturating_usize(offset);
+        let end = start.saturating_add(len).min(self.bytes.len());
+        start < end && self.bad_pages.range(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).next().is_some()
+    }
+
+    /// A write mends the bad pages that it covers, and fails at one that it would have to read first.
+    fn mend(&mut self, start: usize, end: usize) -> io::Result<()> {
+        self.bad_pages.retain(|page| page * PAGE_BYTES < start || end < (page + 1) * PAGE_BYTES);
+        let is_hit = self.bad_pages.range(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).next().is_some();
+        if is_hit { Err(io::Error::other("a sector could not be read")) } else { Ok(()) }
+    }
+
     /// Remembers what the medium holds in a range that is about to change.
     fn touch(&mut self, from: usize, to: usize) {
         for sector in from / SECTOR_BYTES..to.div_ceil(SECTOR_BYTES) {
@@ -290,6 +337,9 @@ impl Disk for MemDisk {
         let mut state = self.0.lock();
         state.check_power()?;
         let inode = state.image.find(path)?;
+        if state.image.inodes.get(&inode).is_some_and(|it| it.is_unopenable) {
+            return Err(ErrorKind::InvalidData.into());
+        }
         Ok(self.handle(&mut state, inode))
     }
 
@@ -372,22 +422,24 @@ impl File for MemFile {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let read = |inode: &mut Inode, ()| {
+        let read = |inode: &mut Inode, is_failing: bool| {
             let rest = inode.bytes.get(saturating_usize(offset)..).unwrap_or_default();
             match inode.unreadable {
+                _ if is_failing || inode.has_bad_page(offset, len) => Err(ErrorKind::InvalidData.into()),
                 Some((from, kind)) if offset.saturating_add(len as u64) > from => Err(kind.into()),
                 _ => Ok(Bytes::copy_from_slice(&rest[..len.min(rest.len())])),
             }
         };
-        self.with(|state| state.check_power(), read)?
+        self.with(|state| state.check_power().map(|()| state.is_failing_reads), read)?
     }
 
     fn read_if_cached(&self, offset: u64, len: usize) -> Option<Bytes> {
         let read = |inode: &mut Inode, is_uncached: bool| {
             let bytes = inode.bytes.get(saturating_usize(offset)..)?.get(..len)?;
-            (!is_uncached && inode.unreadable.is_none()).then(|| Bytes::copy_from_slice(bytes))
+            let is_readable = inode.unreadable.is_none() && !inode.has_bad_page(offset, len);
+            (!is_uncached && is_readable).then(|| Bytes::copy_from_slice(bytes))
         };
-        self.with(|state| Ok(state.is_uncached), read).ok()?
+        self.with(|state| Ok(state.is_uncached || state.is_failing_reads), read).ok()?
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
@@ -396,6 +448,7 @@ impl File for MemFile {
             let limit = (inode.bytes.len() as u64).saturating_add(free);
             let end = saturating_usize((offset + data.len() as u64).min(limit));
             if end > start {
+                inode.mend(start, end)?;
                 inode.touch(start, end);
                 inode.bytes.resize(inode.bytes.len().max(end), 0);
                 inode.bytes[start..end].copy_from_slice(&data[..end - start]);

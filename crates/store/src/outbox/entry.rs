@@ -1,7 +1,9 @@
 //! The records of an outbox's log. Numbers are little-endian.
 //!
 //! ```text
-//! capsule  its bytes; written twice in a row, since thousands of objects depend on it
+//! capsule  its bytes; written twice, since thousands of objects depend on it
+//! spacer   zeros between those two, so that no bad sector has both
+//! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
 //!          | access record (32) | label's length (2) | label | body, unless it is large
 //! commit   the position after a group of objects (8)
@@ -25,6 +27,11 @@ pub const CAPSULE: u8 = 1;
 pub const OBJECT: u8 = 2;
 pub const COMMIT: u8 = 3;
 pub const HOLD: u8 = 4;
+pub const SPACER: u8 = 5;
+pub const SPENT: u8 = 6;
+
+/// A spacer's payload is as long as a sector.
+pub const SPACER_BYTES: usize = 4096;
 
 const NEW_LABEL: u16 = 1 << 15;
 

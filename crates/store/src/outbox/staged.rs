@@ -79,6 +79,11 @@ pub fn large_position(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_prefix(LARGE)?, 16).ok()
 }
 
+/// The same, of a whole path.
+pub fn position_at(path: &str) -> Option<u64> {
+    large_position(path.strip_prefix(DIR)?.strip_prefix('/')?)
+}
+
 pub fn is_staged(name: &str) -> bool {
     name.starts_with(STAGED)
 }

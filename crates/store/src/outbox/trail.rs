@@ -166,6 +166,9 @@ impl Outbox {
             capsule.after().iter().for_each(|&dot| trail.add(dot));
         }
         trail.note_saved(Dot::own(capsule.id(), draft.first_link + 1));
+        drop(trail);
+        // That object's log may go before anything else is saved.
+        self.note_trail();
     }
 }
 

@@ -94,6 +94,7 @@ impl Gateway for PlacesAtSaving {
             if !archive.has_at(position, &object) {
                 archive.take(position, &object);
             }
+            outbox.prove([ObjectId::of(&object)]);
             outbox.release(OutboxCursor { position: position + 1, prev: None }).unwrap();
         }
     }

@@ -54,7 +54,7 @@ impl Upload<'_> {
                 return self.session.count_share(range == 0, self.out.len() - start);
             }
         }
-        if let Some(index) = self.flights.next_carried() {
+        if let Some(index) = self.flights.next_without_range() {
             self.advance(cx, index, Lane::Urgent);
         }
     }
@@ -96,7 +96,7 @@ impl Upload<'_> {
         }
         if flight.stage != Stage::Sending(flight.contents().size()) {
             if !flight.has_bytes_at_hand() {
-                self.cutter.read(cx, flight);
+                self.cutter.read(cx, self.flights, index);
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);

@@ -119,10 +119,12 @@ pub fn outbox(input: &[u8]) -> bool {
     let send = || {
         let cut = outbox.cut(outbox.cursor().position, 1 << 20).ok()??;
         let batch = cut.draft.sign(&CAST.signers[GATEWAY], outbox.cursor().prev, None);
+        outbox.prove(batch.items().map(|item| item.id));
         outbox.release(OutboxCursor { position: batch.end(), prev: Some(batch.id()) }).ok()
     };
     let sent = std::iter::from_fn(send).take(2).count();
-    _ = (outbox.pending(), outbox.lost());
+    outbox.review();
+    _ = (outbox.pending(), outbox.lost(), outbox.cut_strays(0, 1 << 20));
     outbox.recover_trail();
     _ = outbox.save(&FORGED.capsule, &SAVED[..1]);
     sent > 0

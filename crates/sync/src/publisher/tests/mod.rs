@@ -5,6 +5,7 @@ mod receipts;
 mod referrals;
 mod sessions;
 mod shifts;
+mod strays;
 mod witnesses;
 
 use std::time::Duration;
@@ -65,12 +66,12 @@ impl Gateway {
         self.publisher.start(&mut self.kit.cx());
     }
 
-    fn save(&mut self, size: usize) -> ObjectId {
+    fn seal(&mut self, size: usize) -> Saved {
         let mut encryptor = Encryptor::new(self.kit.roster.mesh(), kit::id(ME), &mut self.entropy);
         let mut ciphertext = Vec::new();
         encryptor.update(&vec![0; size], &mut ciphertext);
         let sealed = encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap();
-        let (id, (link, record)) = (sealed.item.id, self.chain.wrap(&sealed.key, &sealed.item.id));
+        let (link, record) = self.chain.wrap(&sealed.key, &sealed.item.id);
         let body = if ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
             let mut writer = self.outbox.large_writer().unwrap();
             writer.append(&ciphertext).unwrap();
@@ -78,7 +79,13 @@ impl Gateway {
         } else {
             SavedBody::Small(ciphertext.into())
         };
-        self.outbox.save(self.chain.capsule(), &[Saved { item: sealed.item, link, record, body }]).unwrap();
+        Saved { item: sealed.item, link, record, body }
+    }
+
+    fn save(&mut self, size: usize) -> ObjectId {
+        let object = self.seal(size);
+        let id = object.item.id;
+        self.outbox.save(self.chain.capsule(), &[object]).unwrap();
         self.publisher.on_saved(&mut self.kit.cx());
         id
     }

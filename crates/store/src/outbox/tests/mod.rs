@@ -1,3 +1,5 @@
+mod gate;
+
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
@@ -18,6 +20,8 @@ struct Producer {
     signer: Signer,
     chain: Chain,
     entropy: SeededEntropy,
+    /// What a gateway's store would have.
+    landed: Arc<Mutex<Vec<ObjectId>>>,
 }
 
 impl Producer {
@@ -33,12 +37,15 @@ impl Producer {
         let audience = Audience { heads: Heads::default(), recovery: key, readers };
         let chain = Chain::start(MESH, signer.id(), &audience, &mut entropy);
         let outbox = Outbox::open(Arc::new(disk.clone()), MESH, &mut entropy).unwrap();
-        Self { disk, outbox, signer, chain, entropy }
+        Self { disk, outbox, signer, chain, entropy, landed: Arc::default() }
     }
 
     fn restart(&self, life: u8) -> Self {
         self.disk.revive();
-        Self::on(self.disk.clone(), life)
+        let next = Self { landed: self.landed.clone(), ..Self::on(self.disk.clone(), life) };
+        next.outbox.prove(next.landed.lock().clone());
+        next.outbox.clear_released().unwrap();
+        next
     }
 
     fn seal(&mut self, size: usize) -> Result<Saved> {
@@ -95,7 +102,32 @@ impl Producer {
         self.cuts(max_bytes).iter().map(|cut| cut.draft.items.len()).collect()
     }
 
+    fn land(&self, cut: &Cut) {
+        let ids = cut.draft.items.iter().map(|item| item.id);
+        self.outbox.prove(ids.clone());
+        self.landed.lock().extend(ids);
+    }
+
+    /// Has all that can be sent before `position` replicated, and then releases that far.
     fn release(&self, position: u64) -> Result<()> {
+        let mut from = 0;
+        while let Some(cut) = self.outbox.cut(from, usize::MAX)?.filter(|cut| cut.draft.first < position) {
+            from = cut.positions().end;
+            self.land(&cut.ending_by(position));
+        }
+        self.release_unproved(position)
+    }
+
+    /// Spoils a large body, and reads it as an upload would.
+    fn find_rot_in(&self, position: u64) {
+        let file = self.disk.open(&staged::large_path(position)).unwrap();
+        file.write_at(0, &[&[0; 32]]).unwrap();
+        if let Some(CutBodies::Large(file)) = self.outbox.cut(position, 0).unwrap().map(|cut| cut.bodies) {
+            self.outbox.read_large(&file, 0, 1).ok();
+        }
+    }
+
+    fn release_unproved(&self, position: u64) -> Result<()> {
         self.outbox.release(OutboxCursor { position, prev: Some(BatchId::from_bytes([5; 32])) })
     }
 
@@ -332,10 +364,10 @@ fn a_loss_that_was_found_is_known_after_a_restart_and_counts_once() {
     let mut producer = Producer::new();
     producer.save(&[LARGE, LARGE, 1]).unwrap();
     let end = producer.outbox.end();
-    producer.outbox.note_lost(end - 3);
+    producer.find_rot_in(end - 3);
     let producer = producer.restart(1);
     assert_eq!(producer.outbox.lost(), 1);
-    [end - 3, end - 2].into_iter().for_each(|position| producer.outbox.note_lost(position));
+    [end - 3, end - 2].into_iter().for_each(|position| producer.find_rot_in(position));
     producer.release(end).unwrap();
     assert_eq!((producer.outbox.lost(), producer.restart(2).outbox.lost()), (2, 2));
 }
@@ -345,7 +377,7 @@ fn a_large_object_that_is_marked_lost_is_stepped_over_and_remembered() {
     let mut producer = Producer::new();
     let start = producer.outbox.end();
     let ids = producer.save(&[LARGE, 1]).unwrap();
-    producer.outbox.note_lost(start);
+    producer.find_rot_in(start);
     assert_eq!(producer.ids(), ids[1..]);
     producer.release(start + 2).unwrap();
     assert_eq!(producer.restart(1).outbox.lost(), 1);

@@ -1,0 +1,81 @@
+//! The two pages of the cursor's file, which must outlast a bad sector in either.
+//!
+//! Before it writes part of a page, the operating system reads the rest, and fails if it cannot. So both are kept
+//! in memory, and one that refuses a few bytes is written whole.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::staged::Temporary;
+use crate::{Disk, Error, File, Result};
+
+const PATH: &str = "outbox/cursor";
+pub const PAGE_BYTES: usize = 4096;
+
+pub struct Pages {
+    file: Arc<dyn File>,
+    bytes: Mutex<Vec<u8>>,
+}
+
+impl Pages {
+    /// A page that cannot be read is taken for blank, and the file is moved off its sectors if there is room.
+    pub fn open(disk: &Arc<dyn Disk>) -> Result<Self> {
+        let file = match disk.open(PATH).map_err(Error::from) {
+            Err(Error::Missing) => Some(disk.create(PATH)?),
+            Err(Error::Damaged) => None,
+            file => Some(file?),
+        };
+        let pages = [0, 1].map(|index| read_page(&**file.as_ref()?, index));
+        let is_whole = pages.iter().all(Option::is_some);
+        let bytes = pages.map(|page| page.unwrap_or(vec![0; PAGE_BYTES])).concat();
+        let file = match file {
+            Some(file) if is_whole => file,
+            old => write_anew(disk, &bytes).or_else(|error| old.ok_or(error))?,
+        };
+        Ok(Self { file, bytes: Mutex::new(bytes) })
+    }
+
+    /// Whether [`open`](Self::open) would have to give up a page.
+    pub fn is_unreadable(disk: &dyn Disk) -> bool {
+        match disk.open(PATH).map_err(Error::from) {
+            Ok(file) => (0..2).any(|index| read_page(&*file, index).is_none()),
+            Err(error) => matches!(error, Error::Damaged),
+        }
+    }
+
+    /// Fewer bytes if the pages end first.
+    pub fn read(&self, at: usize, len: usize) -> Bytes {
+        self.bytes.lock().iter().skip(at).take(len).copied().collect()
+    }
+
+    /// The parts must lie within one page.
+    pub fn write(&self, at: usize, parts: &[&[u8]]) -> io::Result<()> {
+        let (new, page_at) = (parts.concat(), at - at % PAGE_BYTES);
+        let mut bytes = self.bytes.lock();
+        bytes[at..at + new.len()].copy_from_slice(&new);
+        let write_whole = |_| self.file.write_at(page_at as u64, &[&bytes[page_at..page_at + PAGE_BYTES]]);
+        self.file.write_at(at as u64, &[&new]).or_else(write_whole)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+fn read_page(file: &dyn File, index: usize) -> Option<Vec<u8>> {
+    let mut page = file.read_at((index * PAGE_BYTES) as u64, PAGE_BYTES).ok()?.to_vec();
+    page.resize(PAGE_BYTES, 0);
+    Some(page)
+}
+
+fn write_anew(disk: &Arc<dyn Disk>, bytes: &[u8]) -> Result<Arc<dyn File>> {
+    let draft = Temporary::new(disk.clone())?;
+    let file = disk.create(draft.path())?;
+    file.write_at(0, &[bytes])?;
+    file.sync()?;
+    disk.rename(draft.path(), PATH)?;
+    Ok(file)
+}

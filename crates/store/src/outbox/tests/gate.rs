@@ -1,0 +1,322 @@
+//! Nothing is deleted without proof, and what cannot be read is kept.
+
+use super::*;
+use crate::log::{Log, LogName};
+
+impl Producer {
+    /// Has every stray replicated, and gives their positions and ids.
+    fn send_strays(&self) -> BTreeMap<u64, ObjectId> {
+        let (mut sent, mut from) = (BTreeMap::new(), 0);
+        self.outbox.review();
+        while let Some(cut) = self.outbox.cut_strays(from, usize::MAX) {
+            sent.extend(cut.positions().zip(cut.draft.items.iter().map(|item| item.id)));
+            from = cut.positions().end;
+            self.land(&cut);
+        }
+        self.outbox.review();
+        sent
+    }
+
+    fn log_path(&self) -> String {
+        self.files().into_iter().map(|(path, _)| path).find(|path| !path.contains("large")).unwrap()
+    }
+
+    fn zero(&self, path: &str, bytes: Range<u64>) {
+        let zeros = vec![0; (bytes.end - bytes.start) as usize];
+        self.disk.open(path).unwrap().write_at(bytes.start, &[&zeros]).unwrap();
+    }
+
+    /// Saves three objects, of which the second lies on a bad sector. Returns their ids.
+    fn save_over_a_bad_sector(&mut self) -> Vec<ObjectId> {
+        let ids = self.save(&[10, 20_000, 10]).unwrap();
+        let (path, len) = self.files().remove(0);
+        self.disk.spoil_sector(&path, len - 10_000);
+        ids
+    }
+}
+
+#[test]
+fn what_a_wrong_cursor_passes_is_set_aside_until_it_is_proved() {
+    for seed in 0..8 {
+        let mut producer = Producer::new();
+        let (start, ids) = (producer.outbox.end(), producer.save(&[10, LARGE, 10]).unwrap());
+        producer.release_unproved(start + 3).unwrap();
+        assert_eq!((producer.outbox.aside().strays, producer.outbox.lost()), (3, 0));
+        producer.disk.crash(seed);
+        let producer = producer.restart(1);
+        assert_eq!(producer.outbox.write_off().unwrap(), 0);
+
+        assert_eq!(producer.send_strays(), (start..).zip(ids).collect());
+        assert_eq!((producer.files(), producer.outbox.lost()), (vec![], 0));
+    }
+}
+
+#[test]
+fn an_object_that_is_passed_without_proof_is_noticed_while_its_log_is_still_in_use() {
+    let mut producer = Producer::new();
+    let (start, ids) = (producer.outbox.end(), producer.save(&[10, 10]).unwrap());
+    producer.release_unproved(start + 1).unwrap();
+    assert_eq!(producer.outbox.aside().strays, 1);
+    assert_eq!(producer.send_strays(), [(start, ids[0])].into());
+    assert_eq!((producer.outbox.aside().first, producer.ids()), (None, ids[1..].to_vec()));
+}
+
+#[test]
+fn read_errors_that_pass_cost_nothing_and_their_alert_ends() {
+    for is_restarted in [false, true] {
+        let mut producer = Producer::new();
+        let start = producer.outbox.end();
+        let ids = [producer.save(&[250_000; 17]).unwrap(), producer.save(&[LARGE, 10]).unwrap()].concat();
+        producer.disk.fail_all_reads(true);
+        producer.release(producer.outbox.end()).unwrap();
+        assert!(producer.send_strays().is_empty());
+        assert_eq!((producer.outbox.lost_not_written_off(), producer.outbox.rotted()), (19, 0));
+
+        producer.disk.fail_all_reads(false);
+        let producer = if is_restarted { producer.restart(1) } else { producer };
+        assert_eq!(producer.send_strays(), (start..).zip(ids).collect());
+        assert_eq!((producer.files(), producer.outbox.lost()), (vec![], 0));
+    }
+}
+
+#[test]
+fn what_was_read_ahead_during_errors_is_read_again() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[250_000; 17]).unwrap();
+    let later = producer.save(&[10]).unwrap();
+    let (end, newest) = (producer.outbox.end(), producer.files().remove(1).0);
+    producer.disk.fail_reads(&newest, Some((0, ErrorKind::InvalidData)));
+    assert_eq!(producer.outbox.cut(end - 2, 0).unwrap().unwrap().draft.items[0].id, ids[16]);
+    producer.disk.fail_reads(&newest, None);
+    assert_eq!(producer.outbox.cut(end - 1, 0).unwrap().unwrap().draft.items[0].id, later[0]);
+}
+
+#[test]
+fn a_bad_sector_holds_up_no_later_data_and_is_kept_until_it_is_written_off() {
+    let mut producer = Producer::new();
+    let ids = producer.save_over_a_bad_sector();
+    assert_eq!(producer.ids(), [ids[0], ids[2]]);
+    producer.release(producer.outbox.end()).unwrap();
+    let producer = producer.restart(1);
+    assert!(producer.send_strays().is_empty());
+    assert_eq!((producer.files().len(), producer.outbox.lost_not_written_off()), (1, 1));
+
+    assert_eq!(producer.outbox.write_off().unwrap(), 1);
+    let producer = producer.restart(2);
+    assert_eq!(producer.files(), [("outbox/written-off".to_owned(), 1)]);
+    assert_eq!((producer.outbox.rotted(), producer.outbox.lost_not_written_off()), (1, 0));
+}
+
+#[test]
+fn a_sector_that_fails_and_then_gives_other_bytes_is_counted_as_rot() {
+    for is_set_aside in [false, true] {
+        let mut producer = Producer::new();
+        producer.save_over_a_bad_sector();
+        producer.cuts(usize::MAX).iter().for_each(|cut| producer.land(cut));
+        let (end, sector) = (producer.outbox.end(), (producer.files()[0].1 - 10_000) / 4096 * 4096);
+        if is_set_aside {
+            producer.release_unproved(end).unwrap();
+        }
+        producer.zero(&producer.log_path(), sector..sector + 4096);
+        producer.release_unproved(end).unwrap();
+        producer.outbox.review();
+        assert_eq!((producer.files(), producer.restart(1).outbox.lost_not_written_off()), (vec![], 1));
+    }
+}
+
+#[test]
+fn a_large_body_that_cannot_be_read_is_kept() {
+    let mut producer = Producer::new();
+    let (start, ids) = (producer.outbox.end(), producer.save(&[LARGE]).unwrap());
+    let (path, CutBodies::Large(file)) = (staged::large_path(start), producer.cuts(0).remove(0).bodies)
+    else {
+        unreachable!()
+    };
+    producer.disk.fail_reads(&path, Some((100_000, ErrorKind::InvalidData)));
+    producer.outbox.read_large(&file, 0, LARGE).unwrap_err();
+    producer.release_unproved(start + 1).unwrap();
+    assert!(producer.send_strays().is_empty());
+    assert_eq!(producer.outbox.lost_not_written_off(), 1);
+
+    producer.disk.fail_reads(&path, None);
+    assert_eq!(producer.restart(1).send_strays(), [(start, ids[0])].into());
+    assert_eq!(producer.files(), []);
+}
+
+#[test]
+fn a_log_that_cannot_be_opened_stops_no_start_and_is_kept() {
+    let mut producer = Producer::new();
+    let (start, ids) = (producer.outbox.end(), producer.save(&[10]).unwrap());
+    let path = producer.log_path();
+    producer.disk.fail_opening(&path, true);
+    let mut producer = producer.restart(1);
+    let later = producer.save(&[10]).unwrap();
+    assert_eq!(producer.ids(), later);
+    producer.release(producer.outbox.end()).unwrap();
+    assert_eq!(producer.outbox.lost_not_written_off(), 1);
+
+    producer.disk.fail_opening(&producer.log_path(), false);
+    assert_eq!(producer.send_strays(), [(start, ids[0])].into());
+}
+
+#[test]
+fn a_log_that_is_set_aside_keeps_only_the_seal_that_its_gap_may_need() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    let mut producer = producer.restart(1);
+    let (needed, name) = (producer.chain.capsule().id(), LogName::list(&producer.disk, DIR).unwrap()[0]);
+    producer.save_over_a_bad_sector();
+    producer.release(producer.outbox.end()).unwrap();
+    producer.outbox.review();
+
+    let log = Log::open_at(&producer.disk, &producer.log_path(), name).unwrap();
+    let records = log.reader(0, u64::MAX).map(Result::unwrap).filter(|it| it.kind == entry::CAPSULE);
+    let capsules: Vec<_> = records.map(|it| Capsule::parse(MESH, it.payload).unwrap().id()).collect();
+    assert_eq!(capsules, [needed; 2]);
+
+    // With no proofs, what was under the other does not pass for rot.
+    producer.landed.lock().clear();
+    let producer = producer.restart(2);
+    producer.send_strays();
+    assert_eq!(producer.outbox.rotted(), 0);
+}
+
+#[test]
+fn no_one_sector_has_both_copies_of_a_capsule() {
+    for sector in 0..3 {
+        let mut producer = Producer::new();
+        producer.save(&[20_000]).unwrap();
+        producer.zero(&producer.log_path(), sector * 4096..(sector + 1) * 4096);
+        let ids = producer.save(&[10]).unwrap();
+        assert_eq!(producer.ids().last(), ids.last(), "sector {sector}");
+    }
+}
+
+#[test]
+fn no_save_rests_on_a_capsule_that_was_found_damaged() {
+    let mut producer = Producer::new();
+    producer.outbox.expect_saves_under(Some(producer.chain.capsule().id())).unwrap();
+    producer.save(&[10]).unwrap();
+    let (path, len) = producer.files().remove(0);
+    producer.zero(&path, 0..len);
+    producer.release(producer.outbox.end()).unwrap();
+    let ids = producer.save(&[10]).unwrap();
+    assert_eq!(producer.ids(), ids);
+}
+
+/// Leaves a backlog, and then a log with only its capsule.
+fn tear_the_first_write_to_a_log(seed: u64) -> (Producer, Vec<ObjectId>) {
+    let mut producer = Producer::on(MemDisk::with_seed(seed), 0);
+    let ids = producer.save(&[10]).unwrap();
+    let reach = producer.outbox.notes.reach();
+    producer.hold(1);
+    let (path, len) = producer.files().remove(1);
+    producer.disk.open(&path).unwrap().truncate(len - 50).unwrap();
+    producer.outbox.notes.set_reach(reach).unwrap();
+    (producer, ids)
+}
+
+#[test]
+fn a_log_whose_first_write_was_torn_shares_its_number_with_no_other() {
+    let (producer, ids) = tear_the_first_write_to_a_log(0);
+    let mut producer = producer.restart(1);
+    let ids = [ids, producer.hold(1)].concat();
+    assert_eq!(producer.files().len(), 2);
+    assert_eq!(producer.ids(), ids);
+}
+
+#[test]
+fn two_logs_that_an_earlier_version_gave_one_number_lose_nothing() {
+    for seed in 0..8 {
+        let (producer, ids) = tear_the_first_write_to_a_log(seed);
+        let (twin, torn) = (LogName::list(&producer.disk, DIR).unwrap()[1], producer.files().remove(1).0);
+        producer.disk.rename(&torn, "outbox/away").unwrap();
+        let mut producer = producer.restart(1);
+        let ids = [ids, producer.hold(1)].concat();
+        producer.disk.rename("outbox/away", &twin.path(DIR)).unwrap();
+
+        let producer = producer.restart(2);
+        assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn held_objects_that_the_cursor_has_passed_cannot_be_replaced() {
+    let mut producer = Producer::new();
+    let (_, gathered) = (producer.hold(5), producer.seal(60).unwrap());
+    producer.release(producer.outbox.end() - 1).unwrap();
+    producer.outbox.replace_held(producer.outbox.held(), producer.chain.capsule(), &[gathered]).unwrap_err();
+}
+
+#[test]
+fn a_second_power_cut_is_no_rot_though_the_first_took_a_commit_record() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    let reach = producer.outbox.notes.reach();
+    producer.save(&[10]).unwrap();
+    let (path, len) = producer.files().remove(0);
+    producer.disk.open(&path).unwrap().truncate(len - 20).unwrap();
+    producer.outbox.notes.set_reach(reach).unwrap();
+    let producer = producer.restart(1);
+
+    let len = producer.files()[0].1;
+    producer.zero(&path, len..len + 5000);
+    let producer = producer.restart(2);
+    assert_eq!((producer.ids().len(), producer.outbox.lost()), (2, 0));
+}
+
+#[test]
+fn an_unconfirmed_end_that_cannot_be_read_is_not_cut_off() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    let reach = producer.outbox.notes.reach();
+    producer.save_over_a_bad_sector();
+    producer.outbox.notes.set_reach(reach).unwrap();
+    let (end, files) = (producer.outbox.end(), producer.files());
+    let producer = producer.restart(1);
+    assert_eq!((producer.outbox.end(), producer.files()), (end, files));
+}
+
+#[test]
+fn a_trail_that_a_start_has_completed_outlasts_the_log_that_it_came_from() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    // As a kill between the save's two fsyncs leaves it.
+    producer.outbox.notes.set_trail(&Trail::default()).unwrap();
+    let saved = Dot::own(producer.chain.capsule().id(), 1);
+    let producer = producer.restart(1);
+    producer.outbox.recover_trail();
+    producer.release(producer.outbox.end()).unwrap();
+    assert!(producer.restart(2).outbox.with_trail(|trail| trail.has(saved)));
+}
+
+#[test]
+fn a_bad_sector_in_the_cursor_stops_nothing_even_on_a_full_disk() {
+    for (offset, is_full, is_restarted) in (0..8).map(|it| (it % 2 * 4096, it & 2 != 0, it & 4 != 0)) {
+        let mut producer = Producer::new();
+        producer.save(&[10]).unwrap();
+        producer.release(producer.outbox.end()).unwrap();
+        let ids = producer.save(&[50_000]).unwrap();
+        producer.disk.spoil_sector("outbox/cursor", offset);
+        // A file has the whole of its last block.
+        let used = producer.files().iter().map(|(_, len)| len).sum::<u64>() + 8192;
+        producer.disk.set_capacity(is_full.then_some(used));
+
+        let mut producer = if is_restarted { producer.restart(1) } else { producer };
+        assert_eq!(producer.ids(), ids);
+        producer.release(producer.outbox.end()).unwrap();
+        let ids = producer.save(&[10]).unwrap();
+        let producer = producer.restart(2);
+        assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
+    }
+}
+
+#[test]
+fn a_bad_sector_at_the_end_of_a_log_refuses_one_save_at_most() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    let (path, len) = producer.files().remove(0);
+    producer.disk.spoil_sector(&path, len);
+    let ids = producer.save(&[10]).or_else(|_| producer.save(&[10])).unwrap();
+    assert_eq!(producer.ids().last(), ids.last());
+}

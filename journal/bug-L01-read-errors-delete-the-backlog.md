@@ -1,0 +1,31 @@
+# L01: a moment of read errors deletes a gateway's backlog
+
+**How it showed.** A card failed its reads for a fifth of a second as the link came up. The gateway took its whole backlog for rot, and deleted it. Every byte was intact.
+
+**Cause.** A read error and a failed checksum were one thing to the outbox, and it deleted files by a cursor of positions. So whatever moved the cursor wrongly was a loss: L03, L04 and L11 too.
+
+**Fix.** `store/outbox/gate.rs` is the one place where saved data is deleted. Whatever the cursor passes is read again, before anything is called replicated. An object may go only if a batch with
+three checked receipts names its id, if its bytes were read and fail their check, or if it was written off. Any other log is set aside (`aside.rs`), and `sync/publisher/strays.rs` sends
+what is intact in it, at its old position. Couriers export that too, and bring its receipts. After a restart the store gives the proofs again. What it lacks is asked about before it is sent.
+
+A read error is now told from rot. The cutter waits three seconds for it to pass, and then goes on. What it hid is counted as *unread*, and never written down as lost, so the alert ends by itself when the file reads.
+If it then reads as other bytes, it is counted as rot. Nothing that was read ahead during an error is kept. A start waits up to five seconds for the cursor's file.
+
+The other ways in which the outbox loses bytes have these proofs:
+
+| What | Its proof |
+|---|---|
+| Held rows are replaced | The replacement is durable before the rename, and the cursor has passed none of them. |
+| A torn end is cut off | It lies beyond the noted reach, so it was never confirmed, and all of it could be read. |
+| A body is deleted with no receipt | It fails its hash, or no log is left that could have its key, or it lies beyond all that any log could hold. |
+| A capsule is blanked in a log that is set aside | Everything under it was read, and nothing there is left to send. |
+
+An earlier design renamed large bodies too, and counted unread objects as lost, to call that off later. In 2 of 20 runs with kills it left a false alert, or bodies that no log
+accounted for. The causes were not traced. This design keeps neither kind of state: the alert is worked out from the files, and a body goes with its log.
+
+**Test.** `outbox/tests/gate.rs` and `publisher/tests/strays.rs`. With the gate trusting the cursor, or a read error taken for rot, they find the objects gone.
+The simulator checks at each deletion that the object was found on three archives. `--cards` adds read errors that pass and sectors that stay bad. Its planted tests catch `take-errors-for-rot`, and show that
+a cursor that skips objects (`skip-objects`) loses nothing unless the gate is taken out too.
+
+**Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
+A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
