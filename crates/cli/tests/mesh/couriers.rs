@@ -284,6 +284,26 @@ fn a_small_stick_takes_several_trips_and_old_receipts_are_let_go() -> Result<()>
 }
 
 #[test]
+fn an_export_repeats_the_batches_of_those_before_it_and_so_forks_no_log() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    gateway.start()?;
+    let mut earlier = Vec::new();
+    for turn in 0..3 {
+        gateway.put(&format!("{turn}.csv"), b"1.42")?;
+        if turn == 1 {
+            gateway.stop();
+        }
+        let parcels = entries(&export(&fleet, "gateway-0", &[])?)?.into_iter();
+        let parcels: Vec<_> =
+            parcels.filter(|it| matches!(it, Entry::Parcel(_))).map(|it| it.to_bytes()).collect();
+        assert!(parcels.len() == turn + 1 && parcels.starts_with(&earlier), "export {turn}");
+        earlier = parcels;
+    }
+    Ok(())
+}
+
+#[test]
 fn files_that_are_not_for_this_machine_are_named_as_such() -> Result<()> {
     let (fleet, other) = (enrolled(1, 1)?, enrolled(1, 1)?);
     let junk = fleet.root().join("junk");

@@ -108,11 +108,13 @@ impl Export<'_> {
     async fn write_outbox(&mut self, mut cursor: OutboxCursor, enough_bytes: u64) -> Result<()> {
         let Some(outbox) = self.courier.store.outbox() else { return Ok(()) };
         self.write_strays(outbox, enough_bytes).await?;
-        let mut walk = OutboxWalk::new(outbox.clone(), cursor.position..outbox.held().start);
-        while self.done.bytes < enough_bytes
-            && let Some(cut) = walk.next().await?
-        {
-            cursor = self.write_cut(outbox, &cut, cursor).await?;
+        for end in self.courier.driver.with_engine(|engine, _| engine.export_ends()) {
+            let mut walk = OutboxWalk::new(outbox.clone(), cursor.position..end);
+            while self.done.bytes < enough_bytes
+                && let Some(cut) = walk.next().await?
+            {
+                cursor = self.write_cut(outbox, &cut, cursor).await?;
+            }
         }
         Ok(())
     }

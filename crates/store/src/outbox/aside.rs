@@ -95,6 +95,11 @@ impl Outbox {
         aside.into_iter().map(|log| log.number..self.end_of(log)).filter(|span| !span.is_empty()).collect()
     }
 
+    /// Whether any of these positions could not be read at the last try, or may be in a log that is set aside.
+    pub fn is_in_doubt(&self, positions: Range<u64>) -> bool {
+        !positions.is_empty() && self.spans_set_aside().overlaps(&positions) || self.is_unread(positions)
+    }
+
     /// Reads all that is set aside again, and deletes what may go now. Blocks.
     pub fn review(&self) {
         self.review_all(&mut self.cursor_file.lock(), false);

@@ -59,6 +59,11 @@ impl Engine {
         self.side.with_publisher(|it| it.begin_export(cx!(self)))
     }
 
+    /// The positions of the outbox at which an export that begins now has to end a batch. The last is its own end.
+    pub fn export_ends(&mut self) -> Vec<u64> {
+        self.side.with_publisher(|it| it.export_ends(cx!(self)))
+    }
+
     /// The moment of publishing, for a courier. `None` on an archive, which publishes nothing.
     pub fn sign_for_export(&mut self, cut: &Cut, prev: Option<BatchId>) -> Option<(BatchId, Parcel)> {
         self.side.with_publisher(|it| Some(it.sign_for_export(cx!(self), cut, prev)))

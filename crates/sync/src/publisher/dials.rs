@@ -59,6 +59,10 @@ impl Dials {
         cx.is_due(self.next_at)
     }
 
+    pub fn is_dialling(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub fn needs_round(&self) -> bool {
         self.round.is_empty()
     }

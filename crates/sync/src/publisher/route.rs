@@ -25,6 +25,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Fast Open wastes 200 bytes on an archive that does not take it. That is 1% of a backlog of this size.
 const FAST_OPEN_BYTES: u64 = 20_000;
+/// Nudges that keep calling off dials are heeded ever less often, down to this, so that a slow handshake can end.
+const LONGEST_NUDGE_PAUSE: Duration = Duration::from_secs(10);
 const HOME_FILE: &str = "home";
 
 /// Whom a round of dials is for.
@@ -57,6 +59,7 @@ pub(super) struct Route {
     dials: Dials,
     next_visit: Now,
     next_nudge: Now,
+    nudge_pause: Duration,
 
     /// Sessions and rounds of dials that came to nothing, since the last that did not.
     failures: u32,
@@ -245,7 +248,10 @@ impl Route {
     pub fn on_nudge(&mut self, cx: &mut Cx) {
         // A hook that fires in a loop must not cost a handshake each time.
         if cx.now >= self.next_nudge {
-            self.next_nudge = cx.now + DIAL_STAGGER / 2;
+            let is_in_the_way = self.dials.is_dialling() && cx.now < self.next_nudge + LONGEST_NUDGE_PAUSE;
+            let pause = if is_in_the_way { self.nudge_pause * 2 } else { Duration::ZERO };
+            self.nudge_pause = pause.clamp(DIAL_STAGGER / 2, LONGEST_NUDGE_PAUSE);
+            self.next_nudge = cx.now + self.nudge_pause;
             self.start_afresh(cx);
         }
         self.next_visit = cx.now;

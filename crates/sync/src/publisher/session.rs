@@ -257,6 +257,11 @@ impl Session {
         self.resume_points.insert(contents.resume_key(), offset);
     }
 
+    /// Whether the archive has said that it has the start of this parcel.
+    pub fn has_start_of(&self, contents: Contents) -> bool {
+        self.resume_points.get(&contents.resume_key()).is_some_and(|&at| at > 0)
+    }
+
     /// Where to start a parcel. A resume point is good for one try.
     pub fn resume_at(&mut self, contents: Contents) -> u64 {
         self.resume_points.remove(&contents.resume_key()).filter(|&at| at <= contents.size()).unwrap_or(0)

@@ -62,7 +62,12 @@ impl Upload<'_> {
     /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
     /// are ever half sent; or else the oldest, if it is behind its share.
     fn urgent_range(&self) -> Option<usize> {
-        let can_resume = |it: &Flight| it.awaits_resume() && self.session.is_welcomed();
+        // What we wrote last may never have left, so it is the archive that says which.
+        let can_resume = |it: &Flight| {
+            it.stage == Stage::Queued
+                && self.session.is_welcomed()
+                && self.session.has_start_of(it.contents())
+        };
         let resuming =
             self.flights.ranges().all().iter().position(|range| self.flights.of(range).any(can_resume));
         resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
@@ -103,10 +108,20 @@ impl Upload<'_> {
         }
     }
 
+    /// Whether the archive has the start of another upload in this lane, and has yet to say that it lacks the rest.
+    /// It keeps only one for each lane, so this flight would wipe that out if it were cut too.
+    fn is_kept_for_resume(&self, index: usize, lane: Lane) -> bool {
+        let has_start = |it: &Flight| self.session.has_start_of(it.contents());
+        let is_awaited =
+            |it: &Flight| it.stage == Stage::Asked && !it.is_large() && it.lane == lane && has_start(it);
+        self.flights.iter().any(is_awaited) && !self.flights.iter().nth(index).is_some_and(has_start)
+    }
+
     /// False if the flight has to wait, for its lane or for the archive.
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
+        let is_taken = is_taken || self.is_kept_for_resume(index, lane);
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || !flight.is_new && !self.session.is_welcomed() {

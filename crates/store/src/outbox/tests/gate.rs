@@ -96,7 +96,10 @@ fn a_bad_sector_holds_up_no_later_data_and_is_kept_until_it_is_written_off() {
     let mut producer = Producer::new();
     let ids = producer.save_over_a_bad_sector();
     assert_eq!(producer.ids(), [ids[0], ids[2]]);
-    producer.release(producer.outbox.end()).unwrap();
+    let end = producer.outbox.end();
+    assert!(producer.outbox.is_in_doubt(end - 3..end));
+    producer.release(end).unwrap();
+    assert!(producer.outbox.is_in_doubt(end - 3..end));
     let producer = producer.restart(1);
     assert!(producer.send_strays().is_empty());
     assert_eq!((producer.files().len(), producer.outbox.lost_not_written_off()), (1, 1));

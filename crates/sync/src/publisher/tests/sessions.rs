@@ -261,6 +261,18 @@ fn calls_off(news: &[News]) -> bool {
 }
 
 #[test]
+fn a_nudge_every_second_leaves_a_slow_handshake_the_time_to_end() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let mut is_undisturbed = || {
+        gateway.publisher.on_nudge(&mut gateway.kit.cx());
+        !calls_off(&gateway.wait(SECOND, None))
+    };
+    let seconds: Vec<_> = (0..20).map(|_| is_undisturbed()).collect();
+    assert!(seconds.windows(5).any(|spell| spell == [true; 5]), "{seconds:?}");
+}
+
+#[test]
 fn in_a_failover_it_takes_two_hosts_that_answer_to_call_off_the_other_dials() {
     let mut gateway = Gateway::new();
     gateway.save(100);
