@@ -6,10 +6,10 @@
 
 **Fix.** `store/outbox/gate.rs` is the one place where saved data is deleted. Whatever the cursor passes is read again, before anything is called replicated. An object may go only if a batch with
 three checked receipts names its id, if its bytes were read and fail their check, or if it was written off. Any other log is set aside (`aside.rs`), and `sync/publisher/strays.rs` sends
-what is intact in it, at its old position. Couriers export that too, and bring its receipts. After a restart the store gives the proofs again. What it lacks is asked about before it is sent.
+what is intact in it, at its old position. Couriers export that too, and bring its receipts. After a restart the store gives the proofs again. What it lacks is asked about before it is sent. A node that follows archives may list batches of its own that lack receipts, so its store is believed only for positions that had landed.
 
 A read error is now told from rot. The cutter waits three seconds for it to pass, and then goes on. What it hid is counted as *unread*, and never written down as lost, so the alert ends by itself when the file reads.
-If it then reads as other bytes, it is counted as rot. Nothing that was read ahead during an error is kept. A start waits up to five seconds for the cursor's file.
+An analyst reports that end too. If it then reads as other bytes, it is counted as rot. Nothing that was read ahead during an error is kept. A start waits up to five seconds for the cursor's file.
 
 The other ways in which the outbox loses bytes have these proofs:
 
@@ -29,3 +29,5 @@ a cursor that skips objects (`skip-objects`) loses nothing unless the gate is ta
 
 **Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
+
+**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`.

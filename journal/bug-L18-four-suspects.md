@@ -11,7 +11,10 @@ share or a failing disk reports its errors.
 start, scrub and erasure tries it again: its records are then filed, or erased if they have been fetched since.
 `WholeFile::commit` syncs first.
 
-**Test.** `a_seal_that_could_not_be_read_for_a_moment_is_kept_and_found_again` lost the seal.
+The other two were in the making of `data/`, whose own name was never synced, and in the cure for `cloned`, which had the operator delete a folder that might hold a backlog.
+The machine's folder is now synced before `data/` gets its first mark. The cure, in the alert and in the handbook, begins with a `sync` that succeeds.
+
+**Test.** `the_name_of_a_new_data_folder_is_made_durable` saw no fsync of the machine's folder. `a_seal_that_could_not_be_read_for_a_moment_is_kept_and_found_again` lost the seal.
 `an_erasure_also_reaches_the_copy_of_a_seal_that_once_could_not_be_read` found it still on the disk. In
 `get_keeps_the_old_file_if_the_disk_cannot_keep_the_new`, `get` succeeded though every fsync was made to fail.
 

@@ -109,15 +109,18 @@ impl Known {
             return Ok(BTreeSet::new());
         }
         let shift = self.driver.with_engine(|engine, _| engine.outbox_shift());
-        let positions = batch.first().saturating_sub(shift)..batch.end().saturating_sub(shift);
+        let positions = batch.first().saturating_sub_signed(shift)..batch.end().saturating_sub_signed(shift);
         let is_listed = |at: &u64| self.from_outbox.iter().any(|run| run.contains(at));
-        let mut listed: BTreeSet<_> = positions.clone().filter(is_listed).map(|at| at + shift).collect();
+        let mut listed: BTreeSet<_> =
+            positions.clone().filter(is_listed).map(|at| at.saturating_add_signed(shift)).collect();
         if !listed.is_empty()
             && let Some(mut outbox) = self.store.walk_outbox(positions)
         {
             let in_batch: BTreeSet<_> = (batch.first()..).zip(batch.items().map(|item| item.id)).collect();
             while let Some(cut) = outbox.next().await? {
-                for (position, item) in cut.positions().map(|at| at + shift).zip(&cut.draft.items) {
+                for (position, item) in
+                    cut.positions().map(|at| at.saturating_add_signed(shift)).zip(&cut.draft.items)
+                {
                     if !in_batch.contains(&(position, item.id)) {
                         listed.remove(&position);
                     }

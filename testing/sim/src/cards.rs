@@ -2,12 +2,14 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MeshId, ObjectId, range};
-use blindmesh_store::{Disk, File, MemDisk, scan};
+use blindmesh_seal::{MeshId, ObjectId, SeededEntropy, range};
+use blindmesh_store::{Disk, File, MemDisk, Outbox, scan};
 
 use crate::Violation;
+use crate::machine::Node;
 use crate::world::World;
 
 /// An outbox's disk, which notes each object of which it deletes the last copy.
@@ -27,11 +29,16 @@ impl Card {
         std::mem::take(&mut self.deleted.lock().expect("nothing panics with it locked"))
     }
 
-    /// What is in this file and in no other, whether or not the card would give it now.
-    fn only_in(&self, path: &str) -> Option<Vec<ObjectId>> {
+    fn mended_copy(&self) -> MemDisk {
         let copy = MemDisk::new();
         copy.restore(&self.disk.snapshot());
         copy.mend_reads();
+        copy
+    }
+
+    /// What is in this file and in no other, whether or not the card would give it now.
+    fn only_in(&self, path: &str) -> Option<Vec<ObjectId>> {
+        let copy = self.mended_copy();
         let file = copy.open(path).ok()?;
         if path.starts_with("outbox/large-") {
             let len = file.size().ok()?;
@@ -95,6 +102,15 @@ impl Disk for Card {
     }
 }
 
+/// Whether a node that has just started has left a gap after the last object on its card.
+pub fn has_guessed_its_end(Node { outbox, card, .. }: &Node) -> bool {
+    if outbox.as_ref().is_none_or(|outbox| outbox.unread() == 0) {
+        return false;
+    }
+    let sound = Outbox::open(Arc::new(card.mended_copy()), card.mesh, &mut SeededEntropy::new([0; 32]));
+    sound.is_ok_and(|sound| sound.rotted() > 0)
+}
+
 impl World {
     /// Each confirmed object that an outbox has deleted must have been found on three archives' disks by then.
     pub fn check_deletions(&self, machine: usize) -> Result<(), Violation> {
@@ -127,6 +143,15 @@ impl World {
     pub fn mend_cards(&mut self) -> Result<(), Violation> {
         self.tell(0, "== the cards read again");
         self.machines.iter().for_each(|machine| machine.disk.mend_reads());
+        (0..self.machines.len()).try_for_each(|machine| self.nudge(machine))?;
+        self.run_until(Self::check_drained)?;
+        if !self.ledger.has_guessed_an_end {
+            return Ok(());
+        }
+        // Nothing can show that such a gap had no objects, so the operator has to.
+        self.run_for(Duration::from_secs(60))?;
+        let outboxes = self.machines.iter().filter_map(|machine| machine.node.as_ref()?.outbox.as_ref());
+        outboxes.for_each(|outbox| _ = outbox.write_off().expect("the disk is healed"));
         (0..self.machines.len()).try_for_each(|machine| self.nudge(machine))
     }
 }

@@ -54,6 +54,8 @@ pub struct Ledger {
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
     pub torn: BTreeSet<usize>,
     pub has_garbled_bodies: bool,
+    /// A start could read neither the end of its log nor a note of it, and set aside more positions than were taken.
+    pub has_guessed_an_end: bool,
     /// A machine whose engine has made a call that a disk could hold up.
     pub waited: Option<usize>,
     pub removed: BTreeSet<MachineId>,
@@ -110,7 +112,7 @@ impl World {
     pub fn check_replicated(
         &mut self,
         batch: BatchRef,
-        ids: Vec<ObjectId>,
+        mut ids: Vec<ObjectId>,
         holders: &[MachineId],
     ) -> Result<(), Violation> {
         let archives = self
@@ -127,12 +129,14 @@ impl World {
             let disk = MemDisk::new();
             disk.restore(&self.machines[archive].disk.snapshot());
             disk.crash(0);
-            if !self.is_on(&disk, batch.id).unwrap_or(false) {
+            let Ok(Some(found)) = self.find_on(&disk, batch.id) else {
                 return Err(Violation::Replicated(format!(
                     "{batch:?} is not durable on {}",
                     self.machines[archive].name
                 )));
-            }
+            };
+            // A batch that was adopted may name more than its publisher could read.
+            ids.extend(found);
         }
         ids.iter().for_each(|id| {
             _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true)
@@ -140,16 +144,20 @@ impl World {
         Ok(())
     }
 
-    fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
-        let (keys, mut is_there) = (scan::keys(disk, self.recovery.mesh_id())?, false);
+    /// The batch's objects, if all of it is there.
+    fn find_on(&self, disk: &MemDisk, id: BatchId) -> Result<Option<Vec<ObjectId>>, Error> {
+        let (keys, mut ids) = (scan::keys(disk, self.recovery.mesh_id())?, None);
         scan::batches(disk, self.recovery.mesh_id(), |found| {
             let has_keys = || openable(&keys).is_superset(&found.batch.capsules().collect());
-            is_there |= found.batch.id() == id
+            let is_there = found.batch.id() == id
                 && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
                 && has_keys();
+            if is_there {
+                ids = Some(found.batch.items().map(|item| item.id).collect());
+            }
             Ok::<_, Error>(())
         })?;
-        Ok(is_there)
+        Ok(ids)
     }
 
     /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.

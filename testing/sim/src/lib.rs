@@ -74,7 +74,6 @@ fn play(mut world: World, has_bad_cards: bool) -> Result<Tally, Violation> {
     world.run_until(World::check_drained)?;
     if has_bad_cards {
         world.mend_cards()?;
-        world.run_until(World::check_drained)?;
     }
     world.reform_liar()?;
     world.run_until(World::check_converged)?;

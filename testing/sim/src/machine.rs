@@ -36,7 +36,7 @@ pub struct Machine {
 
 pub struct Node {
     pub engine: Engine,
-    outbox: Option<Arc<Outbox>>,
+    pub outbox: Option<Arc<Outbox>>,
     pub card: Card,
     chain: Option<Chain>,
     started_at: Now,

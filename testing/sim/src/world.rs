@@ -9,6 +9,7 @@ use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use crate::cards::has_guessed_its_end;
 use crate::cast::Cast;
 use crate::erasure::Erasure;
 use crate::ledger::Ledger;
@@ -108,6 +109,8 @@ impl World {
             Ok(()) => self.schedule(Duration::ZERO, (machine, self.machines[machine].life), Happening::Tick),
             Err(error) => self.tell(machine, format_args!("cannot start: {error}")),
         }
+        self.ledger.has_guessed_an_end |=
+            self.machines[machine].node.as_ref().is_some_and(has_guessed_its_end);
     }
 
     /// Ends a process. After a power cut, its peers are not told.

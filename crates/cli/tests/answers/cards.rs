@@ -206,3 +206,43 @@ fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     assert_eq!((get.status.code(), &fs::read(&path)?[..]), (Some(1), &b"1.42"[..]));
     Ok(())
 }
+
+#[test]
+fn a_gateway_whose_card_is_full_starts_and_sends_its_backlog() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let Some(_card) = move_to_card(gateway, 48 * MIB, 4096)? else { return Ok(()) };
+    let survey = noise_bytes(0, MIB);
+    gateway.put("level.csv", b"1.42")?;
+    gateway.put("survey", &survey)?;
+    fill(&gateway.dir().join("other"))?;
+
+    gateway.start()?;
+    gateway.wait_for("an empty outbox", |status| status.objects.unreplicated == 0)?;
+    gateway.kill();
+    assert_eq!(fleet["analyst-0"].get("gateway-0/level.csv")?, b"1.42");
+    assert!(fleet["analyst-0"].get("gateway-0/survey")? == survey);
+    Ok(())
+}
+
+#[test]
+fn the_name_of_a_new_data_folder_is_made_durable() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, calls) = (&fleet["gateway-0"], fleet.root().join("calls"));
+    gateway.status()?;
+    fs::remove_dir_all(gateway.data_dir())?;
+    let mut strace = Command::new("strace");
+    strace
+        .args(["-f", "-y", "-e", "trace=fsync", "-o"])
+        .arg(&calls)
+        .args([BINARY, "--dir"])
+        .arg(gateway.dir());
+    let put = strace.args(["put", "--name", "empty", "-"]).stdin(Stdio::null()).output()?;
+    if String::from_utf8_lossy(&put.stderr).starts_with("strace:") {
+        blindmesh_links::skip_test("strace cannot trace here");
+        return Ok(());
+    }
+    let folder = format!("<{}>", gateway.dir().canonicalize()?.display());
+    assert!(put.status.success() && fs::read_to_string(calls)?.contains(&folder), "{put:?}");
+    Ok(())
+}

@@ -304,6 +304,26 @@ fn an_export_repeats_the_batches_of_those_before_it_and_so_forks_no_log() -> Res
 }
 
 #[test]
+fn a_courier_takes_what_is_set_aside_and_its_receipts_clear_that() -> Result<()> {
+    let (fleet, ids) = field_site()?;
+    let outbox = fleet["gateway-0"].data_dir().join("outbox");
+    let names =
+        || fs::read_dir(&outbox).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    for log in names().filter(|name| name.starts_with('0')).collect::<Vec<_>>() {
+        fs::rename(outbox.join(&log), outbox.join(format!("aside-{log}")))?;
+    }
+    // With its cursor gone too, it knows of nothing but those files.
+    fs::remove_file(outbox.join("cursor"))?;
+
+    assert_eq!(round_trip(&fleet, "analyst-0")?.1["replicated"], OBJECTS);
+    assert_archives_hold(&fleet, &ids)?;
+    fleet["gateway-0"].start()?;
+    assert!(fleet["gateway-0"].sync()?.alerts.is_empty());
+    assert_eq!(Vec::from_iter(names()), ["cursor"]);
+    Ok(())
+}
+
+#[test]
 fn files_that_are_not_for_this_machine_are_named_as_such() -> Result<()> {
     let (fleet, other) = (enrolled(1, 1)?, enrolled(1, 1)?);
     let junk = fleet.root().join("junk");

@@ -71,9 +71,9 @@ impl Landed {
     }
 
     /// Positions have become greater `by` this much, and the next object follows `prev`.
-    pub fn shift(&mut self, by: u64, prev: Option<BatchId>) {
-        self.cursor = OutboxCursor { position: self.cursor.position + by, prev };
-        self.released += by;
+    pub fn shift(&mut self, by: i64, prev: Option<BatchId>) {
+        self.cursor = OutboxCursor { position: self.cursor.position.saturating_add_signed(by), prev };
+        self.released = self.released.saturating_add_signed(by);
     }
 
     pub fn is_unreleased(&self) -> bool {

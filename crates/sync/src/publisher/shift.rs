@@ -2,6 +2,7 @@
 //!
 //! A power cut at any step must leave each object with one position.
 
+use blindmesh_seal::OUTBOX_START_BITS;
 use blindmesh_store::{OutboxCursor, WriteNumber};
 
 use super::outbox::ShiftedOutbox;
@@ -9,20 +10,28 @@ use super::task::{self, Finished};
 use crate::cx::Cx;
 use crate::job::Effort;
 
-/// No outbox numbers this many objects, so a frontier that is further ahead is of another outbox.
-pub(super) const MAX_SHIFT: u64 = 1 << 32;
+/// No two outboxes start this far apart. A frontier that is further away would leave no room for sums of positions.
+pub(super) const MAX_SHIFT: i64 = 2 << OUTBOX_START_BITS;
 
-/// Each cursor is the end of the last boot's log.
+/// The end of the last boot's log.
+#[derive(Clone, Copy)]
+pub(super) enum Aim {
+    /// That boot had this outbox too, so no shift is needed unless it went further.
+    Ahead(OutboxCursor),
+    /// It had another.
+    Anywhere(OutboxCursor),
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) enum Shift {
     #[default]
     None,
     /// It waits until all that an earlier boot published has left the outbox.
-    Due(OutboxCursor),
+    Due(Aim),
     /// The outbox is making that durable, or a power cut would bring those objects back, to be shifted.
-    Settling(OutboxCursor),
+    Settling(Aim),
     /// The outbox durably begins at `front`.
-    Ready { to: OutboxCursor, front: u64 },
+    Ready { to: Aim, front: u64 },
     /// It is made. Nothing is signed until this write is durable, or the disk might forget the new positions.
     Saving(WriteNumber),
 }
@@ -38,7 +47,7 @@ impl Shift {
     }
 
     /// Asks for a shift, or with `None` calls one off. One that has been made stands.
-    pub fn aim(&mut self, to: Option<OutboxCursor>) {
+    pub fn aim(&mut self, to: Option<Aim>) {
         if !self.is_saving() {
             *self = to.map_or(Self::None, Self::Due);
         }
@@ -55,10 +64,12 @@ impl Shift {
             }
             Self::Ready { to, front: durable } => {
                 *self = Self::None;
-                let by = to.position.saturating_sub(front);
-                if durable == front && by > 0 && outbox.shift() + by <= MAX_SHIFT {
-                    outbox.set_shift(outbox.shift() + by);
-                    return Some(to);
+                let (Aim::Ahead(start) | Aim::Anywhere(start)) = to;
+                let is_needed = start.position > front || matches!(to, Aim::Anywhere(_));
+                let shift = outbox.shift() + start.position.checked_signed_diff(front)?;
+                if durable == front && is_needed && shift.abs() <= MAX_SHIFT {
+                    outbox.set_shift(shift);
+                    return Some(start);
                 }
             }
             Self::None | Self::Settling(_) | Self::Saving(_) => {}

@@ -108,7 +108,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),
-        Message::Shown(7),
+        Message::Shown(7, Some(1_024)),
         Message::Frontier(Bytes::from_static(b"no batch")),
         Message::Progress(1),
         Message::Queue(1),

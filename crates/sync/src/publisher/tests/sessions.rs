@@ -332,7 +332,7 @@ fn a_flood_of_news_about_other_disks_queues_one_write() {
     gateway.check_in(ARCHIVES[0]);
     for _ in 0..2 {
         gateway.kit.run_jobs();
-        (0..10_000).for_each(|digest| gateway.publisher.on_shown(&mut gateway.kit.cx(), digest));
+        (0..10_000).for_each(|digest| gateway.publisher.on_shown(&mut gateway.kit.cx(), digest, false));
         assert_eq!(gateway.kit.run_jobs().len(), 1);
     }
 }

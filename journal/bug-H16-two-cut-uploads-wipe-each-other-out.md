@@ -1,0 +1,11 @@
+# H16: with short spells of link, two cut uploads wipe each other out
+
+**How it showed.** A radio was up for five seconds at a time. The same bytes went in every spell, and nothing was replicated.
+
+**Cause.** The gateway resumed what it had written last, which may never have left. An archive keeps one cut upload for each lane, so that replaced the one that it had the start of.
+
+**Fix.** What the archive says that it has the start of goes first. While the gateway waits to hear that the archive lacks the rest, no other upload takes that lane.
+
+**Test.** `of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_first` sees the other offered first without the fix.
+
+**Cost.** That lane may be idle for the round trip in which the archive is asked.
