@@ -30,4 +30,4 @@ a cursor that skips objects (`skip-objects`) loses nothing unless the gate is ta
 **Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
-**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`.
+**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read.

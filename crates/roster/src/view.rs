@@ -139,11 +139,8 @@ impl<'a> View<'a> {
     }
 
     /// Rule 3: each restatement was seen by the record, or lists the machine.
-    pub(crate) fn survives(&self, record: Index, machine: MachineId) -> bool {
-        let spares = |&restatement: &Index| {
-            self.graph.saw(record, restatement) || self.graph.lists(restatement, machine)
-        };
-        self.graph.is_recovery_key(machine) || self.restatements.iter().all(spares)
+    fn survives(&self, record: Index, machine: MachineId) -> bool {
+        self.restatements.iter().all(|&it| self.graph.spares(it, record, machine))
     }
 
     /// Rules 1 and 3: a removal holds whatever became of its author, unless a restatement says otherwise.
@@ -158,7 +155,7 @@ impl<'a> View<'a> {
         {
             return Effect::Nothing;
         }
-        if self.survives(removal, graph.record(removal).author()) {
+        if self.restatements.is_empty() || self.survives(removal, graph.record(removal).author()) {
             return Effect::Removes;
         }
         let mut unaware = self.restatements.iter().filter(|&&restatement| !graph.saw(removal, restatement));

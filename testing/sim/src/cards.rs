@@ -102,6 +102,10 @@ impl Disk for Card {
     }
 }
 
+pub fn has_no_readable_cursor(disk: &MemDisk) -> bool {
+    disk.open("outbox/cursor").is_ok_and(|file| [0, 4096].iter().all(|&at| file.read_at(at, 1).is_err()))
+}
+
 /// Whether a node that has just started has left a gap after the last object on its card.
 pub fn has_guessed_its_end(Node { outbox, card, .. }: &Node) -> bool {
     if outbox.as_ref().is_none_or(|outbox| outbox.unread() == 0) {
@@ -145,10 +149,10 @@ impl World {
         self.machines.iter().for_each(|machine| machine.disk.mend_reads());
         (0..self.machines.len()).try_for_each(|machine| self.nudge(machine))?;
         self.run_until(Self::check_drained)?;
-        if !self.ledger.has_guessed_an_end {
+        if !self.ledger.has_started_blind {
             return Ok(());
         }
-        // Nothing can show that such a gap had no objects, so the operator has to.
+        // Such a start cannot tell a loss from what was never there or was released, so it takes the operator to end its alert.
         self.run_for(Duration::from_secs(60))?;
         let outboxes = self.machines.iter().filter_map(|machine| machine.node.as_ref()?.outbox.as_ref());
         outboxes.for_each(|outbox| _ = outbox.write_off().expect("the disk is healed"));

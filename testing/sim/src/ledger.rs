@@ -54,11 +54,13 @@ pub struct Ledger {
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
     pub torn: BTreeSet<usize>,
     pub has_garbled_bodies: bool,
-    /// A start could read neither the end of its log nor a note of it, and set aside more positions than were taken.
-    pub has_guessed_an_end: bool,
+    /// A start could read neither copy of its cursor, or neither the end of its log nor a note of that.
+    pub has_started_blind: bool,
     /// A machine whose engine has made a call that a disk could hold up.
     pub waited: Option<usize>,
     pub removed: BTreeSet<MachineId>,
+    /// Those whose removal every publisher should know of by now, whatever its roster says.
+    pub expelled: BTreeSet<MachineId>,
     pub failed_disks: BTreeSet<usize>,
     pub nudged: BTreeMap<usize, SyncId>,
     pub synced: BTreeMap<usize, SyncId>,
@@ -146,8 +148,8 @@ impl World {
 
     /// The batch's objects, if all of it is there.
     fn find_on(&self, disk: &MemDisk, id: BatchId) -> Result<Option<Vec<ObjectId>>, Error> {
-        let (keys, mut ids) = (scan::keys(disk, self.recovery.mesh_id())?, None);
-        scan::batches(disk, self.recovery.mesh_id(), |found| {
+        let (keys, mut ids) = (scan::keys(disk, self.machines[0].signer.mesh())?, None);
+        scan::batches(disk, self.machines[0].signer.mesh(), |found| {
             let has_keys = || openable(&keys).is_superset(&found.batch.capsules().collect());
             let is_there = found.batch.id() == id
                 && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
@@ -162,8 +164,10 @@ impl World {
 
     /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.
     pub fn witness(&mut self, from: usize, to: usize, bytes: &Bytes) -> Result<(), Violation> {
-        let (mesh, frame) =
-            (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
+        let (mesh, frame) = (
+            self.machines[0].signer.mesh(),
+            Frame::decode(bytes.clone()).expect("the engine sends valid frames"),
+        );
         if self.verbose
             && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..))
         {
@@ -188,9 +192,11 @@ impl World {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,
                 };
-                if let Some(out) =
-                    readers.iter().find(|&&reader| self.machines[from].roster.member(reader).is_none())
-                {
+                let is_out = |reader: &&MachineId| {
+                    self.ledger.expelled.contains(reader)
+                        || self.machines[from].roster.member(**reader).is_none()
+                };
+                if let Some(out) = readers.iter().find(is_out) {
                     return Err(Violation::Revoked(format!(
                         "{} published to {out:?}",
                         self.machines[from].name

@@ -9,7 +9,7 @@ use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
-use crate::cards::has_guessed_its_end;
+use crate::cards::{has_guessed_its_end, has_no_readable_cursor};
 use crate::cast::Cast;
 use crate::erasure::Erasure;
 use crate::ledger::Ledger;
@@ -105,11 +105,12 @@ impl World {
             return;
         }
         self.machines[machine].disk.set_cached(!self.has_cold_disks || self.dice.u8(..3) > 0);
+        self.ledger.has_started_blind |= has_no_readable_cursor(&self.machines[machine].disk);
         match self.machines[machine].start(self.now, &mut self.dice) {
             Ok(()) => self.schedule(Duration::ZERO, (machine, self.machines[machine].life), Happening::Tick),
             Err(error) => self.tell(machine, format_args!("cannot start: {error}")),
         }
-        self.ledger.has_guessed_an_end |=
+        self.ledger.has_started_blind |=
             self.machines[machine].node.as_ref().is_some_and(has_guessed_its_end);
     }
 

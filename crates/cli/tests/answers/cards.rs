@@ -213,9 +213,11 @@ fn a_gateway_whose_card_is_full_starts_and_sends_its_backlog() -> Result<()> {
     let gateway = &fleet["gateway-0"];
     let Some(_card) = move_to_card(gateway, 48 * MIB, 4096)? else { return Ok(()) };
     let survey = noise_bytes(0, MIB);
+    gateway.start()?;
+    gateway.stop();
     gateway.put("level.csv", b"1.42")?;
     gateway.put("survey", &survey)?;
-    fill(&gateway.dir().join("other"))?;
+    fill_to_the_last_block(&gateway.dir().join("other"))?;
 
     gateway.start()?;
     gateway.wait_for("an empty outbox", |status| status.objects.unreplicated == 0)?;

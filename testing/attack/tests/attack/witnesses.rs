@@ -163,7 +163,7 @@ fn bury_the_response(ring: &mut Ring, honest: Who, respond: fn(&mut Roster)) -> 
     respond(&mut roster);
     // The link is too slow for the junk, and the thief's archives pass nothing on.
     ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-        Some(Message::Records { .. }) => Vec::new(),
+        Some(Message::Records { .. } | Message::Past(_)) => Vec::new(),
         Some(Message::Answer(_)) if from == honest => Vec::new(),
         _ => vec![sent],
     });
