@@ -144,11 +144,7 @@ impl Reports {
 
     /// A gateway has checked in with us, or an analyst has, and may have a loss to report.
     pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, mut report: Option<Report>) {
-        let gateway = cx
-            .conns
-            .get(conn)
-            .map(|open| open.peer)
-            .filter(|&peer| self.is_recorded(cx.roster, peer, report));
+        let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         let known = self.gateways.get(&gateway).copied().unwrap_or_default();
         if let Some(report) = &mut report {
@@ -166,19 +162,9 @@ impl Reports {
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         for visit in relayed {
-            if self.is_recorded(cx.roster, visit.gateway, visit.report) && visit.stamp_ms <= greatest_ms {
+            if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
                 self.take(cx.now, visit);
             }
-        }
-    }
-
-    /// Every visit of a gateway is kept, and an analyst's once it has told of a loss, which may yet be made good.
-    fn is_recorded(&self, roster: &Roster, machine: MachineId, report: Option<Report>) -> bool {
-        let tells_of_loss = report.is_some_and(|report| report.done_before.is_some());
-        match roster.member(machine).map(|member| member.role) {
-            Some(Role::Gateway) => true,
-            Some(Role::Analyst) => tells_of_loss || self.gateways.contains_key(&machine),
-            Some(Role::Archive) | None => false,
         }
     }
 
@@ -267,6 +253,11 @@ fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Vi
 
 fn clock_ms(cx: &Cx) -> u64 {
     (cx.config.clock)().map_or(0, |seconds| u64::from(seconds) * 1_000)
+}
+
+/// An analyst reports only losses. Its other visits are kept too, since they say that a loss has been made good.
+fn is_recorded(roster: &Roster, machine: MachineId) -> bool {
+    roster.member(machine).is_some_and(|member| member.role != Role::Archive)
 }
 
 /// How many of a backlog's objects lie outside the `listed` runs, and their share of its bytes.
