@@ -3,6 +3,7 @@
 use blindmesh_store::{MemDisk, Shelf};
 
 use super::*;
+use crate::wire::Lane;
 
 const READING: usize = 200;
 const FILE: usize = 20_000;
@@ -294,45 +295,31 @@ fn the_next_batch_fills_the_wait_to_hear_where_one_that_was_cut_short_resumes() 
 
 #[test]
 fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_first() {
-    let mut gateway = Gateway::new();
-    gateway.save(200_000);
-    gateway.save_backlog_behind(201_000, 1);
-    // Each spell ends while another of the two is being written.
-    let mut offered = Vec::new();
-    let conn = gateway.check_in_and_jump();
-    let is_bulky = |contents: &Contents| contents.size() > 100_000;
-    let bulky_offers = |upload: Upload| {
-        let offer = |it| {
-            if let Message::Offer { contents, offset, .. } = it { Some((contents, offset)) } else { None }
+    let offers = |upload: &Upload| {
+        let offer = |message: &Message| match *message {
+            Message::Offer { contents, offset, lane: Lane::Urgent, .. } => Some((contents, offset)),
+            _ => None,
         };
-        upload
-            .messages
-            .into_iter()
-            .filter_map(offer)
-            .filter(|(contents, _)| is_bulky(contents))
-            .collect::<Vec<_>>()
+        upload.messages.iter().filter_map(offer).collect::<Vec<_>>()
     };
-    while offered.len() < 2 {
-        let mut upload = Upload::default();
+    let mut gateway = Gateway::new();
+    gateway.save_backlog_behind(FILE, 30);
+    let (conn, mut upload) = (gateway.check_in_and_jump(), Upload::default());
+    while offers(&upload).len() < 2 {
         assert!(gateway.turn(conn, &mut upload));
-        upload
-            .batches
-            .iter()
-            .filter(|it| it.body_bytes() < 100_000)
-            .for_each(|it| drop(gateway.receipts(conn, it, &ARCHIVES[..3])));
-        offered.extend(bulky_offers(upload));
     }
-    let left = gateway.publisher.flights.iter().find_map(|flight| flight.batch()).unwrap().id();
     gateway.hang_up(conn);
 
-    // The first was written whole, but only its start arrived.
-    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
-    gateway.upload(conn);
-    gateway.publisher.on_resume(conn, offered[0].0, 50_000);
+    // The first was written whole, but only its start arrived. The second never left.
+    let (first, (conn, nonce)) = (offers(&upload)[0].0, gateway.connect(ARCHIVES[0]));
+    gateway.publisher.on_resume(conn, first, 10_000);
     gateway.answer(conn, nonce, &ARCHIVES);
     gateway.welcome(conn);
-    let mut offers = bulky_offers(gateway.upload(conn));
-    gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, left);
-    offers.extend(bulky_offers(gateway.upload(conn)));
-    assert_eq!(offers[0], (offered[0].0, 50_000));
+    let mut offered = offers(&gateway.upload(conn));
+    upload
+        .batches
+        .iter()
+        .for_each(|batch| gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id()));
+    offered.extend(offers(&gateway.upload(conn)));
+    assert_eq!(offered[0], (first, 10_000));
 }
