@@ -18,6 +18,9 @@ pub struct Status {
     /// An analyst that reaches no archive. It counts no copies.
     #[serde(default)]
     pub offline: bool,
+    /// Why an archive or an analyst cannot tell whether all is well, though it may have no alert.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unsure: Option<String>,
     pub roster: RosterStatus,
     pub objects: Objects,
     pub holders: Holders,

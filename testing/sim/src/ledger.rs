@@ -155,7 +155,7 @@ impl World {
         let (mesh, frame) =
             (self.recovery.mesh_id(), Frame::decode(bytes.clone()).expect("the engine sends valid frames"));
         if self.verbose
-            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..))
+            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(..)) | Frame::Data(..))
         {
             self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
         }

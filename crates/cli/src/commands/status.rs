@@ -1,8 +1,8 @@
 //! `status`: what is wrong first, and then the figures.
 
 use std::fmt::Display;
-use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use anyhow::Result;
 use blindmesh_node::{Fault, Node, Role, State, Status};
@@ -17,10 +17,12 @@ use crate::settings;
 
 /// `--json` names them all.
 const MAX_NAMES: usize = 12;
+/// How often `--check` asks a node that has yet to find out.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit 3 on any alert, and if the node is not running
+    /// Exit 3 on any alert, and if the node is not running or cannot tell
     #[arg(long)]
     check: bool,
     /// Fail if the node takes longer than this to answer
@@ -33,13 +35,25 @@ pub struct Report;
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let mut status = context.client()?.ask_within(&Report, Some(self.timeout))?;
+        let (client, began) = (context.client()?, Instant::now());
+        let mut status = client.ask_within(&Report, Some(self.timeout))?;
+        while self.check && will_know_soon(&status) && began.elapsed() < self.timeout {
+            thread::sleep(ASK_AGAIN);
+            status = client.ask_within(&Report, Some(self.timeout))?;
+        }
         if self.check && status.state == State::Stopped {
             status.engine.alerts.push(Fault::Stopped.into());
+        }
+        if self.check && status.alerts.is_empty() && status.unsure.is_some() {
+            status.engine.alerts.push(Fault::Unsure.into());
         }
         print(&status, context.json)?;
         if self.check && !status.alerts.is_empty() { Err(Unhealthy.into()) } else { Ok(()) }
     }
+}
+
+fn will_know_soon(status: &Status) -> bool {
+    status.alerts.is_empty() && status.unsure.is_some()
 }
 
 pub fn print(status: &Status, json: bool) -> Result<()> {
@@ -88,7 +102,9 @@ fn not_ready(status: &Status) -> Option<String> {
         State::CatchingUp => {
             "The node is catching up, and cannot tell whether all is well until the archives have answered. Its log names any that it cannot reach."
         }
-        State::Ready | State::Removed => return None,
+        State::Ready | State::Removed => {
+            return Some(format!("This node cannot tell whether all is well: {}.", status.unsure.as_ref()?));
+        }
     };
     Some(warning.to_owned())
 }

@@ -215,3 +215,30 @@ fn a_file_system_without_locks_or_fsync_is_refused_in_plain_words() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_node_that_has_just_started_does_not_say_that_nothing_is_wrong_while_copies_are_missing() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, witness) = (&mesh["analyst-0"], &mesh["archive-0"]);
+    let said_by_sync = || {
+        Ok::<_, std::io::Error>(
+            String::from_utf8_lossy(&analyst.plain_command(["sync"]).output()?.stdout).into_owned(),
+        )
+    };
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    wait_until("all to be well", || Ok(said_by_sync()?.contains("Nothing is wrong")))?;
+
+    mesh["archive-2"].kill();
+    let said = said_by_sync()?;
+    assert!(!said.contains("Nothing is wrong") && said.contains("archive-2"), "{said}");
+    witness.stop();
+    witness.start()?;
+    assert_eq!(exit_code(witness, &["status", "--check"])?, UNHEALTHY);
+
+    // Every archive now answers, and the object is on too few of them.
+    mesh["archive-2"].wipe()?;
+    analyst.remove("archive-2", &["--force"])?;
+    let said = said_by_sync()?;
+    assert!(said.contains("below three copies since it started"), "{said}");
+    Ok(())
+}

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use blindmesh_links::{Kind, Network};
+use blindmesh_links::{Kind, Link, Network};
 
 use crate::field::*;
 
@@ -92,6 +93,48 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
     assert!(answer(analyst, &["ls", "gateway-0/nothing"])?.1.contains("dark"));
     assert_not_whole(analyst, &["get", "-r", "gateway-0/nothing"], "may exist")?;
     assert_not_whole(analyst, &["get", "gateway-0/nothing"], "may exist")
+}
+
+#[test]
+fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let restored = [&mesh["archive-0"], &mesh["archive-1"]];
+    gateway.put_replicated("level", b"old")?;
+    restored.iter().for_each(|archive| archive.kill());
+    let images = [Image::of(restored[0])?, Image::of(restored[1])?];
+    restored.iter().try_for_each(|archive| archive.start())?;
+    gateway.put_replicated("level", b"new")?;
+    gateway.put_replicated("flood", b"9.99")?;
+
+    mesh["archive-2"].kill();
+    images.iter().zip(restored).try_for_each(|(image, archive)| image.restore(archive))?;
+    restored.iter().try_for_each(|archive| archive.start())?;
+    restored.iter().try_for_each(|archive| wait_for_alert(archive, "holders_dark").map(drop))?;
+    assert_not_whole(analyst, &["get", "gateway-0/flood"], "3 archives are dark")?;
+    assert!(answer(analyst, &["get", "gateway-0/level"])?.1.contains("3 archives are dark"));
+    assert_ne!(exit_code(restored[0], &["sync", "--timeout", "2s"])?, 0);
+
+    mesh["archive-2"].start()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "new");
+    restored[0].sync().map(drop)
+}
+
+#[test]
+fn a_slow_link_still_brings_what_only_two_archives_are_left_to_claim() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
+    gateway.put_replicated("level", b"old")?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
+    // It fetches nothing but what a read asks for.
+    analyst.set_flags(["--keep", "own", "--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    link.set_link(Link::new(Duration::from_millis(800), None));
+    analyst.start()?;
+    gateway.put_replicated("level", b"new")?;
+    analyst.remove("archive-2", &["--force"])?;
+    mesh["archive-2"].kill();
+    assert_eq!(sure(analyst, "gateway-0/level")?, "new");
+    Ok(())
 }
 
 #[test]

@@ -3,16 +3,19 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
+use std::process::{Output, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use blindmesh_attack::Thief;
+use blindmesh_lab::harness::{PATIENCE, wait_within};
 use blindmesh_roster::{Role as Kind, Roster};
 use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, Summary};
-use blindmesh_sync::{Answer, Keyed, Nonce, Receipt, Reply};
+use blindmesh_sync::{Answer, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
 
 use crate::*;
@@ -50,6 +53,35 @@ impl Lair {
         })
         .unwrap();
         caught.unwrap()
+    }
+
+    /// Has a stopped analyst `get` a name. We tell it that we have nothing, and nor has any archive that it asks
+    /// after through us. Then something else happens.
+    fn deny_all(&self, analyst: &Node, name: &str, then: impl FnOnce() + Send) -> Output {
+        let (id, mut then) = (key_of(analyst).id(), Some(then));
+        let mut get = analyst.plain_command(["get", name]);
+        let get = get.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut line = wait_within(PATIENCE, "the analyst to dial", || {
+            let callers = self.listener.incoming().map_while(Result::ok);
+            let greet = |socket| Intruder::answer(&self.key, socket, &self.roster).ok();
+            Ok(callers.filter_map(greet).find(|line| line.victim == id))
+        })
+        .unwrap();
+        let question = |heard| match heard {
+            Message::Query { number, query: Query::Runs(asked, _) }
+            | Message::PassOn { number, query: Query::Runs(asked, _), .. } => Some((number, asked)),
+            _ => None,
+        };
+        thread::scope(|scope| {
+            while let Ok((number, asked)) = line.hear(question) {
+                let runs =
+                    asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
+                let reply = Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None };
+                _ = line.say(Message::Reply { number, reply });
+                then.take().map(|then| scope.spawn(then));
+            }
+        });
+        get.wait_with_output().unwrap()
     }
 
     fn signer(&self) -> Signer {
@@ -304,4 +336,36 @@ fn only_a_fresh_heartbeat_that_an_archive_signed_itself_makes_it_live() {
     );
     assert!(!live_after(&|nonce| answer(&lair.signer(), nonce, heads, list)), "another's word counted");
     assert!(live_after(&|nonce| answer(&dead, nonce, heads, list)));
+}
+
+/// A mesh in which `gateway-0/level` is replicated, and its analyst has yet to hear of that.
+fn mesh_with_news(archives: usize) -> Fleet {
+    let fleet = Fleet::running(BINARY, 1, archives, 1).unwrap();
+    fleet["analyst-0"].stop();
+    fleet["gateway-0"].put_replicated("level", b"1.42").unwrap();
+    fleet["gateway-0"].stop();
+    fleet
+}
+
+#[test]
+fn a_hostile_archive_cannot_answer_for_those_that_are_dark() {
+    let fleet = mesh_with_news(4);
+    let lair = Lair::seize(&fleet);
+    stop_honest_archives(&fleet);
+    let get = lair.deny_all(&fleet["analyst-0"], "gateway-0/level", || {});
+    assert_eq!(get.status.code(), Some(3), "{get:?}");
+    assert!(String::from_utf8_lossy(&get.stderr).contains("3 archives are dark"), "{get:?}");
+}
+
+#[test]
+fn the_nearest_of_three_archives_does_not_decide_a_read_alone() {
+    let fleet = mesh_with_news(3);
+    let (lair, honest) = (Lair::seize(&fleet), [&fleet["archive-1"], &fleet["archive-2"]]);
+    honest.iter().for_each(|archive| archive.pause());
+    let get = lair.deny_all(&fleet["analyst-0"], "gateway-0/level", || {
+        // That is how far away they are.
+        thread::sleep(Duration::from_secs(1));
+        honest.iter().for_each(|archive| archive.resume());
+    });
+    assert_eq!(get.stdout, b"1.42", "{get:?}");
 }

@@ -153,9 +153,16 @@ fn a_pinned_name_that_was_listed_just_before_the_link_went_reads_as_it_was_kept(
 fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     let fleet = mesh(1, 3, 1)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    // As under systemd. Without their parting notes, the two could not vouch for their disks while the third is dead.
+    let returning = [&fleet["archive-1"], &fleet["archive-2"]];
+    for archive in returning {
+        archive.stop();
+        archive.set_env("RUNTIME_DIRECTORY", &fleet.root().to_string_lossy());
+        archive.start()?;
+        archive.sync()?;
+    }
     gateway.put_replicated("level", b"replicated")?;
-    fleet["archive-1"].stop();
-    fleet["archive-2"].stop();
+    returning.iter().for_each(|archive| _ = archive.stop());
     gateway.put("rain", b"on one archive")?;
     wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
     gateway.kill();

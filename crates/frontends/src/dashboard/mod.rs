@@ -120,9 +120,13 @@ impl Dashboard {
         page::render(&self.overview(), &view).into_string()
     }
 
-    /// As `status --check` does, this fails on any alert.
+    /// As `status --check` does, this fails on any alert, and while the node cannot tell.
     fn health(&self) -> Response<String> {
-        let alerts = self.node.status().engine.alerts;
+        let status = self.node.status().engine;
+        let mut alerts = status.alerts;
+        if alerts.is_empty() && status.unsure.is_some() {
+            alerts.push(blindmesh_node::Fault::Unsure.into());
+        }
         if alerts.is_empty() {
             return respond(StatusCode::OK, TEXT, "ok\n");
         }

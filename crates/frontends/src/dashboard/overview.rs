@@ -125,6 +125,9 @@ impl Overview {
                 "This machine has not caught up with the archives.",
             );
         }
+        if let Some(why) = &status.unsure {
+            return verdict(Tone::Unknown, "Cannot tell yet", &format!("This machine is unsure: {why}."));
+        }
         let reason = match (objects.known, objects.below_three) {
             (0, _) => "Nothing has been published yet.".to_owned(),
             (_, 0) => "Every object has at least three live copies.".to_owned(),

@@ -103,6 +103,13 @@ pub enum Absence {
 pub struct Doubts(Vec<Doubt>);
 
 impl Doubt {
+    /// The doubt about these archives, if there are any.
+    pub(super) fn dark(roster: &Roster, archives: impl Iterator<Item = MachineId>) -> Option<Self> {
+        let mut names: Vec<_> = archives.map(|id| roster.name_of(id).to_string()).collect();
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        (!names.is_empty()).then_some(Self::Dark(names))
+    }
+
     /// Whether this node knows that it lacks something, or cannot know anything. If not, it is only a warning.
     pub fn is_lack(&self) -> bool {
         !matches!(
@@ -338,7 +345,7 @@ impl Display for Doubt {
             ),
             Self::Dark(dark) => write!(
                 f,
-                "{} archives are dark (not answering): {}. This machine is behind on anything that only they hold, so read again when they are back.",
+                "{} archives are dark (not answering, or yet to catch up): {}. This machine is behind on anything that only they hold, so read again when they are back. An admin should remove any that is gone for good.",
                 dark.len(),
                 spell_out(dark, ", ")
             ),

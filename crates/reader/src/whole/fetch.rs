@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, MachineId};
@@ -17,7 +16,7 @@ use blindmesh_sync::{Query, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::roll_call::{POLL_INTERVAL, Roll};
 use super::{Absence, Absent, Doubt};
@@ -26,9 +25,6 @@ use crate::tasks::blocking;
 use crate::{Logs, Network};
 
 const PRODUCERS_AT_ONCE: usize = 16;
-
-/// What cannot be replicated yet is worth the time that it takes to pass over this many silent archives.
-const OPTIONAL_QUERIES: u32 = 3;
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -45,16 +41,19 @@ impl Roll {
         runs.filter(|(run, _)| run.positions().contains(&position)).flat_map(|(_, by)| by).copied().collect()
     }
 
-    /// Whether the object at a position could be on three archives, as far as this call can tell.
+    /// Whether the object at a position could have been replicated, as far as this call can tell.
     ///
-    /// If it cannot, the answer does without it rather than fail. So one archive that claims what it does not
-    /// have stops no read, and nor does one that went dark with the only copy of what a gateway will send again.
+    /// If it cannot, and cannot be fetched, the answer does without it rather than fail. So one archive that claims
+    /// what it does not have stops no read, and nor does one that went dark with the only copy of what a gateway
+    /// will send again.
     fn may_be_replicated(&self, producer: MachineId, position: u64) -> bool {
         let mut holders = self.claimers(producer, position);
-        if !holders.is_disjoint(&self.answered) {
+        let live = holders.intersection(&self.answered).count();
+        if live > 0 {
             holders.extend(self.dark.iter().chain(&self.late));
         }
-        holders.len() >= COPIES
+        // The third may have been removed since.
+        holders.len() >= COPIES || live >= COPIES - 1
     }
 }
 
@@ -95,7 +94,7 @@ impl Fetcher {
         for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
             let sources = claimers.iter().filter(|id| roll.answered.contains(id) && !failed.contains(*id));
             let sources: Vec<_> = sources.copied().collect();
-            match self.fetch_run(roll, producer, run, &sources).await {
+            match self.fetch_run(producer, run, &sources).await {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
                 // The batches of a machine that is out are suspect by now, and no name would be read from them.
@@ -108,7 +107,19 @@ impl Fetcher {
                 }
             }
         }
-        self.still_unlisted(roll, producer, why)
+        self.still_unlisted(roll, producer, why).or_else(|| self.withheld(roll, producer))
+    }
+
+    /// An archive that alone claims something, and has not handed it over, counts as not answering.
+    fn withheld(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
+        let unlisted = roll
+            .claims
+            .get(&producer)?
+            .iter()
+            .filter(|(run, _)| self.logs.last_unlisted(producer, run).is_some());
+        let claimers: BTreeSet<_> =
+            unlisted.flat_map(|(_, by)| by.intersection(&roll.answered)).copied().collect();
+        Doubt::dark(&self.logs.roster(), claimers.into_iter())
     }
 
     fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {
@@ -125,23 +136,14 @@ impl Fetcher {
     /// False if its sources do not hand all of it over.
     async fn fetch_run(
         &self,
-        roll: &Roll,
         producer: MachineId,
         run: &Run,
         sources: &[MachineId],
     ) -> Result<bool, Unlisted> {
         let mut sources = sources.to_vec();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
-            let is_optional = !roll.may_be_replicated(producer, positions.end - 1);
-            if is_optional {
-                sources.retain(|archive| !self.hedger.is_penalised(*archive));
-            }
-            let asking = self.ask_for_batches(
-                &sources,
-                Query::Batches { producer, run: *run, positions: positions.clone() },
-            );
-            let limit = if is_optional { self.hedger.timeout(OPTIONAL_QUERIES) } else { Duration::MAX };
-            let Ok(Some((source, batches))) = timeout(limit, asking).await else {
+            let query = Query::Batches { producer, run: *run, positions: positions.clone() };
+            let Some((source, batches)) = self.ask_for_batches(&sources, query).await else {
                 sources.iter().for_each(|archive| self.hedger.penalise_as_slow(*archive));
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };

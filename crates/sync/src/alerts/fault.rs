@@ -98,6 +98,9 @@ faults! {
     HoldersDark = 18, "holders_dark",
         "these archives do not answer",
         "Look at each. The others make new copies if they can. If one is gone for good, admit another, and then run `blindmesh remove NAME`.";
+    CannotVouch = 33, "cannot_vouch",
+        "this archive cannot tell that its disk lacks nothing, so readers count it as dark, until it hears from these",
+        "Bring them back. If one is gone for good, run `blindmesh remove NAME` on an admin's laptop.";
     AuditFailed = 19, "audit_failed",
         "these archives could not produce data that they claim to have, so their copies are not counted",
         "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";
@@ -152,6 +155,9 @@ faults! {
     ColdStoreDown = 23, "cold_store_down",
         "objects cannot be moved to the bucket, or read from it",
         "Check the bucket and its credentials, or this disk if a file is named. Nothing is lost meanwhile.";
+    Unsure = 31, "unsure",
+        "this node cannot tell yet whether all is well",
+        "Leave `blindmesh run` going, and ask again in a minute. Or ask an archive.";
     Stopped = 24, "stopped",
         "this node is not running, so it cannot tell whether all is well",
         "Start it with `blindmesh run`, or with `systemctl start blindmesh` on a server.";

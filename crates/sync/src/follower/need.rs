@@ -79,6 +79,13 @@ impl<'a> Ours<'a> {
     pub fn has_all(self, runs: &[Run]) -> bool {
         self.gaps(runs).is_empty() && runs.iter().all(|run| self.fork(run).is_none())
     }
+
+    /// Whether an archive that claimed `runs`, and now claims `current`, no longer offers what we lack of them.
+    pub fn is_withdrawn(self, runs: &[Run], current: &[Run]) -> bool {
+        let lacking = self.gaps(runs);
+        self.has_all(current)
+            || !lacking.is_empty() && !current.iter().any(|run| lacking.overlaps(&run.positions()))
+    }
 }
 
 /// Splits `within` where the number of `covers` over it changes, and gives that number for each part.

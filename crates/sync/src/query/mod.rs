@@ -1,7 +1,8 @@
 //! Asking archives. `answer` is their side.
 //!
 //! An analyst cannot dial an archive that has no address. So another archive passes its queries on.
-//! The analyst checks batches, capsules and bytes itself, and need not trust that one with them.
+//! The analyst checks batches, capsules and bytes itself, and need not trust that one with them. Nor need it
+//! take that one's word for what the other holds: that comes signed, over a nonce.
 
 mod answer;
 
@@ -17,8 +18,8 @@ use crate::limits::{PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT};
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::statement::prefix;
-use crate::wire::{Message, Query, Reply};
-use crate::{Action, ConnId, Now, QueryId, Refusal};
+use crate::wire::{Message, ProducerRuns, Query, Reply};
+use crate::{Action, ConnId, Nonce, Now, QueryId, Refusal};
 
 /// Our queries that await a reply.
 #[derive(Default)]
@@ -32,6 +33,8 @@ struct Open {
     conn: ConnId,
     asker: Asker,
     at: Now,
+    /// If it is about runs, and is being passed on: who must sign the reply, and over what.
+    challenge: Option<(MachineId, Nonce)>,
 }
 
 /// Who gets the reply.
@@ -87,7 +90,7 @@ impl Queries {
     }
 
     /// Asks an archive, through another if need be. [`Action::Reply`] always follows.
-    pub fn ask(&mut self, cx: &mut Cx, follower: &Follower, archive: MachineId, query: Query) -> QueryId {
+    pub fn ask(&mut self, cx: &mut Cx, follower: &Follower, archive: MachineId, mut query: Query) -> QueryId {
         if let Some(conn) = cx.conns.to_archive(archive) {
             return self.put(cx, conn, Asker::Driver, query);
         }
@@ -96,7 +99,11 @@ impl Queries {
             cx.act(Action::Reply { query, reply: None });
             return query;
         };
-        let number = self.begin(cx, conn, Asker::Driver);
+        let challenge = match &mut query {
+            Query::Runs(_, nonce) => Some((archive, *nonce.insert(cx.nonce()))),
+            _ => None,
+        };
+        let number = self.begin(cx, conn, Asker::Driver, challenge);
         cx.send(conn, &Message::PassOn { number, archive, query });
         QueryId(number)
     }
@@ -115,18 +122,24 @@ impl Queries {
     }
 
     pub fn put(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker, query: Query) -> QueryId {
-        let number = self.begin(cx, conn, asker);
+        let number = self.begin(cx, conn, asker, None);
         cx.send(conn, &Message::Query { number, query });
         QueryId(number)
     }
 
-    fn begin(&mut self, cx: &mut Cx, conn: ConnId, asker: Asker) -> u64 {
+    fn begin(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        asker: Asker,
+        challenge: Option<(MachineId, Nonce)>,
+    ) -> u64 {
         if let Asker::Audit(_) = asker {
             // An audit has no timeout here. One that the auditor has given up makes way for the next.
             self.open.retain(|_, open| open.asker != asker);
         }
         let number = cx.next_number();
-        self.open.insert(number, Open { conn, asker, at: cx.now });
+        self.open.insert(number, Open { conn, asker, at: cx.now, challenge });
         number
     }
 
@@ -152,10 +165,14 @@ impl Queries {
     }
 
     pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) {
-        if self.open.get(&number).is_some_and(|open| open.conn == conn) {
-            *self.replies.entry(conn).or_default() += 1;
-            self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
+        let Some(open) = self.open.get(&number).filter(|open| open.conn == conn) else { return };
+        *self.replies.entry(conn).or_default() += 1;
+        if open.challenge.is_some_and(|(archive, nonce)| !is_signed_by(cx, &reply, archive, nonce)) {
+            // The next attempt goes through another archive.
+            cx.penalise(conn);
+            return self.end(cx, number, None);
         }
+        self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
@@ -192,6 +209,30 @@ impl Queries {
             None => {}
         }
     }
+}
+
+/// What an archive signs of a reply about runs.
+fn digest_of(runs: &[ProducerRuns], is_whole: bool, is_indexing: bool) -> [u8; 32] {
+    let mut bytes = vec![is_whole.into(), is_indexing.into()];
+    for entry in runs {
+        bytes.extend(entry.producer.as_bytes());
+        bytes.extend((entry.runs.len() as u64).to_le_bytes());
+        for run in &entry.runs {
+            bytes.extend(run.start.to_le_bytes().into_iter().chain(run.end.to_le_bytes()));
+            bytes.extend(run.tip.as_bytes());
+        }
+    }
+    blake3::derive_key("blindmesh 1 runs", &bytes)
+}
+
+/// Whether a reply about runs is this archive's own answer to this nonce. Unless we know its roster too, it may
+/// have producers that we did not ask about.
+fn is_signed_by(cx: &Cx, reply: &Reply, archive: MachineId, nonce: Nonce) -> bool {
+    let Reply::Runs { runs, is_whole, is_indexing, signed: Some(answer) } = reply else { return false };
+    (answer.signer, answer.nonce, answer.list)
+        == (archive, nonce, Some(digest_of(runs, *is_whole, *is_indexing)))
+        && answer.is_signed(cx.roster.mesh())
+        && cx.roster.knows(&answer.heads)
 }
 
 #[cfg(test)]

@@ -34,7 +34,7 @@ impl Message {
             Hello { .. } | Records { .. } | KnownRecords(_)
                 | Welcome { .. } | Answer(_) | Progress(_) | Queue(_)
                 | Resume { .. } | Receipts { .. } | Lack(_) | Decline { .. }
-                | Want(_) | Reply { .. } | Pong(_)
+                | Want(_) | Reply { .. } | Pong(..)
         )
     }
 }

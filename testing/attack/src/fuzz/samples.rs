@@ -49,7 +49,7 @@ fn rare_messages() -> Vec<Message> {
         Query::Range { batch, index: 0, range: 0..1 },
         Query::Published { position: 0, id, end: 1 },
         Query::Ranges(vec![(batch, 0, 0..1)]),
-        Query::Runs(vec![producer]),
+        Query::Runs(vec![producer], None),
         Query::Batches { producer, run, positions: 0..1 },
         Query::Due(None),
         Query::Rewrapped(Serial::default()),
@@ -119,7 +119,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Have { changes: runs.clone(), fresh: false, of: None },
         Message::Have { changes: runs.clone(), fresh: true, of: Some(archive) },
         Message::Stranded { archive, runs },
-        Message::PassOn { number: 1, archive, query: Query::Runs(Vec::new()) },
+        Message::PassOn { number: 1, archive, query: Query::Runs(Vec::new(), None) },
         Message::Want(want),
     ];
     let queries = queries.map(|query| Message::Query { number: 1, query });

@@ -37,7 +37,7 @@ fn the_receipts_of_an_earlier_batch_replicate_nothing() {
 fn replayed_heartbeats_do_not_keep_an_archive_live() {
     let (mut ring, mut first) = (archives(), None);
     ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-        Some(Message::Pong(_) | Message::Answer(_)) if from == HOSTILE => {
+        Some(Message::Pong(..) | Message::Answer(_)) if from == HOSTILE => {
             vec![first.get_or_insert(sent).clone()]
         }
         _ => vec![sent],
@@ -57,7 +57,7 @@ fn claiming_everything_neither_stops_receipts_nor_the_last_honest_copy() {
             ring.say(line, &claim(GATEWAY, everything.clone()));
             for heard in ring.overhear(line) {
                 match heard {
-                    Message::Ping(number) => ring.say(line, &Message::Pong(number)),
+                    Message::Ping(number) => ring.say(line, &Message::Pong(number, None)),
                     Message::Want(want) => ring.say(line, &Message::Served(want.number)),
                     _ => {}
                 }
@@ -184,7 +184,7 @@ fn claims_that_are_never_answered_stop_neither_a_refill_nor_its_end() {
     for _ in 0..90 * 8 {
         for heard in ring.overhear(line) {
             if let Message::Ping(number) = heard {
-                ring.say(line, &Message::Pong(number));
+                ring.say(line, &Message::Pong(number, None));
             }
         }
         ring.run_for(SECOND / 8);

@@ -227,7 +227,7 @@ fn an_analyst_that_asks_more_at_once_than_an_archive_queues_gets_a_reply_to_each
     }
     for number in direct..direct + passed_on {
         let archive = CAST.signers[ARCHIVES[1]].id();
-        ring.say(line, &Message::PassOn { number, archive, query: Query::Runs(Vec::new()) });
+        ring.say(line, &Message::PassOn { number, archive, query: Query::Runs(Vec::new(), None) });
     }
     ring.settle();
     let number_of = |heard| if let Message::Reply { number, .. } = heard { Some(number) } else { None };

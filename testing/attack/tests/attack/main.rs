@@ -9,6 +9,7 @@ mod limits;
 mod resuming;
 mod rosters;
 mod strangers;
+mod vouching;
 mod witnesses;
 
 use std::time::Duration;

@@ -19,6 +19,7 @@ pub(crate) struct Alarm {
     next_census: Now,
     /// The version of the claims at the last census, unless that found anything below three.
     safe_at_version: Option<u64>,
+    is_any_nowhere: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +59,17 @@ impl Watch {
 }
 
 impl Alarm {
+    /// What the last census found below three.
+    pub fn below_three(&self) -> impl Iterator<Item = (MachineId, &RangeSet<u64>)> {
+        let watched = self.watched.iter();
+        watched.flat_map(|(&producer, watch)| watch.below.iter().map(move |(_, below)| (producer, below)))
+    }
+
+    /// Whether it found an object on no live archive. Such a one is on its way nowhere.
+    pub fn is_any_nowhere(&self) -> bool {
+        self.is_any_nowhere
+    }
+
     /// Whether it is time for a census, and one could come out differently from the last.
     pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
         now >= self.next_census && self.safe_at_version != Some(claims.version())
@@ -66,12 +78,18 @@ impl Alarm {
     /// Takes in a census, and says whether it is alarming.
     pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
+        for (producer, watch) in &mut self.watched {
+            if census.get(producer).is_none_or(|tally| tally.stretches.is_empty()) {
+                watch.below.clear();
+            }
+        }
         for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
             let watch = self.watched.entry(producer).or_default();
             is_alarming |= watch.observe(tally, now);
         }
         let is_safe = census.values().all(|tally| tally.below_three().next().is_none());
         self.safe_at_version = is_safe.then_some(claims.version());
+        self.is_any_nowhere = census.values().flat_map(Tally::below_three).any(|it| it.copies == 0);
         self.next_census = now + CENSUS;
         is_alarming
     }

@@ -115,3 +115,18 @@ fn a_sync_is_over_only_once_the_outbox_has_let_go_and_that_is_begun_only_once() 
     landed.on_released(at(112));
     assert!(landed.through(&mut kit.cx(), 112).is_some() && landed.through(&mut kit.cx(), 113).is_none());
 }
+
+#[test]
+fn a_receipt_from_an_earlier_session_does_not_count_since_its_disk_may_have_gone() {
+    let (mut gateway, [first, second, third, fourth, _]) = (Gateway::new(), ARCHIVES);
+    let object = gateway.save(100);
+    let conn = gateway.check_in(first);
+    let batch = gateway.upload(conn).batches.remove(0);
+    assert_eq!(gateway.receipts(conn, &batch, &[first]), []);
+    gateway.hang_up(conn);
+
+    let conn = gateway.check_in(second);
+    gateway.upload(conn);
+    assert_eq!(gateway.receipts(conn, &batch, &[second, third]), []);
+    assert_eq!(gateway.receipts(conn, &batch, &[fourth]), [object]);
+}

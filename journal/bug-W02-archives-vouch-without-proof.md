@@ -1,0 +1,25 @@
+# W02: a restored archive vouched after hearing any one other
+
+**How it showed.** Two of three archives came back from backups while the third was paused. They caught up with each other, and `get` gave
+the older version, or "not found", and S3 200 or 404.
+
+**Cause.** An archive counted as caught up once those in reach had answered, or 1.5 s had passed. The roll call took that for "I have all
+that I ever signed for".
+
+**Fix.** An archive is *whole* once it has fetched what every other archive claimed, or what all but one claimed if each of those was whole.
+At most two of an object's three signers lose their disks, so that is proof. Heartbeats carry the sender's footing, and signed ones stamp it
+on the list's hash. Readers count an archive that is not whole as dark, unless every archive answers. Rot ends being whole until it is
+mended. A clean stop leaves a note in `/run/blindmesh`, so that an upgrade costs nothing. `cannot_vouch` names the dark archives that are
+waited for. A simpler rule, that a whole peer vouches for an archive whose list has not changed, is unsound: the peer may have been paused
+while the archive signed for a write and was put back.
+
+**Test.** `two_archives_that_are_restored_do_not_vouch_for_each_other` got "was not found" and exit 1 from the earlier program.
+`vouching.rs` in `testing/attack` has the alert and its cure, the note, and a restart beside one dead archive.
+
+**Cost.** Availability. If all archives reboot or crash together while one is dead, or three do so in turn while two are dead, `get` and
+`ls` warn, a missing name exits 3, S3 gives 503 and an archive's `sync` waits, until the dead return or are removed. Writes go on. A stop
+and a start with no reboot cost nothing where `/run/blindmesh` exists. A new archive's `sync` waits until all but one of the other new ones
+have been started. On the wire, `Pong` and the reply to `Runs` gain trailing fields.
+
+**Still open.** Rot that has not been found, and a restored snapshot of a running archive's memory, leave an archive whole. An archive does
+not wait for the batches of a producer that is beyond its cap or its bound on forks.

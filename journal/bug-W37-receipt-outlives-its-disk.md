@@ -1,0 +1,14 @@
+# W37: a receipt counted after its signer had lost its disk
+
+**How it showed.** An archive signed for a write, lost its disk before any other had it, and caught up. The gateway added two later receipts
+to that one. With those two archives dark, a read gave the older version.
+
+**Cause.** A gateway added up receipts across connections.
+
+**Fix.** At each new session it forgets a batch's receipts, until three archives have had the batch. One of those keeps its disk, so a
+signer that loses its own will find the batch again. Never adding them up would stall a gateway whose archives cannot reach each other.
+
+**Test.** `a_receipt_from_an_earlier_session_does_not_count_since_its_disk_may_have_gone`. Without the fix the object is called replicated
+at the second session's two receipts.
+
+**Cost.** Where archives cannot reach each other, a gateway has to visit two of them a second time.
