@@ -9,7 +9,6 @@
 [W02](bug-W02-archives-vouch-without-proof.md). And no archive or analyst gives a target up while it hears no archive at all, since the link
 that failed is then its own.
 
-**Test.** `a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up`, in `testing/attack`. Without the fix the archive and the laptop
-are both `ready` with nothing fetched.
+**Test.** `a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up`, in `testing/attack`. Without the fix the archive is `ready` with nothing fetched.
 
 **Cost.** See W02.

@@ -100,6 +100,11 @@ impl Reader {
         pins.fetch_owed().await
     }
 
+    /// Grants the generations that other analysts lack, and returns whether there were any.
+    pub fn grant_what_is_lacking(&self) -> bool {
+        self.parts.keys.grant_now()
+    }
+
     /// Checks the whole catalog and all that is pinned, and mends them. Returns whether they were intact.
     pub async fn verify(&self) -> Result<bool> {
         let is_catalog_intact = self.parts.indexer.verify().await?;
@@ -124,7 +129,18 @@ impl Lookup for Reader {
         &self,
         query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
     ) -> Result<R> {
-        self.parts.indexer.query(query).await
+        let (query, Parts { indexer, checker, .. }) = (Arc::new(query), &*self.parts);
+        let run = || {
+            let query = query.clone();
+            indexer.query(move |snapshot, visibility| query(snapshot, visibility))
+        };
+        let found = run().await;
+        if !checker.is_outdated() {
+            return found;
+        }
+        // What the check found does not hold for a catalog that has been rebuilt since.
+        checker.check_rebuilt(self.demand).await?;
+        run().await
     }
 }
 

@@ -24,11 +24,21 @@ pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 /// What each new machine weighs beyond that, for the memory that describes it.
 pub const MACHINE_OVERHEAD_BYTES: usize = 400;
 
+/// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record
+/// and an appointment. Their number can grow with the square of the records', so this bounds the time that a roster takes.
+pub const PAIR_BYTES: usize = 2;
+
+/// So many pairs of removals of one machine weigh a byte. They are quicker to check.
+pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
+
 /// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.
 pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;
+
+/// The most runs that a restatement's own record trusts, unless it takes more to give each machine one.
+pub const MAX_TIPS_OF_ALL: usize = 1024;
 
 /// The most runs that a restatement vouches for, beyond those in its own record. A thief can make any
 /// number, and they must not take the room that the repair needs.

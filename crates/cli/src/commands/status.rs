@@ -53,7 +53,8 @@ impl Args {
 }
 
 fn will_know_soon(status: &Status) -> bool {
-    status.alerts.is_empty() && status.unsure.is_some()
+    let takes_census = !status.copies.is_empty();
+    takes_census && status.alerts.is_empty() && status.unsure.is_some()
 }
 
 pub fn print(status: &Status, json: bool) -> Result<()> {

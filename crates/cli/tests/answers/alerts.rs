@@ -242,3 +242,18 @@ fn a_node_that_has_just_started_does_not_say_that_nothing_is_wrong_while_copies_
     assert!(said.contains("below three copies since it started"), "{said}");
     Ok(())
 }
+
+#[test]
+fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> Result<()> {
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.set_flags(["--keep", "own"]);
+    analyst.start()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.get("gateway-0/level")?;
+    let status = analyst.status()?;
+    assert!(status.objects.below_three == 0 && status.alerts.is_empty(), "{status:?}");
+    assert!(String::from_utf8_lossy(&attempt(analyst, &["status"])?.stdout).contains("counts no copies"));
+    assert!(String::from_utf8_lossy(&attempt(analyst, &["ls", "--objects"])?.stderr).contains("not counted"));
+    Ok(())
+}

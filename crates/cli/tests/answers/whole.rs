@@ -138,6 +138,35 @@ fn a_slow_link_still_brings_what_only_two_archives_are_left_to_claim() -> Result
 }
 
 #[test]
+fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
+    let mut mesh = Fleet::found(BINARY)?;
+    let early = mesh.enrol(Role::Analyst, 1)?.remove(0);
+    assert_not_whole(&early, &["get", "gateway-0/level"], "no archive")?;
+    assert_not_whole(&early, &["ls"], "no archive")
+}
+
+#[test]
+fn a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
+    // Each start of a gateway makes a capsule, which a rebuild has to fetch again.
+    (0..40).try_for_each(|day| gateway.put(&format!("day-{day:02}.csv"), b"1.42").map(drop))?;
+    gateway.sync()?;
+    assert_eq!(answer(analyst, &["ls", "--names", "--json"])?.0.lines().count(), 40);
+    let catalog = analyst.data_dir().join("catalog/catalog.sqlite");
+    let (bytes, name) = (fs::read(&catalog)?, b"gateway-0/day-01.csv");
+    for (at, _) in bytes.windows(name.len()).enumerate().filter(|(_, window)| window == name) {
+        spoil(&catalog, (at + name.len() - 1) as u64, 1)?;
+    }
+    link.set_link(Link::new(Duration::from_millis(100), Some(256_000)));
+    fs::write(analyst.dir().join("config.toml"), format!("proxy = \"socks5://{}\"", link.proxy().unwrap()))?;
+    let ls = attempt(analyst, &["ls", "--names", "--json"])?;
+    let names = String::from_utf8_lossy(&ls.stdout).lines().count();
+    assert!(names == 40 || ls.status.code() == Some(UNHEALTHY), "{ls:?}");
+    Ok(())
+}
+
+#[test]
 fn an_archive_that_claims_what_it_does_not_have_stops_no_read() -> Result<()> {
     let mut mesh = mesh()?;
     let liar = mesh.enrol(Role::Archive, 1)?.remove(0);

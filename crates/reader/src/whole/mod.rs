@@ -16,6 +16,7 @@ mod roll_call;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing};
@@ -28,7 +29,7 @@ use tokio::time::timeout;
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::Losses;
-pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log};
+pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log, holes_short_of_trust};
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;
@@ -89,6 +90,8 @@ pub(crate) struct Checker {
     roll_calls: Arc<RollCalls>,
     fetcher: Fetcher,
     losses: Losses,
+    /// How many rebuilds of the catalog a check has followed.
+    rebuilds_checked: AtomicU64,
 }
 
 impl Checker {
@@ -97,7 +100,16 @@ impl Checker {
         let roll_calls = Arc::new(RollCalls::new(network.clone(), hedger.clone()));
         let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
         let losses = Losses::new(store.clone(), logs.clone());
-        Self { network, store, logs, indexer, roll_calls, fetcher, losses }
+        Self {
+            network,
+            store,
+            logs,
+            indexer,
+            roll_calls,
+            fetcher,
+            losses,
+            rebuilds_checked: AtomicU64::default(),
+        }
     }
 
     pub async fn run(&self) {
@@ -116,17 +128,39 @@ impl Checker {
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
+        let rebuilds = self.indexer.rebuilds();
         let mut sealed = self.sealed(&producers).await?;
         if !sealed.is_empty() && !doubts.is_cut_off() {
             self.await_keys(&producers).await?;
             sealed = self.sealed(&producers).await?;
         }
         doubts.extend(sealed);
+        self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         doubts.extend(self.losses.holes(&producers, &done_before));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contest_over(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)
+    }
+
+    /// Whether the catalog has been rebuilt since a check last looked at it.
+    pub fn is_outdated(&self) -> bool {
+        self.rebuilds_checked.load(SeqCst) < self.indexer.rebuilds()
+    }
+
+    /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already told of its doubts.
+    pub async fn check_rebuilt(&self, demand: Demand) -> Result<()> {
+        let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
+        let is_offline = is_offline(&*self.network);
+        // Those have been warned that anything may be missing.
+        let is_warned = demand == Demand::AtOnce || demand == Demand::AtHand && is_offline;
+        let mut sealed = if is_warned { Vec::new() } else { self.sealed(&producers).await? };
+        if !sealed.is_empty() && !is_offline {
+            self.await_keys(&producers).await?;
+            sealed = self.sealed(&producers).await?;
+        }
+        self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
+        Demand::Whole.accept(sealed.into_iter().collect()).map(drop)
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
@@ -145,8 +179,10 @@ impl Checker {
     }
 
     async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
-        if self.store.roster().archives().len() == 0 {
-            return Ok(Doubts::default());
+        let roster = self.store.roster();
+        if roster.archives().len() == 0 {
+            // Only a founder who is still alone knows that nobody else has written, or admitted an archive.
+            return Ok(Doubts::from_iter((roster.machines().count() > 1).then_some(Doubt::Offline)));
         }
         match demand {
             Demand::Whole => self.hear_archives(prefix).await,

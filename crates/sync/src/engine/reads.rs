@@ -81,6 +81,11 @@ impl Engine {
         self.side.with_keys(|it| it.envelopes_digest())
     }
 
+    /// How many archives have every record and envelope that this node has, durably, and no others.
+    pub fn archives_with_our_keys(&mut self) -> usize {
+        self.side.with_keys(|it| it.archives_in_step(cx!(self)))
+    }
+
     /// How the rewrap stands on each connected archive that has the same roster as this node.
     pub fn rewrap_reports(&mut self) -> Vec<(MachineId, RewrapReport)> {
         self.side.with_keys(|it| it.rewrap_reports(cx!(self)))
@@ -129,9 +134,7 @@ impl Engine {
 
     /// The runs of a producer that an archive itself last told us of, however long ago.
     pub fn claimed(&self, archive: MachineId, producer: MachineId) -> &[Run] {
-        let is_first_hand =
-            self.follower.claims().get(archive).is_some_and(|it| !it.hearsay.contains(&producer));
-        if is_first_hand { self.follower.claims().runs(archive, producer) } else { &[] }
+        self.follower.claims().get(archive).map_or(&[], |holder| holder.first_hand(producer))
     }
 
     /// The last positions of a claimed run whose batches we do not list. `None` if we list it all.

@@ -39,7 +39,7 @@ impl Watch {
         self.was_safe.extend(safe.iter().cloned());
         // Where a fork has one safe side, the other may well be new.
         let mut fallen = &below & &self.was_safe;
-        safe.into_iter().for_each(|positions| fallen.remove(positions));
+        safe.into_iter().chain(tally.contested.clone()).for_each(|positions| fallen.remove(positions));
 
         let mut new = below.clone();
         for (_, earlier) in &mut self.below {
@@ -109,8 +109,10 @@ mod tests {
             is_listed: true,
             twins: 0,
         };
-        watch
-            .observe(&Tally { stretches: stretches.iter().map(stretch).collect() }, Duration::from_secs(at_s))
+        watch.observe(
+            &Tally { stretches: stretches.iter().map(stretch).collect(), contested: RangeSet::new() },
+            Duration::from_secs(at_s),
+        )
     }
 
     #[test]
