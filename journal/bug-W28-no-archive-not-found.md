@@ -5,8 +5,8 @@ with exit 0.
 
 **Cause.** With no archive in its roster, the check of an answer had nobody to ask, and so no doubt.
 
-**Fix.** It is then offline, and exits 3. Only a founder who is still the one machine in its roster is sure.
+**Fix.** It is then offline, and exits 3. Only a founder who is still the one analyst in its roster is sure.
 
 **Test.** `a_laptop_that_knows_of_no_archive_does_not_say_not_found` got exit 1 from the earlier program.
 
-**Cost.** In a mesh that has other members and no archive yet, `ls` needs `--stale`.
+**Cost.** In a mesh that has two analysts and no archive yet, `ls` needs `--stale`.

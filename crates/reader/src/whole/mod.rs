@@ -181,8 +181,9 @@ impl Checker {
     async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
         let roster = self.store.roster();
         if roster.archives().len() == 0 {
-            // Only a founder who is still alone knows that nobody else has written, or admitted an archive.
-            return Ok(Doubts::from_iter((roster.machines().count() > 1).then_some(Doubt::Offline)));
+            // Only the one analyst that there has ever been knows that nobody else has admitted an archive.
+            let analysts = roster.machines().filter(|machine| machine.role == Role::Analyst).count();
+            return Ok(Doubts::from_iter((analysts > 1).then_some(Doubt::Offline)));
         }
         match demand {
             Demand::Whole => self.hear_archives(prefix).await,
