@@ -44,6 +44,8 @@ pub(crate) struct Conn {
     /// When a byte last arrived, and when a frame was last complete.
     pub heard_at: Now,
     pub framed_at: Now,
+    /// How many bytes have arrived, if the driver counts them.
+    pub received_bytes: u64,
     pub sent_at: Now,
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
@@ -55,6 +57,8 @@ pub(crate) struct Conn {
 
     /// Whether its `Hello` was of the first version.
     pub has_first_version: bool,
+    /// Whether it said there that it pulls a restatement's past.
+    pub can_pull: bool,
     /// The heads that the peer last declared. `None` until its `Hello`.
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
@@ -80,12 +84,14 @@ impl Conn {
             opened_at: now,
             heard_at: now,
             framed_at: now,
+            received_bytes: 0,
             sent_at: now,
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
             is_thin: false,
             has_first_version: false,
+            can_pull: false,
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
@@ -193,9 +199,9 @@ impl Conns {
         Some(conn)
     }
 
-    pub fn note_version(&mut self, id: ConnId, version: u32) {
+    pub fn note_version(&mut self, id: ConnId, version: u32, can_pull: bool) {
         if let Some(conn) = self.get_mut(id) {
-            conn.has_first_version = version == FIRST_VERSION;
+            (conn.has_first_version, conn.can_pull) = (version == FIRST_VERSION, can_pull);
         }
     }
 
