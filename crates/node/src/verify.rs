@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_platform::files::drop_cache;
-use blindmesh_store::{self as store, CutBodies, LargeFile, Scrub, ScrubStep};
+use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -38,10 +38,9 @@ pub(crate) async fn outbox(
     let mut checked = 0;
     while let Some(cut) = walk.next().await? {
         checked += cut.draft.items.len() as u64;
-        if let CutBodies::Large(file) = cut.bodies
-            && if_intact(tasks.long_job(move || read_all(&file)).await)?.is_none()
-        {
-            walk.outbox().note_lost(cut.draft.first);
+        if let CutBodies::Large(file) = cut.bodies {
+            let outbox = walk.outbox().clone();
+            if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;
         }
         progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });
     }
@@ -87,6 +86,8 @@ pub(crate) async fn store(
     }
 }
 
-fn read_all(file: &LargeFile) -> store::Result<()> {
-    (0..file.size()).step_by(STEP_BYTES).try_for_each(|offset| file.read(offset, STEP_BYTES).map(drop))
+fn read_all(outbox: &Outbox, file: &LargeFile) -> store::Result<()> {
+    (0..file.size())
+        .step_by(STEP_BYTES)
+        .try_for_each(|offset| outbox.read_large(file, offset, STEP_BYTES).map(drop))
 }

@@ -9,6 +9,7 @@ use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use crate::cards::{has_guessed_its_end, has_no_readable_cursor};
 use crate::cast::Cast;
 use crate::erasure::Erasure;
 use crate::ledger::Ledger;
@@ -104,15 +105,19 @@ impl World {
             return;
         }
         self.machines[machine].disk.set_cached(!self.has_cold_disks || self.dice.u8(..3) > 0);
+        self.ledger.has_started_blind |= has_no_readable_cursor(&self.machines[machine].disk);
         match self.machines[machine].start(self.now, &mut self.dice) {
             Ok(()) => self.schedule(Duration::ZERO, (machine, self.machines[machine].life), Happening::Tick),
             Err(error) => self.tell(machine, format_args!("cannot start: {error}")),
         }
+        self.ledger.has_started_blind |=
+            self.machines[machine].node.as_ref().is_some_and(has_guessed_its_end);
     }
 
     /// Ends a process. After a power cut, its peers are not told.
     pub fn stop(&mut self, machine: usize, power_cut: bool) -> Result<(), Violation> {
         let Some(process) = self.process(machine) else { return Ok(()) };
+        self.check_deletions(machine)?;
         if self.machines[machine].disk.is_failing_syncs() {
             self.erasure.stopped_failing.insert(machine);
         }
@@ -241,6 +246,7 @@ impl World {
             }
         }
         self.set_timer(process);
+        self.check_deletions(process.0)?;
         self.ledger.waited.map_or(Ok(()), |it| Err(Violation::Waited(self.machines[it].name.clone())))
     }
 
