@@ -6,7 +6,8 @@ use std::sync::Arc;
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
 use crate::limits::{
-    MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE,
+    MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PREDECESSOR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES,
+    REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
 };
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role, first_release};
@@ -60,6 +61,7 @@ pub(crate) struct Graph {
     listeners: Vec<(Index, usize)>,
     /// The removals that name each machine.
     pub removals: BTreeMap<MachineId, Vec<Index>>,
+    removal_count: usize,
     pub restatements: Vec<Index>,
     /// Each record that makes an admin, with that admin, parents first.
     pub appointments: Vec<(Index, MachineId)>,
@@ -189,6 +191,21 @@ impl Graph {
         self.names.range((hash, 0, 0)..=(hash, Index::MAX, usize::MAX))
     }
 
+    /// The gateway that a new one replaces, the one that that replaced, and so on; and how many grants they have.
+    pub(crate) fn predecessors(&self, machine: &Profile, past: &Past) -> (BTreeSet<MachineId>, usize) {
+        let (mut found, mut grants) = (BTreeSet::new(), 0);
+        let mut waiting = Vec::from_iter(machine.replaces.as_deref().copied());
+        while let Some(next) = waiting.pop() {
+            if found.insert(next) {
+                for grant in self.grants_to(next).filter(|grant| past.contains(grant.record)) {
+                    grants += 1;
+                    waiting.extend(self.profile(grant).replaces.as_deref());
+                }
+            }
+        }
+        (found, grants)
+    }
+
     /// How `past` has admitted this profile's key.
     pub(crate) fn precedent(&self, profile: &Profile, past: &Past) -> Precedent {
         let earlier = self.grants_to(profile.id).filter(|grant| past.contains(grant.record));
@@ -200,9 +217,11 @@ impl Graph {
     }
 
     /// About the memory that the records take, and more for whatever makes them slow to check. Each record is
-    /// checked against every appointment.
+    /// checked against every appointment, and at worst every removal.
     pub(crate) fn weight_bytes(&self) -> usize {
-        self.record_bytes + PAIR_BYTES * self.vertices.len() * self.appointments.len()
+        let for_each_record =
+            PAIR_BYTES * self.appointments.len() + self.removal_count / REMOVAL_CHECKS_PER_BYTE;
+        self.record_bytes + self.vertices.len() * for_each_record
     }
 
     /// Adds a record that [`crate::rights::check`] has passed on this past.
@@ -240,6 +259,7 @@ impl Graph {
                     let removals = self.removals.entry(target.machine).or_default();
                     self.record_bytes += removals.len() / REMOVAL_PAIRS_PER_BYTE;
                     removals.push(index);
+                    self.removal_count += 1;
                 }
             }
             Deed::Restate { seats, .. } => {
@@ -262,6 +282,7 @@ impl Graph {
             Precedent::Same => {}
             Precedent::None => {
                 self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
+                self.record_bytes += PREDECESSOR_BYTES * self.predecessors(machine, past).1;
                 self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1));
             }
         }

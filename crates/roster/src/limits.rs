@@ -31,6 +31,12 @@ pub const PAIR_BYTES: usize = 2;
 /// So many pairs of removals of one machine weigh a byte. They are quicker to check.
 pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
 
+/// Every record weighs a byte more for each so many machines that removals name.
+pub const REMOVAL_CHECKS_PER_BYTE: usize = 8;
+
+/// What a gateway weighs for each admission of those whose station it takes over.
+pub const PREDECESSOR_BYTES: usize = 16;
+
 /// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.
 pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 

@@ -95,7 +95,7 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
         {
             return Err(Error::CannotReplace(machine.name.clone()));
         }
-        let replaced = LazyCell::new(|| predecessors(view, machine));
+        let replaced = LazyCell::new(|| view.graph.predecessors(machine, past).0);
         // A void machine gives way: it may be a thief's.
         let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
         if view.graph.namesakes(&machine.name, past).any(holds_name) || !new_names.insert(&machine.name) {
@@ -103,18 +103,6 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
         }
     }
     Ok(())
-}
-
-/// The gateway that a new one replaces, the one that that replaced, and so on.
-fn predecessors(view: &View<'_>, machine: &Profile) -> BTreeSet<MachineId> {
-    let profiles = |machine| view.grants_to(machine).map(|grant| view.graph.profile(grant));
-    let (mut found, mut waiting) = (BTreeSet::new(), Vec::from_iter(machine.replaces.as_deref().copied()));
-    while let Some(next) = waiting.pop() {
-        if found.insert(next) {
-            waiting.extend(profiles(next).filter_map(|profile| profile.replaces.as_deref()));
-        }
-    }
-    found
 }
 
 fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> {

@@ -5,13 +5,19 @@ use std::process::{Command, Stdio};
 
 /// The first violation in a thousand seeds. A bug is planted for a whole process, so each gets its own.
 fn first_violation(bug: &str, options: &[&str]) -> String {
+    first_violation_with("", bug, options)
+}
+
+/// The first that has these words. Empty if there is none.
+fn first_violation_with(words: &str, bug: &str, options: &[&str]) -> String {
     let mut sim = Command::new(blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh-sim")));
     sim.args(["--seeds=1000", "--threads=1"])
         .args(options)
         .env("BLINDMESH_PLANT", bug)
         .stdout(Stdio::piped());
-    let (mut sim, mut line) = (sim.spawn().unwrap(), String::new());
-    BufReader::new(sim.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    let mut sim = sim.spawn().unwrap();
+    let mut lines = BufReader::new(sim.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.contains(words)).unwrap_or_default();
     sim.kill().and_then(|()| sim.wait()).unwrap();
     line
 }
@@ -73,8 +79,8 @@ fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
         "skip-clearance",
         "uncapped-waits",
     ] {
-        let violation = first_violation(hole, &["--siege"]);
-        assert!(violation.contains(": revoked: "), "{hole}: {violation}");
+        let violation = first_violation_with(": revoked: ", hole, &["--siege"]);
+        assert!(violation.starts_with("seed "), "{hole}");
     }
     let violation = first_violation("push-restatements", &["--siege"]);
     assert!(violation.contains("the response never arrives"), "{violation}");

@@ -3,7 +3,7 @@
 //! These hold no speed limit. Where the rules take time that grows with the cube of the records, they run for hours.
 //! `--nocapture` shows what each took.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use blindmesh_roster::limits::MAX_RETRACTED;
 use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Trust};
@@ -61,22 +61,25 @@ fn nothing() -> Deed {
     Deed::Restore { objects: Vec::new().into() }
 }
 
+fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (work(), start.elapsed())
+}
+
 /// Merges a forgery, loads the result, and ends the theft. Says whether the forgery had filled the roster.
 fn survives(roster: &Roster, forge: impl FnOnce(&mut Forgery)) -> bool {
     let heads = founded().heads().clone();
     let mut forgery = Forgery { start: heads.clone(), past: heads, records: Vec::new() };
     forge(&mut forgery);
-    let start = Instant::now();
-    let merged = roster.then(|roster| roster.merge(&bytes(&forgery.records), true));
-    let merging = start.elapsed();
-    let loaded = Roster::from_bytes(mesh(), &merged.to_bytes()).unwrap();
-    let loading = start.elapsed() - merging;
+    let (merged, merging) = timed(|| roster.then(|roster| roster.merge(&bytes(&forgery.records), true)));
+    let (loaded, loading) = timed(|| Roster::from_bytes(mesh(), &merged.to_bytes()).unwrap());
     assert_eq!(loaded.digest(), merged.digest());
-    loaded.retracted().for_each(drop);
-    assert!(loaded.restates_on("a", "b").member(id("b")).is_none());
-    let (count, restating) = (loaded.record_count(), start.elapsed() - merging - loading);
+    let (_, adding) = timed(|| loaded.mints(ROOT));
+    let (restated, restating) = timed(|| loaded.restates_on("a", "b"));
+    assert!(restated.member(id("b")).is_none() && loaded.retracted().count() <= 1);
+    let count = loaded.record_count();
     println!(
-        "{count} records: merged in {merging:.1?}, loaded in {loading:.1?}, restated in {restating:.1?}"
+        "{count} records: {merging:.1?} to merge, {loading:.1?} to load, {adding:.1?} for one more, {restating:.1?} to restate"
     );
     merged.is_full()
 }
@@ -111,7 +114,7 @@ fn nor_does_a_long_line_of_admins_that_are_all_removed_again_and_again() {
         let line = Vec::from_iter((0..200).map(|number| format!("admin-{number}")));
         thief.sign("b", appointment(&line[0]));
         line.windows(2).for_each(|pair| thief.sign(&pair[0], appointment(&pair[1])));
-        thief.repeat(150, "b", &removal(&line));
+        thief.repeat(60, "b", &removal(&line));
         thief.repeat(5_000, "b", &nothing());
     });
     assert!(is_full);
@@ -135,7 +138,7 @@ fn nor_does_a_longer_line_in_which_each_removes_the_one_before_twice() {
 #[test]
 fn nor_does_a_long_line_of_gateways_whose_names_are_all_asked_for_again() {
     let is_full = survives(&founded(), |thief| {
-        let line = Vec::from_iter((0..1_500).map(|number| format!("gauge-{number}")));
+        let line = Vec::from_iter((0..850).map(|number| format!("gauge-{number}")));
         let mut last = None;
         for name in &line {
             thief.sign("b", admission(vec![gateway(name, name, last.replace(id(name)))]));
@@ -170,4 +173,20 @@ fn nor_does_one_object_that_is_retracted_and_restored_many_thousands_of_times() 
         thief.past = thief.start.clone();
         thief.repeat(8, "b", &Deed::Restore { objects: objects() });
     }));
+}
+
+#[test]
+fn an_honest_roster_that_has_replaced_every_gateway_twice_has_room_to_spare() {
+    let is_full = survives(&founded(), |admin| {
+        for name in (0..420).map(|number| format!("gauge-{number}")) {
+            let keys = [0, 1, 2].map(|life| format!("{name}-{life}"));
+            admin.sign("a", admission(vec![gateway(&keys[0], &name, None)]));
+            for pair in keys.windows(2) {
+                admin.sign("a", removal(&pair[..1]));
+                admin.sign("a", Deed::Generation { key: sealing_key(ROOT) });
+                admin.sign("a", admission(vec![gateway(&pair[1], &name, Some(id(&pair[0])))]));
+            }
+        }
+    });
+    assert!(!is_full);
 }
