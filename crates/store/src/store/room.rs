@@ -1,14 +1,12 @@
 //! Room on the disk: dropping copies for a budget or for new saves, and knowing what did not fit.
 
-use std::ops::Range;
-
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef};
 
 use super::Store;
 use super::commit::CommitState;
 use crate::large::file_bytes;
 use crate::log::LogName;
-use crate::segment::{large_path, uncommitted_path};
+use crate::segment::{large_path, remove_unless_bad, uncommitted_path};
 use crate::{Error, Result};
 
 /// A budget is split into this many segments, so that dropping one costs only a part of it.
@@ -43,10 +41,12 @@ impl Store {
         }
     }
 
-    /// Whose objects those are, and at what positions, for as long as they would still not fit.
-    pub fn unfit(&self) -> impl Iterator<Item = (MachineId, Range<u64>)> {
-        let unfit = self.unfit.iter().filter(|&(_, &bytes)| !self.has_room_for(bytes));
-        unfit.map(|(batch, _)| (batch.producer, batch.first..batch.end()))
+    /// Those batches, with their objects' sizes, for as long as they would still not fit.
+    pub fn unfit(&self) -> impl Iterator<Item = (BatchRef, u64)> {
+        self.unfit
+            .iter()
+            .map(|(&batch, &bytes)| (batch, bytes))
+            .filter(|&(_, bytes)| !self.has_room_for(bytes))
     }
 
     /// Drops the oldest spare copies, and says whether there were any. The room is there once the queue has been
@@ -104,7 +104,7 @@ impl Store {
         // Large files go first: without their segment, nothing would name them again.
         for row in self.rows_in(segment)?.iter().filter(|row| row.filed.large) {
             self.owners_disk.remove(&uncommitted_path(row.batch.id))?;
-            self.owners_disk.remove(&large_path(row.batch.id))?;
+            remove_unless_bad(&*self.owners_disk, &large_path(row.batch.id))?;
         }
         self.forget_segment(segment)?;
         if let CommitState::Postponed(commit) = &mut self.progress.state {
