@@ -14,7 +14,7 @@ use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
 use crate::log_set::Extent;
 use crate::outbox::{self, entry};
-use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
+use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path, open_large};
 pub use crate::store::files::load as file;
 use crate::{Disk, Error, LargeFile, Result};
 
@@ -196,10 +196,7 @@ fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry
             .read_at(offset, saturating_usize(batch.body_bytes()))
             .map(FoundBodies::Rotten)
             .map_err(Error::from),
-        Contents::Large => {
-            let item = batch.items().next().ok_or(Error::Missing);
-            item.and_then(|item| LargeFile::open(disk, &path, item.id, item.size)).map(FoundBodies::Large)
-        }
+        Contents::Large => open_large(disk, &batch).map(FoundBodies::Large),
     };
     let bodies = match bodies {
         Err(Error::Missing | Error::Damaged) => FoundBodies::Absent,

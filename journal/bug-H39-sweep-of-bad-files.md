@@ -1,0 +1,23 @@
+# H39: more files whose loss stopped a start
+
+**How it showed.** Each file of each role was given a bad inode in turn, on a real ext4, and then bad sectors; and each role was
+started on a disk with no free block. No node started without `lock`, `run/lock`, the empty markers in `data`, `profile.json` or
+`machine.key`, or if it had never been run before its disk filled. Reading the code then showed that an archive which mended a
+large file with a bad inode would store nothing more.
+
+**Cause.** A name with a bad inode can be neither opened, replaced nor removed. The profile and the key had one copy. The first
+`run` needs a block for its folder.
+
+**Fix.** Markers are known by their names. The folder is locked as well as `lock`, and stands in for it; so does `run`. Each start
+keeps a spare of the profile, and of the key of a gateway or an archive, which is read only on an I/O error, with `disk_errors`
+standing. A large file that cannot have its name stays in `uncommitted`, and is read there. The index makes way for `run`.
+
+**Test.** `a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode` and
+`an_archive_starts_mends_itself_and_takes_more_whichever_file_has_a_bad_inode` failed at the first such file, and
+`each_role_starts_for_the_first_time_on_a_disk_that_is_full_to_its_last_block` with "No space left on device".
+
+**Cost.** `identity` gains `profile.json.spare` and, but for a laptop, `machine.key.spare`.
+
+**Still open.** A laptop whose keys cannot be read does not start, and names the file: a spare could outlive the setting of a
+passphrase. An `index.db` with a bad inode is made again in memory at each start, with no alert. Folders with bad inodes were not
+tried. The Python reader does not look in `uncommitted`.
