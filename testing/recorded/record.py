@@ -325,19 +325,8 @@ class Run:
                 shutil.rmtree(logger)
                 os.rename(m.dir / "logger", logger)
             facts["back_to"], m.image = m.image, dice.choice([m.image, None])
-        elif kind == "catalog" and dice.random() < 0.5:  # A page's count of its rows, which no checksum covers.
-            path = m.dir / "data/catalog/catalog.sqlite"
-            if path.exists():
-                with closing(sqlite3.connect(path)) as catalog:
-                    catalog.execute("pragma wal_checkpoint(truncate)")
-                data = bytearray(path.read_bytes())
-                step = int.from_bytes(data[16:18], "big")
-                at = dice.choice(
-                    [at for at in range(step, len(data), step) if data[at] in (10, 13) and data[at + 4] > 1] or [step]
-                )
-                data[at + 4] &= data[at + 4] - 1
-                path.write_bytes(data)
-                facts.update(page=at // step)
+        elif kind == "catalog" and dice.random() < 0.5:
+            facts["page"] = miscount_rows(m.dir / "data/catalog/catalog.sqlite", dice)
         elif kind == "catalog":
             for path in sorted((m.dir / "data/catalog").glob("*")):
                 facts.setdefault("spoilt", []).append([path.name, spoil(path, dice, False)])
@@ -855,6 +844,23 @@ def any_file(dice, *paths):
     paths = [path for path in sorted(paths) if path.is_file() and not path.name.endswith("-shm")]
     by_kind = {re.sub("[0-9a-f]{8,}", "N", str(path)): path for path in dice.sample(paths, len(paths))}
     return dice.choice(sorted(by_kind.values()))
+
+
+def miscount_rows(path, dice):
+    """Lowers one page's count of its rows. Gives that page's number, if the database has such a page yet."""
+    if not path.exists():
+        return None
+    with closing(sqlite3.connect(path)) as database, suppress(sqlite3.DatabaseError):  # It may have rotted already.
+        database.execute("pragma wal_checkpoint(truncate)")
+    data = bytearray(path.read_bytes())
+    step = int.from_bytes(data[16:18], "big") or 4096
+    leaves = [at for at in range(step, len(data) - 4, step) if data[at] in (10, 13) and data[at + 4] > 1]
+    if not leaves:
+        return None
+    at = dice.choice(leaves)
+    data[at + 4] &= data[at + 4] - 1
+    path.write_bytes(data)
+    return at // step
 
 
 def spoil(path, dice, with_zeros, is_sector=False):
