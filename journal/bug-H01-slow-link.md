@@ -4,7 +4,7 @@
 
 **Cause.** A read asked for 2 MiB at once, and within seconds asked every other archive for the same. The copies crowded each other out, until each query met its limit of 60 s.
 
-**Fix.** The engine counts each connection's bytes. Every wait for an answer, in the engine and in the `Hedger`, grows by a second for each 2,000 bytes that arrive, up to a frame's worth. Once the link is known to be faster, it takes a 32nd of that rate, so that a liar cannot hold a read up by dripping. `Throttle` begins with one query on the link, and allows more while answers come within 2 s. The wait for seals has no limit on the whole, and a read makes four attempts however long each takes. 1 MB was then read at 64 kbit/s from 30 archives.
+**Fix.** The engine counts each connection's bytes. Every wait for an answer, in the engine and in the `Hedger`, grows by a second for each 2,000 bytes that arrive, up to a frame's worth. Once the link is known to be faster, it takes a 32nd of that rate, so that a liar cannot hold a read up by dripping. `Throttle` begins with one query on the link, and allows more while answers come within 2 s. The wait for seals has no limit on the whole, and the time of a read's first four long attempts does not count against its 10 s. 1 MB was then read at 64 kbit/s from 30 archives.
 
 **Test.** `a_read_over_a_slow_link_ends_and_fetches_its_bytes_once` failed without the fix. `an_answer_that_is_arriving_is_asked_for_once_unless_the_link_is_known_to_be_far_faster` and `a_query_lasts_while_its_reply_is_arriving_and_not_while_it_only_drips` hold the two rules.
 

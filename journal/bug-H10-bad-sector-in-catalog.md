@@ -6,6 +6,6 @@
 
 **Fix.** The layer that checks pages gives `SQLITE_CORRUPT` for any read that fails, so the catalog is rebuilt and the pins are mended. It also keeps the log's index in memory, so no mapped file can end the process on a full disk.
 
-**Test.** `a_catalog_that_the_disk_cannot_read_is_damaged`.
+**Test.** `a_catalog_that_the_disk_cannot_read_is_damaged`, which got another error without the fix.
 
 **Cost.** A read error that would have passed costs a rebuild.

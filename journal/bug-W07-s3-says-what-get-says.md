@@ -4,7 +4,7 @@
 
 **Cause.** `is_grave` named the doubts that refuse, and left the rest to a header that no client shows. A listing ignored the doubts of its files.
 
-**Fix.** Every warning refuses a read by name, but for fewer than three dark archives and a gap, whose own bytes fail. That covers a name that is not found. A request first waits while a backlog is arriving. A listing is refused for a backlog, for a conflict, and for a name with only suspect versions. Any other doubtful file is listed with its true size, no date and an ETag that no copy has, so that a client fetches it and is told why not.
+**Fix.** Every warning refuses a read by name, but for fewer than three dark archives and a gap, whose own bytes fail. That covers a name that is not found. A request first waits while a backlog is arriving. A listing is refused for a backlog, for versions whose order is not known, and for a name with only suspect versions. Any other doubtful file is listed with its true size, no date and an ETag that no copy has, so that a client fetches it and is told why not.
 
 **Test.** `a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted` and `no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current`. Without the fix, the read and the listing were allowed.
 

@@ -6,7 +6,7 @@
 
 **Fix.** `database.rs` is a layer under SQLite that keeps a CRC in the last four bytes of each page, in the database and in its log. A page that fails gives `SQLITE_CORRUPT`. The catalog is then rebuilt. The pins cannot always be fetched again, so the rows that are intact move to a new file, and the walks start over. Files from before take the same two paths. SQLite's own `cksumvfs` is not in the bundled source.
 
-**Test.** `a_flipped_bit_in_any_pages_count_of_rows_loses_nothing_that_is_pinned_past_a_verify` could not read a pinned file without the fix. `no_flipped_bit_of_a_pages_header_or_pointers_changes_an_answer` sweeps the catalog, and `what_was_pinned_before_pages_had_checksums_is_kept` covers old pins.
+**Test.** `a_flipped_bit_in_any_pages_count_of_rows_loses_nothing_that_is_pinned_past_a_verify` could not read a pinned file without the fix. `no_flipped_bit_of_a_pages_header_or_pointers_changes_an_answer` lost every version of a name without it, and `what_was_pinned_before_pages_had_checksums_is_kept` covers old pins. On a real laptop, 10,000 flips in page headers and pointers, 1,000 anywhere and 1,000 in the log all gave the right answer.
 
 **Cost.** Both formats change. An old catalog is rebuilt, so until there is a link it has only the names that are pinned. Mending the pins needs room for a second copy. The layer is `unsafe` code, and only one process can have either database open.
 

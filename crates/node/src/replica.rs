@@ -1,5 +1,6 @@
 //! The engine and its store, as an analyst's reader may use them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,6 +100,10 @@ impl Store for ReaderHost {
 
     fn batches_lost(&self) -> u64 {
         self.store.look(|store| store.batches_lost())
+    }
+
+    fn spare(&self, producers: &BTreeSet<MachineId>) {
+        self.store.look(|store| store.spare(producers));
     }
 
     fn make_durable(&self) -> BoxFuture<'_, Result<()>> {

@@ -24,8 +24,8 @@ use crate::{Demand, Error, Network, Result, Store};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// On a slow link, one attempt can take longer than that.
-const LEAST_ATTEMPTS: u32 = 4;
+/// On a slow link, one attempt can take longer than that. So the time of the first few that are long does not count.
+const LONG_ATTEMPTS: u32 = 4;
 /// How long archives may go on saying that some bytes are on their way from a bucket. They cannot show that those are
 /// arriving, and the bucket may be down.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
@@ -111,16 +111,20 @@ impl Ranges {
         demand: Demand,
         attempt: impl Fn() -> F,
     ) -> Result<R> {
-        let (deadline, mut backoff, mut attempts) = (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF, 0);
+        let (mut deadline, mut backoff, mut long_attempts) =
+            (Instant::now() + READ_TIMEOUT, FIRST_BACKOFF, 0);
         loop {
-            attempts += 1;
-            match attempt().await {
+            let (began, result) = (Instant::now(), attempt().await);
+            if began.elapsed() > LONGEST_BACKOFF && long_attempts < LONG_ATTEMPTS {
+                (deadline, long_attempts) = (deadline + began.elapsed(), long_attempts + 1);
+            }
+            match result {
                 Err(Error::Unreachable(_)) if !self.network.is_online() => return Err(Error::Offline),
                 Err(Error::Unreachable(id)) if demand != Demand::Whole && is_offline(&*self.network) => {
                     return Err(Error::NotHere(id));
                 }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
-                    if Instant::now() < deadline || attempts < LEAST_ATTEMPTS => {}
+                    if Instant::now() < deadline => {}
                 result => return result,
             }
             sleep(backoff).await;
@@ -131,21 +135,27 @@ impl Ranges {
     async fn fetch_together(self: Arc<Self>, wanted: Vec<Wanted>) {
         let wanted = Mutex::new(BTreeMap::from_iter(wanted.into_iter().enumerate()));
         let deadline = Instant::now() + BUCKET_TIMEOUT;
-        while self.ask_in_turn(&wanted).await && Instant::now() < deadline {
+        let mut is_coming = false;
+        loop {
+            // A connection that ends meanwhile says nothing of the bucket.
+            is_coming = self.ask_in_turn(&wanted).await.unwrap_or(is_coming && !is_offline(&*self.network));
+            if !is_coming || Instant::now() >= deadline {
+                return;
+            }
             sleep(LONGEST_BACKOFF).await;
         }
     }
 
-    /// Whatever one archive lacks is asked of the next. Returns whether to come back for what is left.
-    async fn ask_in_turn(&self, wanted: &Mutex<BTreeMap<usize, Wanted>>) -> bool {
+    /// Whatever one archive lacks is asked of the next. Returns whether to come back for what is left, if any answered.
+    async fn ask_in_turn(&self, wanted: &Mutex<BTreeMap<usize, Wanted>>) -> Option<bool> {
         let bytes = wanted.lock().values().map(|((_, range), _)| range.end - range.start).sum();
         let place = self.throttle.admit(bytes).await;
         wanted.lock().retain(|_, (_, answer)| !answer.is_closed());
         let Some(batch) = wanted.lock().values().next().map(|((object, _), _)| object.batch) else {
-            return false;
+            return Some(false);
         };
         let (archives, count, mut is_coming) =
-            (self.network.sources(Some(&batch)), wanted.lock().len(), false);
+            (self.network.sources(Some(&batch)), wanted.lock().len(), None);
         let ask = |archive| {
             let (wanted, asked_at) = (wanted.lock(), Instant::now());
             let slots = Vec::from_iter(wanted.keys().copied());
@@ -154,17 +164,17 @@ impl Ranges {
             reply.map(move |reply| Some((archive, asked_at, slots, reply?)))
         };
         let judge = |(archive, asked_at, slots, reply): (_, Instant, Vec<usize>, _)| {
-            is_coming |= matches!(reply, Reply::Behind);
+            is_coming = is_coming.max(Some(matches!(reply, Reply::Behind)));
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
             self.window.note_answer(archive, asked_at.elapsed());
             hand_over(&mut wanted.lock(), slots.into_iter().zip(proofs))
         };
         if self.hedger.ask(bytes, archives, ask, judge).await {
             place.note_delivery();
-            return false;
+            return Some(false);
         }
         // An archive that had some ranges at hand has not said whether the others are on their way.
-        is_coming || wanted.lock().len() < count
+        is_coming.map(|is_coming| is_coming || wanted.lock().len() < count)
     }
 }
 

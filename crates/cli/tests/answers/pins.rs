@@ -108,6 +108,28 @@ fn a_pin_keeps_the_rows_that_its_file_had_under_an_earlier_name() -> Result<()> 
 }
 
 #[test]
+fn a_disk_budget_is_kept_and_spares_what_a_pin_needs() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, segments) = (&mesh["analyst-0"], mesh["analyst-0"].data_dir().join("segments"));
+    fs::write(analyst.dir().join("config.toml"), "keep = 'own'\ndisk-budget = '4MB'")?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.start()?;
+    succeed(analyst, &["pin", "gateway-0/"])?;
+    // Nothing here syncs, since that would fetch the pin's batches again.
+    for number in 0..60 {
+        analyst.put(&number.to_string(), &noise_bytes(number, 200_000))?;
+        analyst.wait_for("the save to be replicated", |status| status.objects.unreplicated == 0)?;
+    }
+    wait_until("the budget to be kept", || {
+        let sizes =
+            files_under(&segments).into_iter().filter_map(|segment| Some(segment.metadata().ok()?.len()));
+        Ok(sizes.sum::<u64>() < 5_000_000)
+    })?;
+    assert_eq!(with_no_link(&mesh, analyst, "gateway-0/level"), Some(b"1.42".into()));
+    Ok(())
+}
+
+#[test]
 fn a_flipped_bit_in_any_pages_count_of_rows_loses_nothing_that_is_pinned_past_a_verify() -> Result<()> {
     let mesh = mesh()?;
     let (analyst, files) = (&mesh["analyst-0"], ["a", "b", "c"]);

@@ -113,6 +113,7 @@ impl Reader {
     pub async fn pin(&self, prefix: &str) -> Result<Answer<()>> {
         let pins = &self.parts.pins;
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
+        pins.scope()?;
         let (doubts, missed) = loop {
             let (doubts, fetched) = (self.check(prefix).await?, pins.fetched.load(Relaxed));
             pins.fetch_owed().await?;
@@ -206,8 +207,11 @@ impl Pins {
         Ok(())
     }
 
+    /// What is pinned now. From here on, the store keeps the batches that it needs.
     fn scope(&self) -> Result<Arc<Scope>> {
-        Ok(Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster()))
+        let scope = Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster());
+        self.store.spare(&scope.producers);
+        Ok(scope)
     }
 
     /// Fails whoever waits for that, now or later.

@@ -18,6 +18,7 @@ mod read;
 mod room;
 mod rotten;
 mod scrub;
+mod spared;
 mod spool;
 mod unread;
 
@@ -107,6 +108,7 @@ pub struct Store {
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,
     spools: spool::Spools,
+    spared: spared::Spared,
     /// Large objects that there was no room for, with their sizes.
     unfit: BTreeMap<BatchRef, u64>,
     /// There are few, and they are wanted at every change of the roster.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
 use super::rotten::RottenFiles;
+use super::spared::Spared;
 use super::{Options, Progress, Store, spool};
 use crate::disk::NonBlocking;
 use crate::index::rows::{Condition, Head, Tag};
@@ -67,6 +68,7 @@ impl Store {
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,
             spools: spool::load(&*disk),
+            spared: Spared::load(&*disk),
             owners_disk: disk.clone(),
             queue: NonBlocking::new(disk.clone()),
             is_blocking: true,

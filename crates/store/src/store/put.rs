@@ -71,7 +71,7 @@ impl Store {
         Ok(self.written())
     }
 
-    fn write(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Place> {
+    pub(super) fn write(&mut self, batch: &Batch, bodies: &Bodies) -> Result<Place> {
         let small = if let Bodies::Small(small) = bodies { &small.bytes()[..] } else { &[] };
         let len = (batch.bytes().len() + small.len()) as u64;
         if self.is_full() {

@@ -84,7 +84,8 @@ impl Store {
             if !is_over_budget && spares_limit.is_none_or(|limit| self.stored_bytes() <= limit) {
                 break;
             }
-            self.drop_segment(oldest)?;
+            let Some(segment) = self.next_to_drop()? else { break };
+            self.drop_segment(segment)?;
         }
         Ok(())
     }
