@@ -1,7 +1,7 @@
 """The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
 
 import re
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
@@ -10,6 +10,9 @@ from .program import NotWhole, Program
 
 # Each block costs a process and a round trip to the archives, so blocks are large.
 BLOCK_BYTES = 16 << 20
+
+# For each name and second, the fingerprint of the version that `modified` has dated so.
+_DATED = {}
 
 
 class FileSystem(AbstractFileSystem):
@@ -91,7 +94,13 @@ class FileSystem(AbstractFileSystem):
         return self._type(path) == "directory"
 
     def modified(self, path):
-        return self.info(path)["mtime"]
+        """DuckDB keeps what it has read while this stays in the same second. So a version that shares its second with
+        one that this process has seen is dated later. `info` has the logger's own time."""
+        details = self.info(path)
+        time, fingerprint = details["mtime"], details["fingerprint"]
+        while _DATED.setdefault((details["name"], int(time.timestamp())), fingerprint) != fingerprint:
+            time += timedelta(seconds=1)
+        return time
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, version=None, **options):
         if mode != "rb":
@@ -102,7 +111,8 @@ class FileSystem(AbstractFileSystem):
         return File(self, details, block_size or BLOCK_BYTES, options.get("cache_type", "readahead"))
 
     def _read(self, details, start, end):
-        arguments = ["--version", details["version"], f"--range={start}-{end - 1}", "--", details["name"]]
+        which = ["--version", details["version"], "--fingerprint", details["fingerprint"]]
+        arguments = [*which, f"--range={start}-{end - 1}", "--", details["name"]]
         data = self._program.output("get", *arguments)
         # With `stale`, the program leaves a gap out. Here that would move all the bytes after it.
         if len(data) != end - start:
@@ -115,6 +125,9 @@ class FileSystem(AbstractFileSystem):
 
     def _search(self, pattern, is_wanted, withdirs, detail, since, until):
         period = [f"--{flag}={_moment(when)}" for flag, when in [("since", since), ("until", until)] if when]
+        # A station's name alone would take in every station whose name begins with it, and their doubts.
+        if re.fullmatch(r"[^/*?\[{\\]+", pattern):
+            pattern += "/"
         files = {file["name"]: file for file in self._list("--names", pattern, *period)}
         folders = {name[: slash.start()] for name in files for slash in re.finditer("/", name)} if withdirs else ()
         entries = {name: _folder(name) for name in folders} | files
@@ -137,6 +150,8 @@ class FileSystem(AbstractFileSystem):
             raise
 
     def _folder_called(self, path):
+        if "/" not in path:
+            return [_folder(path)] if self._list("--shallow", _as_folder(path)) else []
         return [entry for entry in self._list("--shallow", path) if entry == _folder(path)]
 
 
@@ -147,14 +162,24 @@ class File(AbstractBufferedFile):
         self.details = details
         super().__init__(filesystem, details["name"], block_size=block_size, cache_type=cache_type, size=details["size"])
 
+    def __reduce__(self):
+        """fsspec's own would open the name afresh in the other process, and so read its latest version."""
+        return _reopen, (self.fs, self.details, self.blocksize, self.cache.name, self.loc)
+
     def _fetch_range(self, start, end):
         end = min(end, self.size)
         return self.fs._read(self.details, start, end) if start < end else b""
 
 
+def _reopen(filesystem, details, block_size, cache_type, place):
+    file = File(filesystem, details, block_size, cache_type)
+    file.seek(place)
+    return file
+
+
 def _file(line):
     mtime = datetime.fromtimestamp(line["time_ns"] / 1e9, timezone.utc)
-    marks = {mark: line[mark] for mark in ["time_doubtful", "latest", "suspect", "retracted"] if mark in line}
+    marks = {mark: line[mark] for mark in ["fingerprint", "time_doubtful", "latest", "suspect", "retracted"] if mark in line}
     return {"name": line["name"], "type": "file", "size": line["size"], "mtime": mtime, "version": line["id"], **marks}
 
 

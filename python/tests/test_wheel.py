@@ -2,7 +2,9 @@
 
 import contextlib
 import csv
+import json
 import os
+import pickle
 import signal
 import socket
 import subprocess
@@ -11,6 +13,7 @@ import sysconfig
 import tempfile
 import time
 import unittest
+import unittest.mock
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -140,6 +143,48 @@ class Reading(unittest.TestCase):
         _, first = self.mesh.versions(name)
         self.assertEqual(self.mesh.cat_file(name, version=first["version"]), b"0123456789")
         self.assertEqual(self.mesh.cat_file(self.put("empty", b"")), b"")
+
+    def test_an_open_file_stays_one_version_when_it_is_pickled(self):
+        with self.mesh.open(self.put("pickled", b"0123456789")) as file:
+            self.assertEqual(file.read(4), b"0123")
+            self.put("pickled", b"abcdefghijkl")
+            self.assertEqual(pickle.loads(pickle.dumps(file)).read(), b"456789")
+
+    def test_an_open_file_fails_once_a_retraction_in_it_is_undone(self):
+        logger, name, ada = self.temporary / "ford-logger", "ford/level.csv", [self.program, "--dir", self.root / "ada"]
+        logger.mkdir()
+        command = [self.program, "--dir", self.enrol("gateway", "ford"), "run", "--watch", logger, "--watch-gather-for", "0s"]
+        self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate)
+        for rows in (1, 2, 3):
+            with open(logger / "level.csv", "ab") as file:
+                file.write(b"%d\n" % rows)
+            self.wait_for_size(name, 2 * rows)
+        parts = [part["id"] for part in map(json.loads, run(*ada, "ls", "--json", name).splitlines()) if part["size"]]
+        run(*ada, "retract", parts[1])
+        self.wait_for_size(name, 4)
+        with self.mesh.open(name, cache_type="none") as file:
+            self.assertEqual(file.read(2), b"1\n")
+            run(*ada, "retract", "--undo", parts[1])
+            self.wait_for_size(name, 6)
+            self.assertRaisesRegex(sys.modules["blindmesh"].Error, "Read it again", file.read)
+
+    def test_duckdb_reads_a_new_version_that_has_the_time_of_the_old(self):
+        import duckdb
+        import pandas
+
+        database, file = duckdb.connect(), self.temporary / "same-time.parquet"
+        database.register_filesystem(self.mesh)
+        for level in (1, 2):
+            pandas.DataFrame({"level": [level]}).to_parquet(file)
+            os.utime(file, (1_700_000_000, 1_700_000_000))
+            run(self.program, "--dir", self.root / "barometer", "put", "--wait", "--name", file.name, file)
+            self.assertEqual(database.sql(f"from read_parquet('blindmesh://barometer/{file.name}')").fetchall(), [(level,)])
+
+    def test_a_station_is_asked_about_without_those_whose_names_begin_with_its_own(self):
+        program = self.mesh._program
+        with unittest.mock.patch.object(program, "lines", wraps=program.lines) as lines:
+            self.assertTrue(self.mesh.isdir("well") and self.mesh.find("well"))
+        self.assertEqual({call.args[-1] for call in lines.call_args_list if "--exact" not in call.args}, {"well/"})
 
     def test_a_file_that_grows_while_it_is_open_ends_where_it_did(self):
         logger, name = self.temporary / "logger", "weir/level.csv"

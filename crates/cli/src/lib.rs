@@ -19,6 +19,7 @@
 
 mod byte_range;
 mod commands;
+mod copies;
 #[cfg(feature = "full")]
 mod demo;
 mod destination;
@@ -26,6 +27,7 @@ mod folder;
 #[cfg(feature = "testing")]
 #[doc(hidden)]
 pub mod fuzz;
+mod glob;
 #[cfg(not(feature = "full"))]
 mod left_out;
 mod local;

@@ -3,12 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubts, Reader, is_time_doubtful};
-use globset::{GlobBuilder, GlobMatcher};
+use blindmesh_node::{Doubt, Doubts, Reader, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
+use crate::glob::Glob;
 use crate::output::count;
 
 const WILDCARDS: [char; 5] = ['*', '?', '[', '{', '\\'];
@@ -28,7 +28,7 @@ pub struct Period {
 pub struct Selection {
     pattern: String,
     /// If the pattern has wildcards.
-    glob: Option<GlobMatcher>,
+    glob: Option<Glob>,
     period: Period,
     wrong_clocks: u64,
 }
@@ -44,7 +44,7 @@ impl Selection {
         if period.since.zip(period.until).is_some_and(|(since, until)| since >= until) {
             return Err(anyhow!("--since must be before --until"));
         }
-        let glob = has_wildcards(pattern).then(|| compile(pattern)).transpose()?;
+        let glob = has_wildcards(pattern).then(|| Glob::new(pattern)).transpose()?;
         Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0 })
     }
 
@@ -68,7 +68,7 @@ impl Selection {
         else {
             return vec![literal_start(&self.pattern).to_owned()];
         };
-        let Some(folders) = compile(first).ok().filter(|_| !first.contains("**")) else {
+        let Some(folders) = Glob::new(first).ok().filter(|_| !first.contains("**")) else {
             return vec![literal_start(first).to_owned()];
         };
         let matching = reader.folders().into_iter().filter(|folder| folders.is_match(folder.as_str()));
@@ -85,8 +85,22 @@ impl Selection {
 
     /// Brings the node up to date with what it selects, and says what an answer may lack.
     pub async fn check(&self, reader: &Reader) -> Result<Doubts> {
-        let doubts = reader.check(literal_start(&self.pattern)).await?;
-        Ok(doubts.under(&self.prefixes(reader)))
+        let mut doubts = reader.check(literal_start(&self.pattern)).await?.under(&self.prefixes(reader));
+        doubts.extend(reader.contests().into_iter().filter(|doubt| self.is_left_short_by(doubt)));
+        Ok(doubts)
+    }
+
+    /// Whether it would take in a contested station, and misses some machine's objects under their longer name.
+    fn is_left_short_by(&self, contest: &Doubt) -> bool {
+        let Doubt::Contested { name, machines } = contest else { return false };
+        let first = self.pattern.split('/').next().unwrap_or_default();
+        if !has_wildcards(first) || !name.starts_with(literal_start(first)) {
+            return false;
+        }
+        // A first step that is no pattern by itself, as in `{a/1,b/2}`, could match anything.
+        Glob::new(first)
+            .ok()
+            .is_none_or(|glob| glob.is_match(name) && !machines.iter().all(|it| glob.is_match(it)))
     }
 
     /// A glob selects the names that it matches, and all in the folders that it matches. A name that itself has
@@ -120,13 +134,6 @@ impl Selection {
 
 pub fn has_wildcards(pattern: &str) -> bool {
     pattern.contains(WILDCARDS)
-}
-
-fn compile(pattern: &str) -> Result<GlobMatcher> {
-    let glob = GlobBuilder::new(pattern).literal_separator(true).backslash_escape(true).build();
-    Ok(glob
-        .map_err(|error| anyhow!("{pattern:?} is not a valid pattern: {}", error.kind()))?
-        .compile_matcher())
 }
 
 fn literal_start(pattern: &str) -> &str {
@@ -170,6 +177,22 @@ mod tests {
             assert!(!selects(pattern, "gauge-7/2027/01/04.csv"), "{pattern}");
         }
         assert!(selects("gauge/a[1]", "gauge/a[1].csv"));
+    }
+
+    #[test]
+    fn a_wildcard_takes_whole_letters_two_stars_cross_folders_and_a_choice_can_be_empty() {
+        for (pattern, name) in [
+            ("g/n?vel.csv", "g/nível.csv"),
+            ("g/n[ií]vel.csv", "g/nível.csv"),
+            ("g/n[!a-z]vel.csv", "g/nível.csv"),
+            ("g/**.dat", "g/2027/01.dat"),
+            ("g/**/top.dat", "g/top.dat"),
+            ("g/rain{,-2}.txt", "g/rain.txt"),
+            ("g/[]-]\\*", "g/-*"),
+        ] {
+            assert!(selects(pattern, name), "{pattern}");
+        }
+        assert!(!selects("g/n??vel.csv", "g/nível.csv") && !selects("g[!a]top", "g/top"));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::catalog::{Key, Object, Snapshot, is_unsent};
 use crate::layout::{Lookup, Parts, each_version};
 use crate::resolve::{Choice, Resolved, Which, resolve};
 use crate::visibility::Visibility;
-use crate::whole::producers_under;
+use crate::whole::{contest_over, producers_under};
 use crate::{Answer, Doubts, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
@@ -108,6 +108,23 @@ impl Reader {
     pub fn folders(&self) -> BTreeSet<StationName> {
         let roster = self.parts.store.roster();
         producers_under(&roster, "").into_iter().map(|producer| roster.station_of(producer).name).collect()
+    }
+
+    /// The doubt about each name that two machines were given.
+    pub fn contests(&self) -> Doubts {
+        let (roster, folders) = (self.parts.store.roster(), self.folders());
+        let names =
+            BTreeSet::from_iter(folders.iter().filter_map(|folder| Some(folder.as_str().split_once('~')?.0)));
+        names.into_iter().filter_map(|name| contest_over(&roster, &format!("{name}/"))).collect()
+    }
+
+    /// Whether any name that starts with `prefix` has a U+FFFD, with which S3 spells the keys that are no names.
+    pub async fn has_escaped_name(&self, prefix: &str) -> Result<bool> {
+        let prefix = prefix.to_owned();
+        self.query(move |snapshot, _| {
+            Ok(snapshot.first_escaped_name(&prefix)?.is_some_and(|name| name.starts_with(&prefix)))
+        })
+        .await
     }
 
     /// The versions of one full name, the latest first, as this node knows them.

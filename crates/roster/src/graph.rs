@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
-use crate::limits::{MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE};
+use crate::limits::{
+    MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_PAIRS_PER_BYTE,
+};
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role, first_release};
 

@@ -79,7 +79,8 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
     let mut is_replaceable = |old| {
         let is_gateway = |grant| view.graph.profile(grant).role == Role::Gateway;
         // One that is not ends the check, so each is looked at once.
-        !replaceable.insert(old) || view.grants_to(old).all(is_gateway) && view.standing(old) == Standing::Removed
+        !replaceable.insert(old)
+            || view.grants_to(old).all(is_gateway) && view.standing(old) == Standing::Removed
     };
     for machine in machines {
         match view.graph.precedent(machine, past) {
@@ -87,7 +88,11 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
             Precedent::Other => return Err(Error::AlreadyMember(machine.name.clone())),
             Precedent::None => {}
         }
-        if machine.replaces.as_deref().is_some_and(|&old| machine.role != Role::Gateway || !is_replaceable(old)) {
+        if machine
+            .replaces
+            .as_deref()
+            .is_some_and(|&old| machine.role != Role::Gateway || !is_replaceable(old))
+        {
             return Err(Error::CannotReplace(machine.name.clone()));
         }
         let replaced = LazyCell::new(|| predecessors(view, machine));

@@ -22,18 +22,20 @@ impl Stations {
         // Thousands may replace one gateway, which may have thousands of admissions.
         let replaced_at = |at: usize| position(entries, *replaced(at)?);
         let involved = (0..entries.len()).filter_map(|at| Some([at, replaced_at(at)?])).flatten();
-        let entitlements: BTreeMap<_, _> =
-            BTreeSet::from_iter(involved).into_iter().map(|at| (at, Entitlement::of(view, &entries[at]))).collect();
+        let entitlements: BTreeMap<_, _> = BTreeSet::from_iter(involved)
+            .into_iter()
+            .map(|at| (at, Entitlement::of(view, &entries[at])))
+            .collect();
         let admitted = |at: usize| (entitlements[&at].first_admission, at);
-        let mut successors: Vec<_> =
-            (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !entitlements[&at].is_void()).collect();
+        let mut successors: Vec<_> = (0..entries.len())
+            .filter(|&at| replaced_at(at).is_some() && !entitlements[&at].is_void())
+            .collect();
         successors.sort_by_key(|&at| admitted(at));
 
         let mut stations = Self::default();
         for at in successors {
             // A thief can make two keys replace each other.
-            let before =
-                replaced_at(at).filter(|&it| admitted(it) < admitted(at));
+            let before = replaced_at(at).filter(|&it| admitted(it) < admitted(at));
             if let Some(first) = before.map(|before| stations.first(before)) {
                 stations.firsts.insert(at, first);
                 stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);

@@ -237,7 +237,9 @@ impl Roster {
         for (index, record) in self.graph().records() {
             for runs in record.deed().runs().iter().filter(|runs| machines.contains(&runs.machine)) {
                 let is_in_force = decisions.heeded.contains(&record.author()) && view.is_authorised(index);
-                let trusted = trusted.entry(runs.machine).or_insert_with(|| decisions.trusted(self.graph(), runs.machine));
+                let trusted = trusted
+                    .entry(runs.machine)
+                    .or_insert_with(|| decisions.trusted(self.graph(), runs.machine));
                 if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(tip).is_ok()) {
                     dated.push((index, runs));
                 }

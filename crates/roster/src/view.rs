@@ -107,14 +107,16 @@ impl<'a> View<'a> {
     /// here: its second key is not authorised, and a removal that knew of an earlier one does not count.
     pub(crate) fn believing_removers(&self) -> Self {
         let mut unbelieved = Vec::new();
-        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin)) {
+        for &admin in self.graph.removals.keys().filter(|&&key| self.grants_to(key).any(|grant| grant.admin))
+        {
             let all = Past::from_iter(self.standing_removals(admin));
             let first = self.standing_removals(admin).filter(|&it| !self.graph.past(it).overlaps(&all));
             unbelieved.extend(first.map(|removal| (removal, admin)));
         }
         let mut view = self.clone();
         loop {
-            let believed = Vec::from_iter(unbelieved.extract_if(.., |(removal, _)| view.is_authorised(*removal)));
+            let believed =
+                Vec::from_iter(unbelieved.extract_if(.., |(removal, _)| view.is_authorised(*removal)));
             if believed.is_empty() {
                 return view;
             }

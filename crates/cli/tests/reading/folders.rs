@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use blindmesh_lab::harness::{Fleet, Node, files_under, wait_until};
@@ -200,5 +200,42 @@ fn a_listing_tells_of_each_hidden_name_and_hides_no_folder_behind_one() -> Resul
     };
     assert_eq!(names(&output.stdout), ["a/", "d"]);
     assert_eq!(names(&output.stderr), ["b/1", "c"]);
+    Ok(())
+}
+
+#[test]
+fn a_name_that_is_also_a_folder_or_is_too_long_for_a_disk_is_copied_under_another_spelling() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, out) = (&fleet["analyst-0"], fleet.root().join("out"));
+    let names = ["data".to_owned(), "data/01.csv".to_owned(), "水".repeat(86) + ".csv"];
+    fleet["gateway-0"].put_many(&["--wait"], names.map(|name| (name, "1.42")), drop)?;
+    let first = analyst.plain_command(["get", "-r", "gateway-0/", "-o"]).arg(&out).output()?;
+    let remarks = String::from_utf8_lossy(&first.stderr).matches("was written as").count();
+    assert!(first.status.success() && remarks == 2 && files_under(&out).len() == 3, "{first:?}");
+    assert_eq!(mirror(analyst, &out)?, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_copy_on_a_disk_with_no_attributes_is_not_known_by_its_size_and_time_alone() -> Result {
+    let fleet = mesh(1, 3, 1)?;
+    let (analyst, out) = (&fleet["analyst-0"], fleet.root().join("out"));
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    fs::create_dir(&out)?;
+    if !Command::new("mount").args(["-t", "ramfs", "ramfs"]).arg(&out).status()?.success() {
+        blindmesh_links::skip_test("a ramfs cannot be mounted");
+        return Ok(());
+    }
+    let runs = || -> Result<_> {
+        let (copy, before) = (out.join("gateway-0/level"), [mirror(analyst, &out)?, mirror(analyst, &out)?]);
+        let other = out.join("other");
+        fs::write(&other, "9.99")?;
+        fs::File::open(&other)?.set_modified(copy.metadata()?.modified()?)?;
+        fs::rename(other, copy)?;
+        Ok((before.map(|files| files.len()), mirror(analyst, &out)?.len()))
+    };
+    let written = runs();
+    Command::new("umount").arg(&out).status()?;
+    assert_eq!(written?, ([1, 0], 1));
     Ok(())
 }

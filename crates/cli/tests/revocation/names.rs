@@ -101,6 +101,10 @@ fn a_name_given_twice_offline_reads_as_neither_machines_until_an_admin_settles_i
     assert_eq!((read.status.code(), &read.stdout[..]), (Some(UNHEALTHY), &b""[..]));
     assert!(String::from_utf8_lossy(&read.stderr).contains(&with_id(&first, "river")), "{read:?}");
 
+    for (pattern, code) in [("rive?/", UNHEALTHY), ("{river,weir}/level", UNHEALTHY), ("riv*/", 0)] {
+        assert_eq!(attempt(admin, &["ls", pattern])?.status.code(), Some(code), "{pattern}");
+    }
+
     admin.json::<Value>(&["keep", &with_id(&first, "river"), "--yes"])?;
     assert_eq!(admin.get("river/level")?, b"the old river");
     assert_eq!(admin.get(with_id(&second, "river") + "/level")?, b"a newcomer");

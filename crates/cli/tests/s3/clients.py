@@ -337,6 +337,21 @@ def odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size():
     assert analyst.get_object(Bucket=BUCKET, Key="analyst-0/copy//")["Body"].read() == b"analyst-0/odd/a//b"
 
 
+def keys_with_tabs_are_listed_in_order_and_any_delimiter_cuts_the_key_itself():
+    analyst, prefix = client("analyst-0"), "analyst-0/"
+    keys = sorted(prefix + key for key in ["a\tz", "a\nz", "a b", "a//b", "a/./c", "d/", "d/e"])
+    for key in keys:
+        analyst.put_object(Bucket=BUCKET, Key=key, Body=b"1")
+    calls = {"list_objects": "Contents", "list_objects_v2": "Contents", "list_object_versions": "Versions"}
+    for (call, field), size, delimiter in itertools.product(calls.items(), [1, 1000], ["", "/", ".", " ", "0", "\t", "//"]):
+        asked = {"Prefix": prefix, "Delimiter": delimiter, "PaginationConfig": {"PageSize": size}}
+        pages = list(analyst.get_paginator(call).paginate(Bucket=BUCKET, **asked))
+        ends = {key: key.find(delimiter, len(prefix)) if delimiter else -1 for key in keys}
+        folders = sorted({key[: end + len(delimiter)] for key, end in ends.items() if end >= 0})
+        assert [it["Key"] for page in pages for it in page.get(field, [])] == [it for it in keys if ends[it] < 0], (call, asked)
+        assert [it["Prefix"] for page in pages for it in page.get("CommonPrefixes", [])] == folders, (call, asked)
+
+
 def no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder():
     gateway, analyst, keys = client("gateway-0"), client("analyst-0"), ["in/../up", "in//tmp/x", "in/./here"]
     for key in keys:

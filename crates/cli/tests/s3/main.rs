@@ -69,6 +69,7 @@ tests! {
     only_an_etag_shows_that_a_file_has_not_changed: 1,
     a_date_shows_that_a_file_has_not_changed_if_its_name_has_had_no_other_version: 1,
     a_request_may_be_dated_by_its_date_header: 1,
+    keys_with_tabs_are_listed_in_order_and_any_delimiter_cuts_the_key_itself: 0,
     no_form_of_signature_outlives_its_date: 0,
     a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted: 1,
     no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,

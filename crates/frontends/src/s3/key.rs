@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `a/`, `a/.` and `a/..` | The same, and a space. One that ends with spaces already gets one more. |
 //! | `a//b`, `a/./b` and `a/../b` | `a/.�/b`, `a/..�/b` and `a/...�/b` |
-//! | A tab or a line's end | A space, and `�09`, `�0A` or `�0D`. These alone sort late: after a space, and not before it. |
+//! | A tab or a line's end | A space, and `�09`, `�0A` or `�0D`. These alone sort late, so a listing that has one is sorted again. |
 
 use blindmesh_node::StationName;
 use s3s::{S3Result, s3_error};

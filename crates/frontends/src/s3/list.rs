@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use blindmesh_node::{Browse, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
+use blindmesh_node::{Browse, Cause, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
@@ -12,6 +12,7 @@ use super::details::Details;
 use super::doubt::{BacklogWait, Warnings};
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
+use super::keyed_page::KeyedPage;
 use super::read::{modified, signed, signed_count};
 
 const MAX_KEYS: i32 = 1000;
@@ -110,7 +111,9 @@ impl Bucket {
             let mut doubts = Doubts::default();
             let file = answer.tell(&mut doubts);
             warnings.warn_of(&doubts);
-            warnings.expect_whole_listing(&doubts.only(|doubt| matches!(doubt, Doubt::Conflict(_))))?;
+            let is_order_unknown =
+                |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause != Cause::BegunAgain);
+            warnings.expect_whole_listing(&doubts.only(is_order_unknown))?;
             if let Some(file) = file {
                 listed.push((file, warnings.refuses_any(&doubts)));
                 continue;
@@ -134,10 +137,30 @@ impl Bucket {
         let (reader, own) = (self.node.reader().map_err(to_s3)?, self.station());
         // As a listing would spell it, which may not be how the client did.
         let prefix = key_of_prefix(&name_of_prefix(prefix), &own);
-        let mut page = reader.browse_knowing(request, known.clone()).await.map_err(to_s3)?.tell(warnings);
-        page.files.retain(|file| key_of(&file.name, &own).starts_with(&prefix));
-        page.folders.retain(|folder| key_of_prefix(folder, &own).starts_with(&prefix));
-        Ok(page)
+        let has_odd_marker =
+            request.after.as_ref().is_some_and(|after| after.contains(char::REPLACEMENT_CHARACTER));
+        let is_plain = request.delimiter.as_deref().is_none_or(|delimiter| delimiter == "/")
+            && !has_odd_marker
+            && !reader.has_escaped_name(&request.prefix).await.map_err(to_s3)?;
+        let browse = |request| reader.browse_knowing(request, known.clone());
+        if is_plain {
+            let mut page = browse(request).await.map_err(to_s3)?.tell(warnings);
+            page.files.retain(|file| key_of(&file.name, &own).starts_with(&prefix));
+            page.folders.retain(|folder| key_of_prefix(folder, &own).starts_with(&prefix));
+            return Ok(page);
+        }
+        // Only a slash is sure to lie in a name where it does in its key, and the order may differ too.
+        let delimiter = request.delimiter.clone().filter(|delimiter| delimiter == "/");
+        let all = Browse { prefix: request.prefix.clone(), delimiter, after: None, limit: usize::MAX };
+        let (mut keyed, mut after) = (KeyedPage::new(&request, &prefix, &own), None);
+        loop {
+            let mut page = browse(Browse { after, ..all.clone() }).await.map_err(to_s3)?.tell(warnings);
+            after = page.next.take();
+            keyed.add(page);
+            if after.is_none() {
+                return Ok(keyed.into_page());
+            }
+        }
     }
 
     pub(super) async fn list_v1(

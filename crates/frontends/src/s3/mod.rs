@@ -17,6 +17,7 @@ mod error;
 pub mod fuzz;
 mod guard;
 mod key;
+mod keyed_page;
 mod list;
 mod multipart;
 mod read;

@@ -36,7 +36,7 @@ impl Bucket {
             Some(Entry::Version(Version { stat, .. })) => {
                 (Some(key_of(&stat.name, &own)), Some(stat.id.to_string()))
             }
-            Some(Entry::Folder(name)) => (Some(key_of(name, &own)), None),
+            Some(Entry::Folder(name)) => (Some(key_of_prefix(name, &own)), None),
             None => (None, None),
         };
         let (mut versions, mut folders) = (Vec::new(), Vec::new());
@@ -88,7 +88,10 @@ impl Bucket {
                 self.browse(request.clone(), prefix, &known, warnings).await?;
             let files = files.into_iter().map(|file| (file.name, Some(file.answer)));
             let mut names = Vec::from_iter(files.chain(folders.into_iter().map(|name| (name, None))));
-            names.sort_by(|a, b| a.0.cmp(&b.0));
+            let own = self.station();
+            names.sort_by_cached_key(|(name, file)| {
+                if file.is_some() { key_of(name, &own) } else { key_of_prefix(name, &own) }
+            });
             for (name, file) in names {
                 if entries.len() >= request.limit {
                     return Ok(entries);

@@ -225,7 +225,7 @@ pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<Machine
 }
 
 /// A wider listing shows each contestant's objects under a name of its own, and so lacks nothing.
-fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
+pub(crate) fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
     let (name, _) = prefix.split_once('/')?;
     let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.to_string()).collect();
     (!machines.is_empty()).then(|| Doubt::Contested { name: name.to_owned(), machines })

@@ -51,7 +51,8 @@ fn gateway(key: &str, name: &str, replaces: Option<MachineId>) -> Profile {
 }
 
 fn removal(names: &[impl AsRef<str>]) -> Deed {
-    let mut targets = Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: Vec::new() }));
+    let mut targets =
+        Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: Vec::new() }));
     targets.sort_by_key(|target| target.machine);
     Deed::Remove { targets }
 }
@@ -74,7 +75,9 @@ fn survives(roster: &Roster, forge: impl FnOnce(&mut Forgery)) -> bool {
     loaded.retracted().for_each(drop);
     assert!(loaded.restates_on("a", "b").member(id("b")).is_none());
     let (count, restating) = (loaded.record_count(), start.elapsed() - merging - loading);
-    println!("{count} records: merged in {merging:.1?}, loaded in {loading:.1?}, restated in {restating:.1?}");
+    println!(
+        "{count} records: merged in {merging:.1?}, loaded in {loading:.1?}, restated in {restating:.1?}"
+    );
     merged.is_full()
 }
 

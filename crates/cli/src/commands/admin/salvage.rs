@@ -126,6 +126,9 @@ impl Rescue<'_> {
             self.is_damaged |= crate::is_lack(&error);
             return Ok(self.bar.suspend(|| output::failed(name, &error))?);
         }
+        if let Some(said) = self.destination.remark_on(name) {
+            self.bar.suspend(|| remark(printable(&said)))?;
+        }
         self.files += 1;
         self.bytes += size;
         if self.json {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::copy;
+use crate::commands::Context;
 use crate::destination::{Change, Destination, Stamp};
 use crate::local::{Client, Failure, Receiver, Sender};
 use crate::output::{self, count, printable, remark, say, say_json, size};
@@ -84,16 +85,16 @@ struct Pass<'a> {
 }
 
 impl Mirror {
-    pub fn run(&self, client: &Client, folder: &Path, json: bool) -> Result<()> {
+    pub fn run(&self, client: &Client, folder: &Path, context: &Context) -> Result<()> {
         let (mut wants, mut replies) = client.converse(self)?;
-        let (mut pass, mut last) = (Pass::new(folder, json), None::<Pass<'_>>);
+        let (mut pass, mut last) = (Pass::new(folder, context), None::<Pass<'_>>);
         while let Some(reply) = replies.next()? {
             match reply {
                 Reply::Page(offers) => pass.answer(offers, &mut wants, last.as_ref())?,
                 Reply::File(heading) => pass.receive(&heading, &mut replies, last.as_ref())?,
                 Reply::Passed => {
                     pass.summarise(last.is_none())?;
-                    last = Some(mem::replace(&mut pass, Pass::new(folder, json)));
+                    last = Some(mem::replace(&mut pass, Pass::new(folder, context)));
                 }
             }
         }
@@ -110,8 +111,9 @@ impl Mirror {
 }
 
 impl<'a> Pass<'a> {
-    fn new(folder: &'a Path, json: bool) -> Self {
-        let (destination, bar) = (Destination::new(folder), ProgressBar::hidden());
+    fn new(folder: &'a Path, context: &Context) -> Self {
+        let (destination, bar, json) =
+            (Destination::mirror(folder, &context.folder), ProgressBar::hidden(), context.json);
         let (written, bytes, unchanged, failed, outdated, is_lack) = Default::default();
         Self { folder, destination, bar, json, written, bytes, unchanged, failed, outdated, is_lack }
     }
@@ -200,6 +202,9 @@ impl<'a> Pass<'a> {
         self.bytes += fetched;
         if self.json {
             say_json(&json!({"name": name, "size": stamp.size, "fetched": fetched, "replaced": replaced}))?;
+        }
+        if let Some(said) = self.destination.remark_on(name) {
+            self.bar.suspend(|| remark(printable(&said)))?;
         }
         let name = printable(name);
         if replaced && *is_watched {

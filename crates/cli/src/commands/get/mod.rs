@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Demand, File, Node, ObjectId, Reader, Target};
+use blindmesh_node::{Demand, File, Node, ObjectId, ReadError, Reader, Target};
 use blindmesh_platform::WholeFile;
 use blindmesh_roster::Role;
 use indicatif::ProgressBar;
@@ -47,6 +47,9 @@ pub struct Args {
     /// This version of the name, and not the latest: see `ls --versions`
     #[arg(long = "version", id = "which", value_name = "ID", conflicts_with_all = ["recursive", "raw"])]
     version: Option<ObjectId>,
+    /// Fail unless the file is still as `ls --json` described it with this fingerprint. Python reads its blocks so
+    #[arg(long, hide = true, requires = "which")]
+    fingerprint: Option<String>,
     /// Write the ciphertext that this node holds, whose BLAKE3 hash is the id
     #[arg(long, conflicts_with = "recursive")]
     raw: bool,
@@ -60,6 +63,7 @@ pub struct Read {
     demand: Demand,
     range: Option<ByteRange>,
     version: Option<ObjectId>,
+    fingerprint: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +99,7 @@ impl Args {
             demand: self.stale.demand(),
             follow: self.follow,
         };
-        mirror.run(&client, output.unwrap_or(Path::new(".")), context.json)
+        mirror.run(&client, output.unwrap_or(Path::new(".")), context)
     }
 
     fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
@@ -105,6 +109,7 @@ impl Args {
             demand: self.stale.demand(),
             range: self.range,
             version: self.version,
+            fingerprint: self.fingerprint.clone(),
         })?;
         let heading = replies.expect()?;
         let Some(path) = path else {
@@ -152,6 +157,9 @@ impl Call for Read {
             |file: &File| self.range.map_or(0..file.stat().size, |range| range.within(file.stat().size));
         let choose = |file: &File| ranges_to_read(&reader, file, wanted(file)).into_iter().next();
         let (file, first) = reader.read(&target, choose).await?.tell(output);
+        if self.fingerprint.is_some_and(|expected| expected != hex::encode(file.stat().fingerprint)) {
+            return Err(ReadError::Changed(self.target).into());
+        }
         let ranges = ranges_to_read(&reader, &file, wanted(&file));
         output.message(&Heading { name: self.target, size: length(&ranges) }).await?;
         let later = ranges.into_iter().skip(1).map(|range| file.read(range));

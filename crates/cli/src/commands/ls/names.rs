@@ -25,6 +25,8 @@ pub struct Line {
     time_doubtful: bool,
     /// What `get --version` takes.
     id: ObjectId,
+    /// It changes whenever the bytes do, as when a part is retracted. `get --fingerprint` takes it.
+    fingerprint: String,
 }
 
 /// A line of `--shallow`.
@@ -99,8 +101,15 @@ pub async fn list_one(reader: &Reader, name: String, output: &mut Output) -> Res
 }
 
 impl Line {
-    fn of(Stat { name, size, time_ns, id, .. }: Stat) -> Self {
-        Self { name, size, time_ns, time_doubtful: is_time_doubtful(time_ns), id }
+    fn of(Stat { name, size, time_ns, id, fingerprint, .. }: Stat) -> Self {
+        Self {
+            name,
+            size,
+            time_ns,
+            time_doubtful: is_time_doubtful(time_ns),
+            id,
+            fingerprint: hex::encode(fingerprint),
+        }
     }
 
     pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {

@@ -19,6 +19,8 @@ pub struct Line {
     name: String,
     /// What `get --version` takes.
     id: ObjectId,
+    /// What `get --fingerprint` takes.
+    fingerprint: String,
     size: u64,
     time_ns: u64,
     /// Whether the clock that gave the time cannot have been right.
@@ -57,10 +59,20 @@ impl Line {
     fn all(versions: Vec<Version>) -> Vec<Self> {
         let times: Vec<_> = versions.iter().map(|version| version.stat.time_ns).collect();
         let line = |(index, Version { stat, latest, suspect, retracted }): (usize, Version)| {
-            let Stat { name, id, size, time_ns, .. } = stat;
+            let Stat { name, id, size, time_ns, fingerprint, .. } = stat;
             let went_back = |&earlier_ns: &u64| time_ns < earlier_ns && !is_time_doubtful(earlier_ns);
             let time_doubtful = is_time_doubtful(time_ns) || times.get(index + 1).is_some_and(went_back);
-            Self { name, id, size, time_ns, time_doubtful, latest, suspect, retracted }
+            Self {
+                name,
+                id,
+                fingerprint: hex::encode(fingerprint),
+                size,
+                time_ns,
+                time_doubtful,
+                latest,
+                suspect,
+                retracted,
+            }
         };
         versions.into_iter().enumerate().map(line).collect()
     }
