@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
@@ -57,6 +57,7 @@ pub(crate) struct Indexer {
     rotten: Mutex<BTreeSet<BatchRef>>,
     writer: Mutex<Option<Writer>>,
     is_damaged: AtomicBool,
+    rebuilds: AtomicU64,
 }
 
 /// Batches in order of arrival, and where the store's arrivals go on after them.
@@ -89,9 +90,9 @@ impl Lookup for Arc<Indexer> {
 
 impl Indexer {
     pub fn new(store: Arc<dyn Store>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
-        let (arrivals, retries, rotten, writer, is_damaged) = Default::default();
+        let (arrivals, retries, rotten, writer, is_damaged, rebuilds) = Default::default();
         let (own, catalog) = (Arc::new(own), Catalog::new(folder));
-        Self { store, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged }
+        Self { store, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -106,6 +107,11 @@ impl Indexer {
 
     pub fn own(&self) -> &Arc<Own> {
         &self.own
+    }
+
+    /// How often the catalog has been thrown away. A rebuild is hurried, and may leave batches sealed that were open.
+    pub fn rebuilds(&self) -> u64 {
+        self.rebuilds.load(SeqCst)
     }
 
     /// Waits until the catalog has every batch that the store has now.
@@ -240,6 +246,7 @@ impl Indexer {
         blocking(move || {
             let mut writer = this.writer.lock();
             *writer = None;
+            this.rebuilds.fetch_add(1, SeqCst);
             this.catalog.discard()?;
             this.is_damaged.store(false, SeqCst);
             Ok::<_, Error>(())

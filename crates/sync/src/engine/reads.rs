@@ -143,9 +143,7 @@ impl Engine {
 
     /// The runs of a producer that an archive itself last told us of, however long ago.
     pub fn claimed(&self, archive: MachineId, producer: MachineId) -> &[Run] {
-        let is_first_hand =
-            self.follower.claims().get(archive).is_some_and(|it| !it.hearsay.contains(&producer));
-        if is_first_hand { self.follower.claims().runs(archive, producer) } else { &[] }
+        self.follower.claims().get(archive).map_or(&[], |holder| holder.first_hand(producer))
     }
 
     /// The last positions of a claimed run whose batches we do not list. `None` if we list it all.
