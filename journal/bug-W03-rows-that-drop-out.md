@@ -11,10 +11,10 @@ old version ends the warning, so S3 does not refuse a logger's one file for good
 Two other designs were weighed, and not built. Reading the old file and the new one joined would give bytes that no file had, would repeat rows after an old card, and would mix two cards' rows, which is promised never to
 happen. A flag in the label would make every laptop that is not yet upgraded refuse the part, so the mark is in the file's random number.
 
-**Test.** `a_row_is_on_the_loggers_card_before_it_is_saved`, `rows_that_a_file_lost_while_the_gateway_was_off_are_warned_of_until_an_admin_ends_that`, and `a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it`.
+**Test.** `a_row_is_on_the_loggers_card_before_it_is_saved`, `rows_that_a_file_lost_while_the_gateway_was_off_are_warned_of_until_an_admin_ends_that`, `a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it` and `power_cuts_that_take_back_a_file_do_not_take_back_its_cursor`.
 Without the fix the row is not on the card, and the read names no other version. `a_file_that_is_begun_again_on_a_wiped_card...` asserted the silence, and now asserts the warning.
 
-**Cost.** One more fsync for each part, on the logger's disk. S3 refuses a file that has lost rows until an admin acts, or the logger replaces it in view. A log that is emptied on purpose while its gateway is off warns too.
+**Cost.** One more fsync for each part, on the logger's disk, and one for each round that saves, so that no power cut takes a cursor back with its file. S3 refuses a file that has lost rows until an admin acts, or the logger replaces it in view. A log that is emptied on purpose while its gateway is off warns too.
 A listing may fetch 1 MiB of two versions to compare them. An unvouched file's number has 40 random bits, and not 64.
 
 **Still open.** A file that is emptied while the gateway watches, or cut to under 4 kB with a newer time, looks just like rotation, and does not warn. Nor do files that are not of rows, or files that were begun again before this change.

@@ -40,7 +40,7 @@ pub enum Habit {
     #[default]
     #[n(0)]
     Unknown,
-    /// It has added whole rows to this file.
+    /// It has added whole rows to this file, or to one that this goes on from or may have been cut from.
     #[n(1)]
     Appends,
     /// It put this file in the place of one to which it had added nothing, as it does with a file of its state.
@@ -99,8 +99,12 @@ impl Cursor {
     }
 
     /// That of the file which replaces it.
-    pub fn next_habit(&self) -> Habit {
-        if self.habit == Habit::Appends { Habit::Unknown } else { Habit::Rewrites }
+    pub fn next_habit(&self, may_be_cut: bool) -> Habit {
+        match self.habit {
+            Habit::Appends if may_be_cut => Habit::Appends,
+            Habit::Appends => Habit::Unknown,
+            Habit::Unknown | Habit::Rewrites => Habit::Rewrites,
+        }
     }
 
     /// Drops what would let a thief check guesses at a short file that is gone.

@@ -1,7 +1,7 @@
 //! How far each file has been saved. Cursors hold only numbers and hashes: no name, no plaintext.
 //!
-//! A cursor moves only after its part is durable, and it does no harm to save bytes twice. So cursors are
-//! seldom synced: each has a sector of one file, which is overwritten in place and wears a card little.
+//! A cursor moves only after its part is durable, and it does no harm to save bytes twice. Each cursor has a
+//! sector of one file, which is overwritten in place and wears a card little.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};

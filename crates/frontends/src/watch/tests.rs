@@ -394,6 +394,29 @@ fn a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it() {
 }
 
 #[test]
+fn power_cuts_that_take_back_a_file_do_not_take_back_its_cursor() {
+    let mut logger = Logger::new();
+    let state = logger.dir.path().join("state");
+    let (cursors, durable) = (state.join("cursors"), state.join("durable"));
+    let (from, to) = (cursors.clone(), durable.clone());
+    let surroundings =
+        Surroundings { sync: Box::new(move |_| fs::copy(&from, &to).map(drop)), ..Surroundings::default() };
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    for row in ["1\n", "2\n"] {
+        logger.append("a.csv", row);
+        logger.round();
+    }
+    fs::copy(durable, cursors).unwrap();
+    for rows in ["1\n3\n", "1\n4\n"] {
+        let file_before = logger.saved.last().unwrap().1.file;
+        fs::write(logger.path("a.csv"), rows).unwrap();
+        logger.restart();
+        logger.round();
+        assert!(logger.is_unvouched("a.csv") && logger.saved.last().unwrap().1.file != file_before);
+    }
+}
+
+#[test]
 fn a_file_of_state_that_is_rewritten_at_each_boot_is_not_taken_for_a_log_that_was_cut() {
     let mut logger = Logger::new();
     for (boot, text) in ["OK\n", "FAILED\n", "OK\n", "ON\n"].into_iter().enumerate() {
@@ -627,7 +650,6 @@ fn a_power_cut_just_after_a_gathering_leaves_no_gap() {
     let surroundings =
         Surroundings { sync: Box::new(move |_| fs::copy(&from, &to).map(drop)), ..Surroundings::default() };
     logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
-    // So many that the cursors are synced after them, and not after the next two.
     let first = rows("first", 5000);
     for (name, text) in [("a.csv", first.as_str()), ("a.csv", "second\n"), ("b.csv", "other\n")] {
         logger.append(name, text);

@@ -24,9 +24,7 @@ use super::{Options, gathering, losses, taken, upgrade};
 /// The most of a file of lines that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
 /// The most files that one scan saves parts of.
-const MAX_PIECES: usize = 16_384;
-/// After a round that saved this much, the cursors are worth an fsync: a power cut would have it sent twice.
-const WORTH_SYNCING_BYTES: u64 = 64 << 10;
+const MAX_PIECES: usize = 2048;
 /// What an alert calls the cursors.
 pub(super) const CURSORS: &str = "the record of what is saved";
 
@@ -54,7 +52,7 @@ pub struct Tracker {
     presence: Presence,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
-    found: BTreeMap<String, Found>,
+    found: BTreeMap<String, Box<Found>>,
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
@@ -134,7 +132,8 @@ impl Tracker {
                 self.trouble.note(name, "it is rewritten each time before it can be read");
             }
         }
-        if saved.iter().map(|(piece, _)| piece.size()).sum::<u64>() >= WORTH_SYNCING_BYTES {
+        // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
+        if saved.iter().any(|(piece, _)| piece.size() > 0) {
             self.cursors.sync_soon();
         }
         self.has_backlog &= !saved.is_empty();
@@ -247,12 +246,12 @@ impl Tracker {
         }
         for (name, stamp) in listing.files {
             let mut found =
-                Found::new(&name, stamp, before.remove(&name).as_ref(), now, self.options.finished_after);
+                Found::new(&name, stamp, before.remove(&name).as_deref(), now, self.options.finished_after);
             // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
             if left_unsaved.contains(&hash_name(&name)) {
                 found.make_overdue();
             }
-            self.found.insert(name, found);
+            self.found.insert(name, Box::new(found));
         }
         let mut scan = Scan {
             folder,
