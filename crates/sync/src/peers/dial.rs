@@ -9,12 +9,15 @@ use blindmesh_seal::MachineId;
 
 use super::{Conn, role_of};
 use crate::cx::Cx;
-use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
+use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT, SENIOR_ADDRESSES};
 use crate::{Action, DialId, Now};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 /// How many of an archive's latest addresses are tried. A thief can sign thousands for its own.
 const ADDRESSES_PER_ARCHIVE: usize = 4;
+/// It can also admit thousands of archives, and each dial takes an open file. So beyond the senior addresses, only this many
+/// dials to members are under way at once, and as many to archives that are out.
+const JUNIOR_DIALS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Dialler {
@@ -154,14 +157,30 @@ impl Dialler {
         }
         slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried, false));
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
+        let mut due = Vec::new();
         for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
-            let redial = self.schedule.entry(archive).or_default();
-            if cx.is_due(redial.at) {
-                // A dial into a partition hangs, so the next one does not wait for it to fail.
-                redial.at = now + if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
-                self.dial(cx, archive, false);
-            }
+            let at = self.schedule.entry(archive).or_default().at;
+            due.extend(cx.is_due(at).then_some((at, archive)));
         }
+        due.sort_unstable();
+        for archive in self.those_with_room(cx, due.into_iter().map(|(_, archive)| archive)) {
+            // A dial into a partition hangs, so the next one does not wait for it to fail.
+            let wait = if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
+            self.schedule.entry(archive).or_default().at = now + wait;
+            self.dial(cx, archive, false);
+        }
+    }
+
+    /// All the seniors among these archives, and the first juniors.
+    fn those_with_room(&self, cx: &Cx, archives: impl Iterator<Item = MachineId>) -> Vec<MachineId> {
+        let is_senior = |id| cx.roster.addresses().iter().take(SENIOR_ADDRESSES).any(|it| it.archive == id);
+        let mut under_way = [0, 0];
+        let mut has_room = |archive| {
+            let count = &mut under_way[usize::from(role_of(cx, archive).is_some())];
+            is_senior(archive) || std::mem::replace(count, *count + 1) < JUNIOR_DIALS
+        };
+        self.dials.values().for_each(|dial| _ = has_room(dial.peer));
+        archives.filter(|&archive| has_room(archive)).collect()
     }
 }
 
@@ -200,5 +219,21 @@ mod tests {
     fn a_gateway_dials_only_when_told_to() {
         let (mut kit, mut dialler) = started(GATEWAYS[0]);
         assert!(dials(&mut kit, &mut dialler).is_empty());
+    }
+
+    #[test]
+    fn a_thousand_archives_that_never_answer_take_few_files_and_each_has_its_turn() {
+        let (mut kit, mut dialler) = (Kit::new(ARCHIVES[0]), Dialler::default());
+        let requests = (0..1_000).map(|number| crate::kit::request(&format!("more-{number}"), Role::Archive));
+        kit.roster.admit(&crate::kit::signer(crate::kit::ADMIN), &Vec::from_iter(requests), false).unwrap();
+        dialler.on_roster_changed(&kit.cx());
+        let mut dialled = std::collections::BTreeSet::new();
+        for _ in 0..20 {
+            let round = Vec::from_iter(dials(&mut kit, &mut dialler).into_iter().map(|(_, peer)| peer));
+            assert!(dialler.dials.len() <= 128 && round.contains(&id(ARCHIVES[1])));
+            dialled.extend(round);
+            kit.advance(2 * DIAL_TIMEOUT);
+        }
+        assert_eq!(dialled.len(), kit.roster.archives().len() - 1);
     }
 }

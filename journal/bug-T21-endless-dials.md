@@ -1,0 +1,13 @@
+# T21: a stolen admin could use up every machine's open files
+
+**How it showed.** By reading, and then in a test: with a thousand made-up archives in the roster, an archive dialled all of them at once.
+
+**Cause.** `peers/dial.rs` dialled every address that was due, and no address ever leaves the roster.
+
+**Fix.** The first 64 addresses are dialled as ever. Of the rest, 64 members and 64 others are dialled at a time, and those that have waited longest go first.
+
+**Test.** `a_thousand_archives_that_never_answer_take_few_files_and_each_has_its_turn`. Without the fix, a thousand dials were under way.
+
+**Cost.** An archive that came after the first 64 addresses waits its turn among a thief's, until those are removed.
+
+**Still open.** Made-up archives that do answer each keep a connection until they are removed. Nothing bounds an admin's generations or machines but the roster's room, and deleted seals stay in a card's free blocks.
