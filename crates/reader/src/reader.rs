@@ -132,7 +132,18 @@ impl Lookup for Reader {
         &self,
         query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
     ) -> Result<R> {
-        self.parts.indexer.query(query).await
+        let (query, Parts { indexer, checker, .. }) = (Arc::new(query), &*self.parts);
+        let run = || {
+            let query = query.clone();
+            indexer.query(move |snapshot, visibility| query(snapshot, visibility))
+        };
+        let found = run().await;
+        if !checker.is_outdated() {
+            return found;
+        }
+        // What the check found does not hold for a catalog that has been rebuilt since.
+        checker.check_rebuilt(self.demand).await?;
+        run().await
     }
 }
 

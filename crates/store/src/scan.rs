@@ -14,7 +14,7 @@ use crate::key_record::{KEYS, KeyRecord};
 use crate::log::{HEADER_BYTES, Log, LogName};
 use crate::log_set::Extent;
 use crate::outbox::{self, entry};
-use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path};
+use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path, open_large};
 pub use crate::store::files::load as file;
 use crate::{Disk, Error, LargeFile, Result};
 
@@ -150,11 +150,15 @@ pub fn capsules<E: From<Error>>(
 /// Reads every intact record of the outbox.
 pub fn unsent(disk: &dyn Disk, mesh: MeshId) -> Result<Unsent> {
     let mut unsent = Unsent::default();
-    for log in logs(disk, outbox::DIR)? {
-        let (log, size) = log?;
-        for record in log.reader(0, size) {
+    let in_use = LogName::list(disk, outbox::DIR)?.into_iter().map(|name| (name, name.path(outbox::DIR)));
+    for (name, path) in outbox::logs_set_aside(disk)?.into_iter().chain(in_use) {
+        let log = match Log::open_at(disk, &path, name) {
+            Err(Error::Missing | Error::Damaged) => continue,
+            log => log?,
+        };
+        for record in log.reader(0, log.file().size()?) {
             let record = record?;
-            let place = |it: entry::Entry| (it.item.id, log.name().path(outbox::DIR), record.end());
+            let place = |it: entry::Entry| (it.item.id, path.clone(), record.end());
             match record.kind {
                 entry::CAPSULE => unsent.capsules.extend(Capsule::parse(mesh, record.payload.clone())),
                 entry::OBJECT => {
@@ -196,10 +200,7 @@ fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry
             .read_at(offset, saturating_usize(batch.body_bytes()))
             .map(FoundBodies::Rotten)
             .map_err(Error::from),
-        Contents::Large => {
-            let item = batch.items().next().ok_or(Error::Missing);
-            item.and_then(|item| LargeFile::open(disk, &path, item.id, item.size)).map(FoundBodies::Large)
-        }
+        Contents::Large => open_large(disk, &batch).map(FoundBodies::Large),
     };
     let bodies = match bodies {
         Err(Error::Missing | Error::Damaged) => FoundBodies::Absent,

@@ -21,6 +21,8 @@ pub enum Violation {
     Replicated(String),
     #[error("saved: {0}")]
     Saved(String),
+    #[error("deleted: {0}")]
+    Deleted(String),
     #[error("converges: {0}")]
     Converges(String),
     #[error("revoked: {0}")]
@@ -52,6 +54,8 @@ pub struct Ledger {
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
     pub torn: BTreeSet<usize>,
     pub has_garbled_bodies: bool,
+    /// A start could read neither copy of its cursor, or neither the end of its log nor a note of that.
+    pub has_started_blind: bool,
     /// A machine whose engine has made a call that a disk could hold up.
     pub waited: Option<usize>,
     pub removed: BTreeSet<MachineId>,
@@ -110,7 +114,7 @@ impl World {
     pub fn check_replicated(
         &mut self,
         batch: BatchRef,
-        ids: Vec<ObjectId>,
+        mut ids: Vec<ObjectId>,
         holders: &[MachineId],
     ) -> Result<(), Violation> {
         let archives = self
@@ -127,12 +131,14 @@ impl World {
             let disk = MemDisk::new();
             disk.restore(&self.machines[archive].disk.snapshot());
             disk.crash(0);
-            if !self.is_on(&disk, batch.id).unwrap_or(false) {
+            let Ok(Some(found)) = self.find_on(&disk, batch.id) else {
                 return Err(Violation::Replicated(format!(
                     "{batch:?} is not durable on {}",
                     self.machines[archive].name
                 )));
-            }
+            };
+            // A batch that was adopted may name more than its publisher could read.
+            ids.extend(found);
         }
         ids.iter().for_each(|id| {
             _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true)
@@ -140,16 +146,20 @@ impl World {
         Ok(())
     }
 
-    fn is_on(&self, disk: &MemDisk, id: BatchId) -> Result<bool, Error> {
-        let (keys, mut is_there) = (scan::keys(disk, self.machines[0].signer.mesh())?, false);
+    /// The batch's objects, if all of it is there.
+    fn find_on(&self, disk: &MemDisk, id: BatchId) -> Result<Option<Vec<ObjectId>>, Error> {
+        let (keys, mut ids) = (scan::keys(disk, self.machines[0].signer.mesh())?, None);
         scan::batches(disk, self.machines[0].signer.mesh(), |found| {
             let has_keys = || openable(&keys).is_superset(&found.batch.capsules().collect());
-            is_there |= found.batch.id() == id
+            let is_there = found.batch.id() == id
                 && matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
                 && has_keys();
+            if is_there {
+                ids = Some(found.batch.items().map(|item| item.id).collect());
+            }
             Ok::<_, Error>(())
         })?;
-        Ok(is_there)
+        Ok(ids)
     }
 
     /// Sees every frame as it leaves. A page must be closed to whoever its publisher knows to be out.
@@ -159,7 +169,7 @@ impl World {
             Frame::decode(bytes.clone()).expect("the engine sends valid frames"),
         );
         if self.verbose
-            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(_)) | Frame::Data(..))
+            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(..)) | Frame::Data(..))
         {
             self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
         }

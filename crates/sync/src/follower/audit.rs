@@ -13,9 +13,10 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
 use blindmesh_store::{Error, Run, Shelf};
+use rangemap::RangeSet;
 
 use super::fetch::Unserved;
-use super::{Claims, Fetcher, HaveList};
+use super::{Claims, Fetcher};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, SILENCE};
@@ -40,6 +41,11 @@ const EMPTY_ANSWERS: u32 = 10;
 const UNANSWERED_FOR: Duration = Duration::from_secs(45);
 /// If we have not asked for that claim again in this long, we have had it from someone.
 const UNSERVED_FOR: Duration = Duration::from_secs(30);
+/// An honest archive takes back a claim that it did not serve, once it finds the rot. One that does so this often,
+/// and never rests for [`UNSERVED_FOR`], is making new claims that are no better.
+const RETRACTIONS: u32 = 10;
+/// Those that come closer together count as one, since one bad sector can take many batches.
+const SAME_RETRACTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Audits {
@@ -60,6 +66,8 @@ struct State {
     passes: u32,
     recheck_at: Option<Now>,
     unserved: Option<UnservedClaim>,
+    /// How many unserved claims it has taken back in a row, and when it last did.
+    retractions: (u32, Now),
 }
 
 /// A position that an archive claims, and keeps not serving.
@@ -217,8 +225,7 @@ impl Audit<'_> {
             matches!(&reply, Some(Reply::Batches(batches)) if batches.first().is_some_and(is_genuine));
         // An honest archive may have found rot meanwhile, and withdrawn the claim.
         if is_shown || self.claims.run_at(self.archive, producer, position).is_none() {
-            self.state.unserved = None;
-            return;
+            return self.end_unserved(cx);
         }
         unserved.deferrals += 1;
         if !matches!(reply, None | Some(Reply::Behind))
@@ -232,7 +239,8 @@ impl Audit<'_> {
 
     fn pass(&mut self, cx: &mut Cx) {
         // It is not restored while it goes on claiming what it would not serve.
-        let still_lies = self.unserved(cx).is_some_and(|unserved| unserved.is_false);
+        let still_lies = self.unserved(cx).is_some_and(|unserved| unserved.is_false)
+            || self.retractions(cx) >= RETRACTIONS;
         self.state.failures = 0;
         self.state.passes = if still_lies { 0 } else { self.state.passes.saturating_add(1) };
         let is_discounted = self.claims.is_discounted(self.archive);
@@ -253,6 +261,24 @@ impl Audit<'_> {
         })
     }
 
+    fn retractions(&self, cx: &Cx) -> u32 {
+        let (count, last) = self.state.retractions;
+        if cx.now < last + UNSERVED_FOR { count } else { 0 }
+    }
+
+    /// Stops following a claim, and counts it if the archive has taken it back.
+    fn end_unserved(&mut self, cx: &mut Cx) {
+        let Some(UnservedClaim { producer, position, .. }) = self.state.unserved.take() else { return };
+        let count = self.retractions(cx);
+        let is_new = count == 0 || cx.now >= self.state.retractions.1 + SAME_RETRACTION;
+        if is_new && self.claims.run_at(self.archive, producer, position).is_none() {
+            self.state.retractions = (count.saturating_add(1), cx.now);
+            if self.retractions(cx) >= RETRACTIONS {
+                self.discount(cx);
+            }
+        }
+    }
+
     /// It was asked for what it claims from a position on, and nothing came of it.
     pub fn on_unserved(&mut self, cx: &mut Cx, Unserved { producer, position, silence, .. }: Unserved) {
         let is_our_doing = !cx.has_room();
@@ -266,7 +292,7 @@ impl Audit<'_> {
         }
         // One claim is followed at a time.
         if self.unserved(cx).is_none() {
-            self.state.unserved = None;
+            self.end_unserved(cx);
         }
         let it = self.state.unserved.get_or_insert(UnservedClaim {
             producer,
@@ -337,23 +363,27 @@ fn batch_in(cx: &Cx, producer: MachineId, run: &Run, position: u64) -> Option<Ba
     found.first().map(|&(batch, _)| batch)
 }
 
-/// Every claimed object is as likely as any other.
+/// Every object of ours that an archive's claims lie on is as likely as any other. Whatever else it claims, or claims
+/// twice, would only be padding in which an audit finds nothing to ask.
 fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(BatchRef, u32)> {
-    let list = claims.list_of(archive)?;
-    let (producer, run, position) = nth_object(list, cx.random_below(list.objects()))?;
-    let batch = batch_in(cx, producer, &run, position)?;
-    Some((batch, (position - batch.first).try_into().ok()?))
-}
-
-/// Where an object is, counting through all the runs of a list.
-fn nth_object(list: &HaveList, mut nth: u64) -> Option<(MachineId, Run, u64)> {
-    for (producer, runs) in list.iter() {
-        for &run in runs {
-            match nth.checked_sub(run.end - run.start) {
-                Some(rest) => nth = rest,
-                None => return Some((producer, run, run.start + nth)),
-            }
+    let mut checkable = BTreeMap::<(MachineId, usize), RangeSet<u64>>::new();
+    for (producer, runs) in claims.list_of(archive)?.iter().filter(|&(producer, _)| cx.is_writer(producer)) {
+        let parts = runs.iter().filter_map(|run| cx.store.cover(Shelf::Listed, producer, run)).flatten();
+        for (ours, positions) in parts.filter(|(_, positions)| !positions.is_empty()) {
+            checkable.entry((producer, ours)).or_default().insert(positions);
         }
+    }
+    let stretches =
+        || checkable.iter().flat_map(|(&of, set)| set.iter().map(move |positions| (of, positions)));
+    let mut nth = cx.random_below(stretches().map(|(_, it)| it.end - it.start).sum());
+    for ((producer, ours), positions) in stretches() {
+        if let Some(rest) = nth.checked_sub(positions.end - positions.start) {
+            nth = rest;
+            continue;
+        }
+        let (run, position) = (cx.store.runs(Shelf::Listed, producer).get(ours)?, positions.start + nth);
+        let batch = batch_in(cx, producer, run, position)?;
+        return Some((batch, (position - batch.first).try_into().ok()?));
     }
     None
 }

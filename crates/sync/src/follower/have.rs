@@ -47,7 +47,7 @@ impl HaveList {
         let old = self.runs.remove(&producer).unwrap_or_default();
         self.total_runs -= old.len();
         self.objects -= u128::from(length(&old));
-        runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
+        runs.retain(is_well_formed);
         // Another archive's list may name any number of producers that it has made up.
         let assured = if self.runs.len() < MAX_MEMBERS { RUNS_ASSURED } else { 0 };
         let room = RUNS_PER_LIST.saturating_sub(self.total_runs);
@@ -90,6 +90,15 @@ impl HaveList {
         }
         blake3::derive_key("blindmesh 1 have-list", &bytes)
     }
+}
+
+pub(super) fn is_well_formed(run: &Run) -> bool {
+    run.start < run.end && run.end <= MAX_POSITION
+}
+
+/// By their positions alone.
+pub(super) fn is_within(run: &Run, other: &Run) -> bool {
+    other.start <= run.start && run.end <= other.end
 }
 
 /// How many positions some runs claim.
