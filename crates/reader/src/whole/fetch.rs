@@ -128,7 +128,7 @@ impl Fetcher {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
             let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1) & &roll.answered);
             // However it ends, what it leaves unlisted is told of.
-            _ = self.fetch_run(roll, producer, &run, &sources).await;
+            _ = self.fetch_run(producer, &run, &sources).await;
             unlisted.extend(self.logs.last_unlisted(producer, &run));
         }
         unlisted.retain(|positions| roll.may_be_replicated(producer, positions.end - 1));

@@ -148,19 +148,20 @@ impl Checker {
         self.rebuilds_checked.load(SeqCst) < self.indexer.rebuilds()
     }
 
-    /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already told of its doubts.
+    /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already
+    /// told of its doubts.
     pub async fn check_rebuilt(&self, demand: Demand) -> Result<()> {
         let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
         let is_offline = is_offline(&*self.network);
         // Those have been warned that anything may be missing.
         let is_warned = demand == Demand::AtOnce || demand == Demand::AtHand && is_offline;
-        let mut sealed = if is_warned { Vec::new() } else { self.sealed(&producers).await? };
-        if !sealed.is_empty() && !is_offline {
-            self.await_keys(&producers).await?;
+        let mut sealed = if is_warned { Doubts::default() } else { self.sealed(&producers).await? };
+        if sealed.any_lack() && !is_offline {
+            self.await_keys(&producers, Demand::Whole).await?;
             sealed = self.sealed(&producers).await?;
         }
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        Demand::Whole.accept(sealed.into_iter().collect()).map(drop)
+        Demand::Whole.accept(sealed).map(drop)
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
