@@ -3,6 +3,7 @@
 use blindmesh_store::{MemDisk, Shelf};
 
 use super::*;
+use crate::wire::Lane;
 
 const READING: usize = 200;
 const FILE: usize = 20_000;
@@ -290,4 +291,35 @@ fn the_next_batch_fills_the_wait_to_hear_where_one_that_was_cut_short_resumes() 
     gateway.welcome(conn);
     assert_eq!(gateway.drain(conn).len(), 30);
     assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
+}
+
+#[test]
+fn of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_first() {
+    let offers = |upload: &Upload| {
+        let offer = |message: &Message| match *message {
+            Message::Offer { contents, offset, lane: Lane::Urgent, .. } => Some((contents, offset)),
+            _ => None,
+        };
+        upload.messages.iter().filter_map(offer).collect::<Vec<_>>()
+    };
+    let mut gateway = Gateway::new();
+    gateway.save_backlog_behind(FILE, 30);
+    let (conn, mut upload) = (gateway.check_in_and_jump(), Upload::default());
+    while offers(&upload).len() < 2 {
+        assert!(gateway.turn(conn, &mut upload));
+    }
+    gateway.hang_up(conn);
+
+    // The first was written whole, but only its start arrived. The second never left.
+    let (first, (conn, nonce)) = (offers(&upload)[0].0, gateway.connect(ARCHIVES[0]));
+    gateway.publisher.on_resume(conn, first, 10_000);
+    gateway.answer(conn, nonce, &ARCHIVES);
+    gateway.welcome(conn);
+    let mut offered = offers(&gateway.upload(conn));
+    upload
+        .batches
+        .iter()
+        .for_each(|batch| gateway.publisher.on_lack(&mut gateway.kit.cx(), conn, batch.id()));
+    offered.extend(offers(&gateway.upload(conn)));
+    assert_eq!(offered[0], (first, 10_000));
 }
