@@ -15,7 +15,7 @@ for gateways of the first release.
 
 **Test.** `a_ticket_spreads_no_generation_that_only_one_laptop_has`, `nor_does_a_couriers_file` and
 `what_a_laptop_saved_under_such_a_generation_travels_with_its_envelopes`: without the fix the other admin never read the objects.
-`an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record` covers the archives.
+`an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record` covers the archives, and was not run without the fix.
 
 **Cost.** A gateway that is admitted or visited from an offline laptop, when the last record is a generation, seals to each analyst until it
 hears from an archive: 1.2 kB more a capsule for each, and a rewrap later. A letter has one more trailing field.
