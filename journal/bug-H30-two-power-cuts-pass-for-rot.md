@@ -6,6 +6,6 @@
 
 **Fix.** The last object before the noted reach marks the place as well.
 
-**Test.** `a_second_power_cut_is_no_rot_though_the_first_took_a_commit_record` counts dozens of losses without the fix.
+**Test.** `a_second_power_cut_is_no_rot_though_the_first_took_a_commit_record` fails without the fix.
 
 **Cost.** None.

@@ -26,8 +26,10 @@ accounted for. The causes were not traced. This design keeps neither kind of sta
 **Test.** `outbox/tests/gate.rs` and `publisher/tests/strays.rs`. With the gate trusting the cursor, or a read error taken for rot, they find the objects gone.
 The simulator checks at each deletion that the object was found on three archives. `--cards` adds read errors that pass and sectors that stay bad. Its planted tests catch `take-errors-for-rot`, and show that
 a cursor that skips objects (`skip-objects`) loses nothing unless the gate is taken out too.
+With the separate cures of L03, L04 and L11 taken out, real gateways lost nothing in the cases that first showed those. After L04 a false `saved_lost` stood until `write-off`. With the gate out as well, all four cases failed.
 
 **Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
 **Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read.
+An analyst that restarts while it has the alert tells of its end only once. If that archive has missed the alert and its clock is behind, the others keep it until the analyst next connects or saves.

@@ -121,8 +121,8 @@ impl Outbox {
         gate.aside.insert(log, Aside::of(verdict));
         gate.changes += 1;
         drop(gate);
-        // Failing this, it keeps its first name, and the next start judges it again.
-        self.disk.link(&log.path(DIR), &path(log)).ok();
+        // Before the cursor is written. Failing this, it keeps its first name, and the next start judges it again.
+        self.link_aside(log).ok();
     }
 
     pub(super) fn link_aside(&self, log: LogName) -> Result<()> {
