@@ -32,4 +32,5 @@ With the separate cures of L03, L04 and L11 taken out, real gateways lost nothin
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
 **Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read.
+So does a replicated large body that was deleted while its log was set aside, if a restart finds no proof in the store. It cannot be told from a body that has vanished, and a false alert is the lesser harm.
 An analyst that restarts while it has the alert tells of its end only once. If that archive has missed the alert and its clock is behind, the others keep it until the analyst next connects or saves.
