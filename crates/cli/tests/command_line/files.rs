@@ -153,7 +153,9 @@ fn names_that_clash_or_would_lead_outside_cost_only_themselves() {
     std::os::unix::fs::symlink(&outside, out.join("gateway-0/link")).unwrap();
 
     let get = run(fleet["analyst-0"].plain_command(["get", "-r", "", "-o", out.to_str().unwrap()]), b"");
-    assert_fails(&get, "2 files could not");
+    assert_fails(&get, "1 file could not");
+    assert_eq!(fs::read_to_string(out.join("gateway-0/a")).unwrap(), "a");
+    assert_eq!(fs::read_to_string(out.join("gateway-0/a~folder/b")).unwrap(), "a/b");
     assert_eq!(fs::read_to_string(out.join("gateway-0/z")).unwrap(), "z");
     assert_eq!(fs::read_dir(&outside).unwrap().count(), 0);
 }
