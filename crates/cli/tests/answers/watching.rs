@@ -124,8 +124,10 @@ fn a_card_inside_the_folder_that_drops_out_is_an_alert_and_the_rest_is_still_sav
 fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Result<()> {
     let station = Station::new()?;
     station.gateway().put("backlog", b"1")?;
+    let folder = station.logger.join("on-the-share");
+    fs::create_dir(&folder)?;
     let Some(share) = HungShare::mount(&station.logger) else { return Ok(()) };
-    station.watch(&[])?;
+    watch(station.gateway(), &folder, &[])?;
     station.wait_to_read("backlog", "1")?;
     assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("does not answer"));
     drop(share);
