@@ -33,6 +33,9 @@ struct Args {
     /// Play thefts in which that gateway publishes too, with large rosters, slow radios and restored cards.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse"])]
     siege: bool,
+    /// Also give producers' cards read errors that pass, and sectors that stay bad.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege"])]
+    cards: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -48,6 +51,8 @@ impl Args {
             blindmesh_sim::run_siege(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
+        } else if self.cards {
+            blindmesh_sim::run_cards(seed, verbose)
         } else {
             blindmesh_sim::run(seed, verbose)
         }

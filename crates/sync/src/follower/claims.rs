@@ -1,13 +1,14 @@
 //! What each archive says that it holds, and whether that counts right now.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 
 use super::HaveList;
+use super::have::{is_well_formed, is_within};
 use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
@@ -28,8 +29,10 @@ pub(crate) struct Claimant {
     pub list: HaveList,
     /// That list as it was at its first heartbeat since we started.
     pub first_list: HaveList,
-    /// The producers whose runs in that list we have only from others.
-    pub hearsay: BTreeSet<MachineId>,
+    /// For each producer to whose runs in `list` others' word has added: those that it told us itself.
+    before_hearsay: BTreeMap<MachineId, Vec<Run>>,
+    /// Its runs as they were when a census could last find all of a producer's among our own.
+    pub placed: HaveList,
     pub is_live: bool,
     live_until: Now,
     /// When its last heartbeat was asked for.
@@ -44,6 +47,11 @@ pub(crate) struct Claimant {
 }
 
 impl Claimant {
+    /// The runs of a producer that it last told us of itself.
+    pub fn first_hand(&self, producer: MachineId) -> &[Run] {
+        self.before_hearsay.get(&producer).map_or(self.list.runs(producer), Vec::as_slice)
+    }
+
     /// Whether its copies count.
     pub fn counts(&self) -> bool {
         self.is_live && !self.is_discounted
@@ -69,7 +77,8 @@ impl Claims {
             entry.insert(Claimant {
                 list: set_aside.map(|(_, list)| list).unwrap_or_default(),
                 first_list: HaveList::default(),
-                hearsay: BTreeSet::new(),
+                before_hearsay: BTreeMap::new(),
+                placed: HaveList::default(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
@@ -109,23 +118,33 @@ impl Claims {
     }
 
     /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
-    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, mut heard: Vec<Run>) {
+    /// Hearsay may be a lie, so it takes no position away, and does not make a list long.
+    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, heard: Vec<Run>) {
         let Some(holder) = self.holders.get_mut(&archive) else { return };
-        let is_within =
-            |run: &Run, others: &[Run]| others.iter().any(|it| it.start <= run.start && run.end <= it.end);
-        let mut runs = holder.list.runs(producer).to_vec();
-        heard.retain(|run| !is_within(run, &runs));
-        if heard.is_empty() {
-            return;
+        let known = holder.list.runs(producer).to_vec();
+        let (mut runs, most) = (known.clone(), known.len().max(STRANDED_RUNS));
+        for run in heard.into_iter().filter(is_well_formed) {
+            if !runs.iter().any(|other| is_within(&run, other)) {
+                runs.retain(|other| !is_within(other, &run));
+                runs.extend((runs.len() < most).then_some(run));
+            }
         }
-        // Hearsay may be a lie, so it does not make a list long.
-        let most = runs.len().max(STRANDED_RUNS);
-        runs.retain(|run| !is_within(run, &heard));
-        runs.extend(heard);
-        runs.sort_unstable_by_key(|run| (run.start, run.end));
-        holder.list.set(producer, runs.split_off(runs.len().saturating_sub(most)));
-        holder.hearsay.insert(producer);
-        self.version += 1;
+        if runs != known {
+            holder.list.set(producer, runs);
+            holder.before_hearsay.entry(producer).or_insert(known);
+            self.version += 1;
+        }
+    }
+
+    /// Remembers each live archive's runs of a producer, if they `are_placed` on our own.
+    pub fn note_placed(&mut self, are_placed: impl Fn(MachineId, &[Run]) -> bool) {
+        for Claimant { list, placed, .. } in self.holders.values_mut().filter(|holder| holder.is_live) {
+            for change in list.changes_since(placed) {
+                if are_placed(change.producer, &change.runs) {
+                    placed.set(change.producer, change.runs);
+                }
+            }
+        }
     }
 
     pub fn runs(&self, archive: MachineId, producer: MachineId) -> &[Run] {
@@ -189,7 +208,7 @@ impl Claims {
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
-            holder.hearsay.clear();
+            holder.before_hearsay.clear();
             if holder.heard_at.is_none() {
                 holder.first_list = holder.list.clone();
             }

@@ -90,7 +90,7 @@ impl Scene {
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
                     match message {
-                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n).unwrap(),
+                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n, None).unwrap(),
                         other => sent.push((peer, other)),
                     }
                 }
@@ -281,7 +281,7 @@ fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
     scene.follower.on_ping(&mut scene.kit.cx(), conn, 7);
     let sent = scene.kit.sent(conn);
     assert!(
-        matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7)] if changes[0].runs == runs(3))
+        matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7, _)] if changes[0].runs == runs(3))
     );
     assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Have { .. })));
 }
@@ -355,6 +355,86 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
         let summary = summary(&mut scene);
         assert_eq!((summary.objects, summary.digest), (known, empty.digest));
     }
+}
+
+/// Lists a batch of one object, and gives the run that ends with it.
+fn list_one(scene: &mut Scene, first: u64) -> Run {
+    let sample = Sample::new(GATEWAYS[0], first, 100);
+    sample.put(&mut scene.kit.store);
+    Run { start: first, end: first + 1, base: None, tip: sample.batch.id() }
+}
+
+fn claim_runs(scene: &mut Scene, peer: usize, producer: MachineId, runs: Vec<Run>) {
+    let changes = vec![ProducerRuns { producer, runs }];
+    scene.follower.on_have(&mut scene.kit.cx(), scene.peers[peer], changes, false, None).unwrap();
+}
+
+#[test]
+fn padding_in_a_have_list_does_not_keep_audits_from_what_is_counted() {
+    let mut scene = Scene::new();
+    scene.kit.config.audit_interval = Duration::from_secs(1);
+    let run = list_one(&mut scene, 0);
+    claim_runs(&mut scene, 0, id(GATEWAYS[0]), vec![run]);
+    claim_runs(&mut scene, 0, id("nobody"), runs(1 << 60));
+    while !scene.follower.claims().is_discounted(id(ARCHIVES[1])) {
+        scene.run_for(STEP);
+        if scene.kit.news().iter().any(|news| matches!(news, News::Ask { .. })) {
+            scene.follower.on_audit_reply(&mut scene.kit.cx(), id(ARCHIVES[1]), Some(Reply::Missing));
+        }
+        assert!(scene.kit.now < Duration::from_secs(600), "it is never audited");
+    }
+}
+
+#[test]
+fn an_archive_that_keeps_moving_a_made_up_claim_is_discounted_and_stays_so() {
+    let mut scene = Scene::new();
+    for turn in 0..60 {
+        claim_runs(&mut scene, 0, id(GATEWAYS[0]), vec![Run { start: 2 * turn, ..runs(2 * turn + 1)[0] }]);
+        for _ in 0..12 {
+            for (peer, message) in scene.run_for(STEP) {
+                let Message::Want(want) = message else { continue };
+                scene.follower.on_served(
+                    &mut scene.kit.cx(),
+                    NOTHING_ARRIVES,
+                    scene.peers[peer],
+                    want.number,
+                );
+            }
+        }
+        let is_discounted = scene.follower.claims().is_discounted(id(ARCHIVES[1]));
+        assert!(if turn < 5 { !is_discounted } else { is_discounted || turn < 15 }, "{turn}");
+    }
+}
+
+#[test]
+fn hearsay_takes_nothing_away_from_what_a_dark_archive_told_us() {
+    let (producer, dark, told) = (id(GATEWAYS[0]), id(ARCHIVES[1]), runs(10));
+    let beyond = (1..=16).map(|n| Run { start: 20 * n, end: 20 * n + 1, ..told[0] }).collect();
+    for heard in [runs(1 << 63), runs(1 << 40), beyond] {
+        let mut scene = Scene::new();
+        scene.claim(0, 10);
+        scene.lose(0);
+        scene.run_for(LIVE_FOR);
+        scene.follower.on_stranded(&mut scene.kit.cx(), dark, vec![ProducerRuns { producer, runs: heard }]);
+        let claims = scene.follower.claims();
+        assert!(claims.run_at(dark, producer, 0).is_some());
+        assert_eq!(claims.get(dark).unwrap().first_hand(producer), told);
+    }
+}
+
+#[test]
+fn a_twin_that_is_yet_to_be_fetched_does_not_put_the_history_behind_it_below_three() {
+    let (mut scene, producer) = (Scene::new(), id(GATEWAYS[0]));
+    let history = list_one(&mut scene, 0);
+    (0..3).for_each(|peer| claim_runs(&mut scene, peer, producer, vec![history]));
+    scene.follower.take_census(&mut scene.kit.cx());
+
+    (0..3).for_each(|peer| scene.claim(peer, 2));
+    scene.follower.take_census(&mut scene.kit.cx());
+    list_one(&mut scene, 1);
+    let (census, is_alarming) = scene.follower.take_census(&mut scene.kit.cx());
+    let below: Vec<_> = census[&producer].below_three().map(|it| (it.positions.start, it.len())).collect();
+    assert_eq!((below, is_alarming), (vec![(1, 1)], false));
 }
 
 #[test]

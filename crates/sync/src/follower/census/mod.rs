@@ -10,6 +10,7 @@ mod summary;
 mod twins;
 mod unlisted;
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,14 +23,17 @@ use rangemap::RangeSet;
 pub(super) use self::alarm::Alarm;
 pub(crate) use self::lost::Lost;
 pub use self::unlisted::Vanished;
+use super::have::is_within;
 use super::need::{Ours, depths, shelf};
-use super::{Claims, producers};
+use super::{Claimant, Claims, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
 
 /// One producer's known objects, in stretches that have the same number of live copies.
 pub(crate) struct Tally {
     pub stretches: Vec<Stretch>,
+    /// Those positions below three at which three live archives claim some batch, which may be a twin of ours.
+    pub contested: RangeSet<u64>,
 }
 
 pub(crate) struct Stretch {
@@ -73,16 +77,29 @@ pub(crate) struct Snapshot<'a> {
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &Claims, lost: &Lost) -> Census {
+pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost) -> Census {
+    let has_tip = |producer, run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
+    claims.note_placed(|producer, runs| runs.iter().all(|run| has_tip(producer, run)));
     let producers = producers(cx.roster);
     let tally = |producer| {
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
         twins::share_out(&mut cx.store.holdings(), producer, &mut listed);
-        let stretches = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
-        (producer, Tally { stretches })
+        let stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
+        (producer, Tally { contested: contested(claims, producer, &stretches), stretches })
     };
     producers.map(tally).collect()
+}
+
+fn contested(claims: &Claims, producer: MachineId, stretches: &[Stretch]) -> RangeSet<u64> {
+    let scarce = stretches.iter().filter(|stretch| stretch.is_listed && stretch.copies < COPIES);
+    let scarce: RangeSet<u64> = scarce.map(|stretch| stretch.positions.clone()).collect();
+    if scarce.is_empty() {
+        return scarce;
+    }
+    let merged = |(_, runs): (_, &[Run])| runs.iter().map(Run::positions).collect::<RangeSet<_>>();
+    let claimed = depths(0..u64::MAX, claims.live_runs(producer).flat_map(merged)).into_iter();
+    &scarce & &claimed.filter(|(_, claimants)| *claimants >= COPIES).map(|(positions, _)| positions).collect()
 }
 
 impl<'a> Snapshot<'a> {
@@ -145,10 +162,37 @@ impl<'a> Snapshot<'a> {
     }
 
     fn covers_by(&self, producer: MachineId, counts: impl Fn(MachineId) -> bool) -> Vec<Vec<Range<u64>>> {
+        let live = self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive));
+        self.covers_of(producer, live.map(|(_, runs)| runs))
+    }
+
+    /// Like [`covers`](Self::covers), but a claim whose tip we have yet to fetch still counts as far as it did before it
+    /// grew. That tip may be a twin of our newest batch, and says nothing against all the history behind them.
+    fn covers_with_history(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
+        let with_history = |holder: &'a Claimant| {
+            let (runs, placed) = (holder.list.runs(producer), holder.placed.runs(producer));
+            if runs == placed {
+                return Cow::Borrowed(runs);
+            }
+            let is_unfetched = |run: &&Run| self.parts_of(producer, run).is_empty();
+            let unfetched: Vec<_> = runs.iter().filter(is_unfetched).collect();
+            let grown = placed.iter().filter(|old| unfetched.iter().any(|run| is_within(old, run)));
+            runs.iter().chain(grown).copied().collect()
+        };
+        let live = self.claims.iter().filter(|(_, holder)| holder.counts());
+        let lists: Vec<_> = live.map(|(_, holder)| with_history(holder)).collect();
+        self.covers_of(producer, lists.iter().map(AsRef::as_ref))
+    }
+
+    fn covers_of<'r>(
+        &self,
+        producer: MachineId,
+        lists: impl Iterator<Item = &'r [Run]>,
+    ) -> Vec<Vec<Range<u64>>> {
         let mut covers = vec![Vec::new(); self.store.runs(Shelf::Listed, producer).len()];
         // Most archives say the same, and a census holds up every connection.
         let mut claimers = BTreeMap::<&[Run], usize>::new();
-        for (_, runs) in self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive)) {
+        for runs in lists {
             *claimers.entry(runs).or_default() += 1;
         }
         for (runs, archives) in claimers {
@@ -162,7 +206,7 @@ impl<'a> Snapshot<'a> {
 
     /// The stretches whose batches we have, each with its run.
     fn listed(&self, producer: MachineId) -> Vec<(Run, Stretch)> {
-        let covers = self.covers(producer);
+        let covers = self.covers_with_history(producer);
         let ours = self.unlost_runs(producer);
         let mut listed = Vec::new();
         for (index, run) in ours {

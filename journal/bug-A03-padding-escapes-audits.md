@@ -1,0 +1,13 @@
+# A03: a padded have-list escaped every audit
+
+**How it showed.** An archive that held nothing went on claiming everything, and added one huge run of a producer that does not exist. It
+counted as a copy for good, and hid that there were only two.
+
+**Cause.** Audits drew evenly from all that it claimed, landed in the padding, and were skipped.
+
+**Fix.** `draw_object` draws from the objects of our own runs on which its claims lie, each once. A claim whose tip we lack cannot be
+sampled, but is asked for, and fails if it is not served.
+
+**Test.** `padding_in_a_have_list_does_not_keep_audits_from_what_is_counted`. Without the fix the archive is not asked once in ten minutes.
+
+**Cost.** An audit looks up each of the archive's runs, as a census does.

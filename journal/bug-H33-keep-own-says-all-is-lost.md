@@ -1,0 +1,14 @@
+# H33: a laptop with `--keep own` said that all was lost
+
+**How it showed.** In a healthy mesh it raised `holders_dark` and `below_three` for good, and gave every object no copies.
+
+**Cause.** It follows no have-list, and took a census all the same.
+
+**Fix.** It takes none. `status` says that it counts no copies, `status --check` fails with `unsure`, and `ls --objects` says so and shows
+`?`.
+
+**Test.** `a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies` found the object below three with the earlier program.
+
+**Cost.** None.
+
+**Still open.** `copies` in `ls --json` is still 0 there, beside the remark, as on a node that is not running.
