@@ -360,8 +360,10 @@ fn a_hostile_archive_cannot_answer_for_those_that_are_dark() {
 #[test]
 fn the_nearest_of_three_archives_does_not_decide_a_read_alone() {
     let fleet = mesh_with_news(3);
-    let (lair, honest) = (Lair::seize(&fleet), [&fleet["archive-1"], &fleet["archive-2"]]);
+    // First, or one might dial the lair, and leave it waiting for a handshake.
+    let honest = [&fleet["archive-1"], &fleet["archive-2"]];
     honest.iter().for_each(|archive| archive.pause());
+    let lair = Lair::seize(&fleet);
     let get = lair.deny_all(&fleet["analyst-0"], "gateway-0/level", || {
         // That is how far away they are.
         thread::sleep(Duration::from_secs(1));
