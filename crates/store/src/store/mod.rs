@@ -103,6 +103,7 @@ pub struct Store {
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
     batches_lost: u64,
+    has_found_again: bool,
     rotten_files: rotten::RottenFiles,
     upkeep_error: Option<Error>,
     /// A reader asks for a batch's objects one after another.

@@ -81,6 +81,7 @@ impl Store {
             progress: Progress::default(),
             rotten_indexes: 0,
             batches_lost: 0,
+            has_found_again: false,
             upkeep_error: None,
             last_read: None,
             unfit: BTreeMap::new(),

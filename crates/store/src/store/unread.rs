@@ -55,25 +55,32 @@ impl Store {
     /// Takes up each stretch that can now be read.
     pub(super) fn read_again(&mut self) -> Result<()> {
         let all: Vec<Unread> = self.ledger.index.values(Tag::Unread.key(&[])).collect::<Result<_>>()?;
-        for unread @ Unread { place, bytes, is_erased } in all {
-            let log = self.key_logs.reopen(place.log).and_then(|log| {
-                log.file().read_at(place.offset, saturating_usize(bytes))?;
-                Ok(log)
-            });
-            let log = match log {
-                Err(Error::Cold) => return Err(Error::Cold),
-                Err(_) => continue,
-                Ok(log) => log,
-            };
-            if is_erased {
-                self.progress.blanks.push((place, saturating_usize(bytes.saturating_sub(HEADER_BYTES))));
-            } else {
-                self.file_records(&log, place.offset..place.offset + bytes)?;
+        // All are asked for before any error is given, so that those that are cold are fetched together.
+        let taken: Vec<_> = all.into_iter().map(|unread| self.take_up(unread)).collect();
+        taken.into_iter().collect()
+    }
+
+    /// Whether records have been found again since this was last asked. Some of them may be due for erasure.
+    pub fn take_found_again(&mut self) -> bool {
+        std::mem::take(&mut self.has_found_again)
+    }
+
+    fn take_up(&mut self, unread @ Unread { place, bytes, is_erased }: Unread) -> Result<()> {
+        let log = self.key_logs.reopen(place.log).and_then(|log| {
+            log.file().read_at(place.offset, saturating_usize(bytes))?;
+            Ok(log)
+        });
+        match log {
+            Err(Error::Cold) => return Err(Error::Cold),
+            Err(_) => return Ok(()),
+            Ok(_) if is_erased => {
+                self.progress.blanks.push((place, saturating_usize(bytes.saturating_sub(HEADER_BYTES))))
             }
-            self.ledger.index.delete(unread.key());
-            self.progress.corrected();
-            self.progress.wrote(0);
+            Ok(log) => self.file_records(&log, place.offset..place.offset + bytes)?,
         }
+        self.ledger.index.delete(unread.key());
+        self.progress.corrected();
+        self.progress.wrote(0);
         Ok(())
     }
 
@@ -87,7 +94,10 @@ impl Store {
             let place = Place { log: log.name(), offset: record.offset };
             let row = KeyRow { place, len: record.payload.len(), kind: Kind::of(&key) };
             match self.ledger.index.get::<KeyRow>(&row.kind.key())? {
-                None => self.file_key(&key, place, row.len)?,
+                None => {
+                    self.has_found_again = true;
+                    self.file_key(&key, place, row.len)?;
+                }
                 Some(other) if other != row => self.blank(row),
                 Some(_) => {}
             }
