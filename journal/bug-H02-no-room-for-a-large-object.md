@@ -19,3 +19,4 @@ no publisher reads that field.
 
 **Still open.** An archive that restarts while it lacks such an object is not caught up, and so judges no station until it has
 room. It does send `disk_full`, and so do the other archives (H25).
+And while no archive has room for a gateway's upload, its later readings wait behind that, with `not_replicating` standing.

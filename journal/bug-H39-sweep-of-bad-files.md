@@ -21,3 +21,5 @@ standing. A large file that cannot have its name stays in `uncommitted`, and is 
 **Still open.** A laptop whose keys cannot be read does not start, and names the file: a spare could outlive the setting of a
 passphrase. An `index.db` with a bad inode is made again in memory at each start, with no alert. Folders with bad inodes were not
 tried. The Python reader does not look in `uncommitted`.
+A bad inode for `outbox/cursor` still stops a start, since no new file can take its name. For the same reason, one for the catalog
+or the pins stops reads, and one for `watch/cursors` stops the watcher, each with its alert, until `fsck` has been run.
