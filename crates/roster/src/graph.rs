@@ -282,7 +282,8 @@ impl Graph {
             Precedent::Same => {}
             Precedent::None => {
                 self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
-                self.record_bytes += PREDECESSOR_BYTES * self.predecessors(machine, past).1;
+                let (predecessors, grants) = self.predecessors(machine, past);
+                self.record_bytes += PREDECESSOR_BYTES * predecessors.len() + grants;
                 self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1));
             }
         }

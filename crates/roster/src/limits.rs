@@ -34,7 +34,7 @@ pub const REMOVAL_PAIRS_PER_BYTE: usize = 2;
 /// Every record weighs a byte more for each so many machines that removals name.
 pub const REMOVAL_CHECKS_PER_BYTE: usize = 8;
 
-/// What a gateway weighs for each admission of those whose station it takes over.
+/// What a gateway weighs for each of those whose station it takes over. Each of their admissions adds a byte.
 pub const PREDECESSOR_BYTES: usize = 16;
 
 /// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.

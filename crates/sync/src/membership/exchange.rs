@@ -4,6 +4,7 @@
 //! does, they first list the records that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use blindmesh_roster::{Record, Role, Roster, Standing};
 use blindmesh_seal::{Heads, MachineId, RecordId};
@@ -20,6 +21,7 @@ use crate::{ConnId, Refusal};
 
 /// Records that are smaller than this in all cross any radio within one call, and need nothing sent ahead.
 const QUICK_BYTES: usize = 32 << 10;
+const PASSING_ON_A_FLOOD: Duration = Duration::from_secs(60);
 const KNOWN_RECORDS: usize = FRAME_BYTES / 64;
 
 #[derive(Default)]
@@ -155,9 +157,14 @@ impl Exchanges {
         self.0.get_mut(&conn).into_iter().for_each(|exchange| exchange.outgoing.send(cx, conn));
     }
 
-    pub fn hold_long_groups(&mut self, cx: &mut Cx, holds: bool) {
+    /// A gateway that needs records must be able to ask for them. So it passes on no junk while it awaits a removal,
+    /// nor ever to a witness. If it is full, it does so only to its own archive, and only if that is soon done.
+    pub fn hold_long_groups(&mut self, cx: &mut Cx, is_awaiting: bool) {
+        let is_full = cx.role == Role::Gateway && cx.roster.is_full();
         for (&conn, exchange) in &mut self.0 {
-            exchange.outgoing.hold_long_groups(holds);
+            let Some(open) = cx.conns.get(conn) else { continue };
+            let is_early = open.is_archive() && cx.now < open.opened_at + PASSING_ON_A_FLOOD;
+            exchange.outgoing.hold_long_groups(is_awaiting || open.is_witness || is_full && !is_early);
             exchange.outgoing.send(cx, conn);
         }
     }

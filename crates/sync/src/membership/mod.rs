@@ -211,7 +211,7 @@ impl Membership {
         self.review_embargo(cx);
         // Peers take it that we have what we passed over while full, and will offer it again only afresh.
         let has_room_again = self.was_full && !cx.roster.is_full();
-        self.was_full = cx.roster.is_full();
+        let was_full = std::mem::replace(&mut self.was_full, cx.roster.is_full());
         for (conn, open) in cx.conns.iter() {
             self.exchanges.share(cx, conn);
             let is_misled = open.has_first_version && !cx.roster.suits_first_release();
@@ -219,7 +219,8 @@ impl Membership {
             // A witness is heard out, or a thief could cut it short by sending us any record.
             if has_changed && !open.is_witness {
                 // If both are members now, the dialler comes straight back, and starts afresh as one.
-                cx.close(conn, true);
+                // A gateway's radio may be in the middle of a flood, which would hold that up.
+                cx.close(conn, cx.role != Role::Gateway || !was_full);
             }
         }
         self.recount_quorum(cx);
@@ -241,7 +242,7 @@ impl Membership {
     pub fn tick(&mut self, cx: &mut Cx) {
         self.pulls.advance(cx);
         // Only here, so that a connection which is about to end begins none.
-        self.exchanges.hold_long_groups(cx, self.spares_the_radio(cx));
+        self.exchanges.hold_long_groups(cx, !self.awaited.is_empty());
         self.storage.save_if_due(cx);
     }
 
@@ -275,13 +276,8 @@ impl Membership {
             cx.tell(News::EmbargoLifted);
         }
         self.embargo = embargo;
-        if self.spares_the_radio(cx) {
+        if !self.awaited.is_empty() {
             self.exchanges.hold_long_groups(cx, true);
         }
-    }
-
-    /// A gateway that needs records must be able to ask for them, so it passes on no junk meanwhile.
-    fn spares_the_radio(&self, cx: &Cx) -> bool {
-        cx.role == Role::Gateway && (!self.awaited.is_empty() || cx.roster.is_full())
     }
 }

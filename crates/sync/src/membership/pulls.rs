@@ -94,10 +94,11 @@ impl Pulls {
         }
     }
 
-    /// Two connections to one archive would carry each record twice. A call on a witness lasts longer.
+    /// Two connections to one archive would carry each record twice. A call on a witness is preferred, and then the oldest.
     fn has_better_conn(&self, cx: &Cx, conn: ConnId) -> bool {
-        cx.conns.get(conn).filter(|open| !open.is_witness).is_some_and(|open| {
-            cx.conns.of_peer(open.peer).any(|(id, other)| other.is_witness && self.by_conn.contains_key(&id))
+        cx.conns.get(conn).is_some_and(|open| {
+            let mut pulling = cx.conns.of_peer(open.peer).filter(|(id, _)| self.by_conn.contains_key(id));
+            pulling.any(|(id, other)| (!other.is_witness, id) < (!open.is_witness, conn))
         })
     }
 

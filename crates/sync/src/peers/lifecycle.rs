@@ -10,7 +10,7 @@ use crate::cx::Cx;
 use crate::limits::{
     CONNS_PER_PEER, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
 };
-use crate::{ConnId, Refusal};
+use crate::{ConnId, Embargo, Refusal};
 
 /// Connections that open this close together, in opposite directions, are two archives dialling at once.
 const CROSSED_DIALS: Duration = Duration::from_secs(2);
@@ -84,8 +84,10 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
 }
 
 /// If it is we who are out, a member may be sending the records that let us back in, over a slow radio.
+/// So may an archive that we take to be out, once it has shown us a restatement.
 fn has_overstayed(cx: &Cx, outsider: &Conn) -> bool {
-    cx.roster.member(outsider.peer).is_none() && cx.now > outsider.opened_at + OUTSIDER_STAY
+    let is_needed = outsider.dialled && cx.embargo == Some(Embargo::Awaited);
+    !is_needed && cx.roster.member(outsider.peer).is_none() && cx.now > outsider.opened_at + OUTSIDER_STAY
 }
 
 #[cfg(test)]
