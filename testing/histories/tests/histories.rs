@@ -66,6 +66,11 @@ fn cursors_from_after_a_gathering_are_not_believed_over_held_rows_that_rot_has_l
     assert_pass(&[5_067_606]);
 }
 
+#[test]
+fn a_renamed_file_that_is_saved_again_after_rot_casts_no_doubt_on_its_new_name() {
+    assert_pass(&[1239, 1484, 1743, 1925]);
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]

@@ -72,6 +72,9 @@ pub struct Cursor {
     /// A hash of its start, once it is so long that nobody could guess that.
     #[n(13)]
     pub head: Option<u64>,
+    /// Whether it began under another name.
+    #[cbor(n(14), default)]
+    pub is_renamed: bool,
 }
 
 /// How the start of a file was saved.
@@ -109,6 +112,7 @@ impl Cursor {
             earlier: Earlier::default(),
             habit: Habit::Unknown,
             head: None,
+            is_renamed: false,
         }
     }
 

@@ -35,6 +35,9 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
 pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     if outbox.lost > cursors.losses() {
         cursors.update_where(|cursor| cursor.unsent_until.is_some(), Cursor::start_over);
+    }
+    // The count falls when what could not be read can be again, and the next loss must still be noticed.
+    if outbox.lost != cursors.losses() {
         cursors.set_losses(outbox.lost)?;
     }
     let is_replicated = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| end <= outbox.released);

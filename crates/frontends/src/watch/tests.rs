@@ -581,6 +581,17 @@ fn rot_in_the_outbox_saves_again_once_the_files_that_had_a_part_there_and_no_oth
 }
 
 #[test]
+fn a_loss_that_follows_a_passing_read_error_is_noticed_too() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    let saved = [0, 1, 0, 1].map(|lost| {
+        logger.outbox.lost = lost;
+        logger.round()
+    });
+    assert_eq!(saved, [2, 2, 0, 2]);
+}
+
+#[test]
 fn rows_that_end_with_a_carriage_return_alone_are_saved_as_they_come() {
     let mut logger = Logger::new();
     logger.append("serial.csv", "1,1\r2,");

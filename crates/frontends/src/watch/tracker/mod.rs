@@ -24,7 +24,7 @@ use super::{Options, gathering, losses, taken, upgrade};
 /// The most of a file of lines that one part takes.
 const MAX_PART_BYTES: u64 = 16 << 20;
 /// The most files that one scan saves parts of.
-const MAX_PIECES: usize = 2048;
+const MAX_PIECES: usize = 16_384;
 /// What an alert calls the cursors.
 pub(super) const CURSORS: &str = "the record of what is saved";
 
@@ -52,7 +52,7 @@ pub struct Tracker {
     presence: Presence,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
-    found: BTreeMap<String, Box<Found>>,
+    found: BTreeMap<String, Found>,
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
@@ -246,12 +246,12 @@ impl Tracker {
         }
         for (name, stamp) in listing.files {
             let mut found =
-                Found::new(&name, stamp, before.remove(&name).as_deref(), now, self.options.finished_after);
+                Found::new(&name, stamp, before.remove(&name).as_ref(), now, self.options.finished_after);
             // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
             if left_unsaved.contains(&hash_name(&name)) {
                 found.make_overdue();
             }
-            self.found.insert(name, Box::new(found));
+            self.found.insert(name, found);
         }
         let mut scan = Scan {
             folder,
