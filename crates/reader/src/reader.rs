@@ -92,7 +92,8 @@ impl Reader {
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
     /// what is pinned has been fetched.
     pub async fn sync(&self) -> Result<()> {
-        let Parts { indexer, checker, pins, .. } = &*self.parts;
+        let Parts { indexer, checker, pins, keys, .. } = &*self.parts;
+        keys.check_rewraps_now().await;
         checker.list_what_is_beyond_reach().await?;
         indexer.catch_up().await?;
         indexer.try_sealed().await?;

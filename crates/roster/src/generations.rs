@@ -92,11 +92,15 @@ impl Roster {
         };
         let Ok(seen) = seen else { return true };
         let then = View::new(self.graph(), &seen);
-        let analysts = self.machines().filter(|it| it.role == Role::Analyst).map(|it| it.id);
         // One that was admitted later was granted every earlier generation.
-        analysts
-            .filter(|id| self.member(*id).is_none() || leaving.contains(id))
+        self.analysts_out(leaving)
             .any(|id| matches!(then.standing(id), Standing::Member | Standing::Stranger))
+    }
+
+    /// The analysts that are out, or are `leaving`.
+    pub fn analysts_out(&self, leaving: &[MachineId]) -> impl Iterator<Item = MachineId> {
+        let analysts = self.machines().filter(|it| it.role == Role::Analyst).map(|it| it.id);
+        analysts.filter(|id| self.member(*id).is_none() || leaving.contains(id))
     }
 
     /// Whom to seal to now: the current generation or, failing that, each analyst.

@@ -80,10 +80,10 @@ impl Encryptor {
 
     /// Appends the last of the ciphertext to `out`, and seals the label.
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
-        let start = out.len();
+        let (start, label) = (out.len(), leaving_no_plaintext(|| label.to_bytes())?);
         if self.resists_cloning && self.chunks == 0 {
-            // Nothing is sealed yet, so two payloads can still be given two keys.
-            self.key = leaving_no_plaintext(|| self.key.for_payload(&self.pending));
+            // Nothing is sealed yet, so two payloads, or two labels, can still be given two keys.
+            self.key = leaving_no_plaintext(|| self.key.for_contents(&self.pending, &label));
         }
         if self.may_be_small && self.chunks == 0 && self.pending.len() <= small::MAX_PAYLOAD_BYTES {
             out.reserve_exact(HEADER_BYTES + self.pending.len());
@@ -99,8 +99,8 @@ impl Encryptor {
         if size > MAX_OBJECT_BYTES {
             return Err(Error::OutOfBounds("object size"));
         }
-        let seal = || LabelCipher::new(&self.key, self.mesh, self.producer, &id).seal(label);
-        let label = leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal)?;
+        let seal = || LabelCipher::new(&self.key, self.mesh, self.producer, &id).seal_bytes(label);
+        let label = leaving_no_trace::<CIPHER_STACK_BYTES, _>(seal);
         Ok(Sealed { key: self.key, item: OwnedItem { id, size, label, label_version: LabelVersion::Two } })
     }
 

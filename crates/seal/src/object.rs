@@ -122,9 +122,14 @@ impl ObjectKey {
         (header, bound)
     }
 
-    /// Another key, which differs with the payload.
-    pub(crate) fn for_payload(&self, payload: &[u8]) -> Self {
-        Self(Place::Locked(LockedSecret::new(blake3::keyed_hash(self.as_bytes(), payload).as_bytes())))
+    /// Another key, which differs with the payload and with the label's plaintext.
+    pub(crate) fn for_contents(&self, payload: &[u8], label: &[u8]) -> Self {
+        // No payload may lead to a secret that a clone derives from this key for another purpose.
+        let mut key = Secret::new(*self.as_bytes()).derive(&[b"contents"]);
+        for input in [payload, label] {
+            key = Secret::new(blake3::keyed_hash(&key.0, input).into());
+        }
+        Self(Place::Locked(LockedSecret::new(&key.0)))
     }
 
     /// The key of the object's label, if that is of version 1.

@@ -225,3 +225,8 @@ pub const DELIVERY_BYTES: u64 = 32 << 20;
 
 /// How many of one producer's batches an archive remembers the time of signing for.
 pub const STAMPS_PER_PRODUCER: usize = 64;
+
+/// How many runs with batches that nothing opens an archive tells a reader of: for each producer, and in all.
+pub const UNKEYED_EACH: usize = 4;
+/// See [`UNKEYED_EACH`].
+pub const UNKEYED_RUNS: usize = 1024;

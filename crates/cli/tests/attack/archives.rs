@@ -76,7 +76,8 @@ impl Lair {
             while let Ok((number, asked)) = line.hear(question) {
                 let runs =
                     asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-                let reply = Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None };
+                let reply =
+                    Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None, unkeyed: None };
                 _ = line.say(Message::Reply { number, reply });
                 then.take().map(|then| scope.spawn(then));
             }
@@ -268,7 +269,7 @@ fn host(line: &mut Intruder, archives: &[Signer], heads: &Heads) -> io::Result<B
         line.hear(|heard| if let Message::Visit { challenge, .. } = heard { challenge } else { None })?;
     let answers = archives.iter().map(|it| answer(it, nonce, heads, None).in_brief(heads)).collect();
     line.say(Message::Answers { answers, is_last: true })?;
-    line.say(Message::Welcome { summary: Summary::default(), has_room: true })?;
+    line.say(Message::Welcome { summary: Summary::default(), has_room: true, needs_mending: None })?;
     let mut listener = wire::Listener::default();
     loop {
         if let Some(batch) = listener.hear(archives[0].mesh(), &line.next_frame()?) {

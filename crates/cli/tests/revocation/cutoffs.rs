@@ -364,6 +364,29 @@ fn an_object_whose_capsule_a_removed_laptop_could_open_proves_nothing() -> Resul
 }
 
 #[test]
+fn nor_is_an_earlier_object_under_such_a_capsule_proved_unless_archives_had_it_in_time() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 2)?;
+    let (admin, prompt, late) = (&mesh["analyst-0"], &mesh["gateway-0"], &mesh["gateway-1"]);
+    publish(prompt, "before")?;
+    late.stop();
+    write(late, "before", 100)?;
+    admin.remove("analyst-1", &[])?;
+    let file = export(&mesh, "analyst-0")?;
+    let mut last = Vec::new();
+    for gateway in [prompt, late] {
+        import(gateway, &file)?;
+        last.push(write(gateway, "after", 100)?.saved.id.to_string());
+        gateway.sync()?;
+    }
+    admin.sync()?;
+
+    admin.remove("gateway-0", &["--trust-through", &last[0]])?;
+    let said = refusal(admin.plain_command(["remove", "gateway-1", "--yes", "--trust-through", &last[1]]));
+    assert!(said.contains("laptop"), "{said}");
+    admin.get("gateway-0/before").map(drop)
+}
+
+#[test]
 fn retracting_a_thiefs_copy_of_an_id_leaves_the_honest_object() -> Result<()> {
     let mesh = Mesh::running(2, 3, 1)?;
     let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));

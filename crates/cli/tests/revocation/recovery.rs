@@ -254,3 +254,22 @@ fn the_phrase_opens_what_a_gateway_mended_after_every_archive_had_lost_it() -> R
         })
         .map(drop)
 }
+
+#[test]
+fn a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_sealed() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    admin.stop();
+    let object = publish(gateway, "level")?;
+    gateway.stop();
+    mesh.of(Role::Archive).try_for_each(|archive| archive.wipe())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    let elsewhere = publish(&mesh["gateway-1"], "level")?;
+    gateway.sync()?;
+
+    let said = refusal(admin.command(["get", "gateway-0/level"]));
+    assert!(said.contains("recover keys"), "{said}");
+    assert_eq!(admin.get("gateway-1/level")?, elsewhere.plaintext);
+    recover(&mesh, admin, &["keys"])?;
+    await_reads(admin, [&object])
+}

@@ -207,8 +207,8 @@ fn spoil_rewrap(mesh: &Mesh) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn two_analysts_who_are_no_admins_get_the_old_seals_erased() -> Result<()> {
+/// Of two analysts who are no admins, the first runs, and has done the rewrap. The second is given, and is shut.
+fn after_a_lone_rewrap() -> Result<(Mesh, Vec<Written>, std::sync::Arc<Node>)> {
     let (mut mesh, history) = with_history(2)?;
     let readers = [mesh.add(Role::Analyst), mesh.add(Role::Analyst)];
     mesh.fleet.admit(&mesh["analyst-0"], &readers, false)?;
@@ -220,8 +220,24 @@ fn two_analysts_who_are_no_admins_get_the_old_seals_erased() -> Result<()> {
         archive
             .wait_for("the rewrap", |status| status.roster.removed == 1 && status.access.to_rewrap == 0)?;
     }
-    readers[1].start()?;
-    readers[1].sync()?;
-    await_erasure(&mesh, readers[1].name())?;
-    await_reads(&readers[1], &history)
+    Ok((mesh, history, readers[1].clone()))
+}
+
+#[test]
+fn two_analysts_who_are_no_admins_get_the_old_seals_erased() -> Result<()> {
+    let (mesh, history, second) = after_a_lone_rewrap()?;
+    second.start()?;
+    second.sync()?;
+    await_erasure(&mesh, second.name())?;
+    await_reads(&second, &history)
+}
+
+#[test]
+fn the_second_laptop_need_only_sync() -> Result<()> {
+    let (mesh, history, second) = after_a_lone_rewrap()?;
+    wait_until("its syncs to get the seals erased", || {
+        second.sync()?;
+        Ok(mesh["archive-0"].status()?.access.to_erase == 0)
+    })?;
+    await_reads(&second, &history)
 }

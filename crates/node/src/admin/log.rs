@@ -83,7 +83,7 @@ enum Ambiguity {
     )]
     Replayed,
     #[error(
-        "a laptop that is removed could open that object's keys, so a thief with both machines could have put forgeries before it"
+        "a laptop that is removed could open the keys of that object, or of earlier ones that two archives do not show that they had by then, so a thief with both machines could have put forgeries before it"
     )]
     Exposed,
     #[error(
@@ -221,17 +221,19 @@ impl Log {
         dots.all(|dot| dot == first).then_some(first)
     }
 
-    /// Checks that no thief can have the seed of an object's capsule, and with it the links that were used before the theft.
+    /// Checks that no thief can have the seeds of these batches' capsules, and with them the links that were used before
+    /// the theft. If one can, the operator is offered the chains that end in the `choices`.
     pub fn check_links_are_secret(
         &self,
-        places: &[Place],
+        batches: &Batches,
+        choices: &Batches,
         is_secret: impl Fn(CapsuleId) -> bool,
     ) -> Result<(), Unclear> {
-        let holders = places.iter().filter_map(|place| self.get(place.batch));
-        if holders.clone().all(|entry| is_secret(entry.capsule)) {
+        let capsules: BTreeSet<_> = batches.iter().filter_map(|&id| Some(self.get(id)?.capsule)).collect();
+        if capsules.into_iter().all(is_secret) {
             return Ok(());
         }
-        Err(self.offering(Ambiguity::Exposed, holders))
+        Err(self.offering(Ambiguity::Exposed, choices.iter().filter_map(|&id| self.get(id))))
     }
 
     /// The one batch that has an object, and ends with it.
@@ -323,8 +325,8 @@ impl Log {
         self.check_no_replay(&early).and(Ok(early))
     }
 
-    /// Checks that enough archives had all these batches in time. Each `stamped` list is one archive's word.
-    pub fn check_witnessed(&self, batches: &Batches, stamped: &[Vec<BatchId>]) -> Result<(), Unclear> {
+    /// Those of these batches that enough archives had in time. Each `stamped` list is one archive's word.
+    pub fn witnessed(&self, batches: &Batches, stamped: &[Vec<BatchId>]) -> Batches {
         let behind = |tips: &Vec<BatchId>| {
             let mut found = Batches::new();
             for &tip in tips {
@@ -335,7 +337,12 @@ impl Log {
         };
         let had: Vec<_> = stamped.iter().map(behind).collect();
         let is_witnessed = |id: &BatchId| had.iter().filter(|had| had.contains(id)).count() >= WITNESSES;
-        let witnessed: Batches = batches.iter().copied().filter(is_witnessed).collect();
+        batches.iter().copied().filter(is_witnessed).collect()
+    }
+
+    /// Checks that they all are.
+    pub fn check_witnessed(&self, batches: &Batches, stamped: &[Vec<BatchId>]) -> Result<(), Unclear> {
+        let witnessed = self.witnessed(batches, stamped);
         if witnessed == *batches {
             return Ok(());
         }
@@ -394,7 +401,7 @@ impl Log {
     }
 
     /// Those of these batches that no other of them follows.
-    fn ends_of(&self, batches: &Batches) -> impl Iterator<Item = &Entry> {
+    pub fn ends_of(&self, batches: &Batches) -> impl Iterator<Item = &Entry> {
         let entries = || batches.iter().filter_map(|&id| self.get(id));
         let followed: Batches = entries().filter_map(|entry| Some(self.prev(entry)?.batch.id)).collect();
         entries().filter(move |entry| !followed.contains(&entry.batch.id))

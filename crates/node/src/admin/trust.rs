@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindmesh_reader::SuspectFiles;
 use blindmesh_roster::{Deeds, Roster, Tip, Trust};
-use blindmesh_seal::{BatchId, MachineId, ObjectId};
+use blindmesh_seal::{BatchId, CapsuleId, MachineId, ObjectId};
 use blindmesh_store::{Run, Shelf};
 use blindmesh_sync::{Query, Reply};
 use futures_util::future::join_all;
@@ -151,19 +151,30 @@ impl Admin {
                 (self.driver.roster().name_of(producer), self.driver.roster().station_of(producer).name);
             return Err(AdminError::NotItsObject { object, name, station }.into());
         }
-        log.check_links_are_secret(&places, |capsule| {
-            // A capsule that cannot be read proves nothing.
-            let capsule = self.store.read_here(|store| store.capsule(&capsule)).ok().flatten();
-            capsule.is_some_and(|it| !self.driver.roster().was_open_to_those_out(&it, leaving))
-        })
-        .map_err(|why| self.unclear(producer, why))?;
+        let holders = places.iter().map(|place| place.batch).collect();
+        let is_secret = |capsule| self.is_secret(capsule, leaving);
+        log.check_links_are_secret(&holders, &holders, is_secret)
+            .map_err(|why| self.unclear(producer, why))?;
         let proved = self.proved_by(producer, &log, &places).await?;
         let unclear = |why: Unclear| self.unclear(producer, why.with_proof(&log, &proved));
         let last = log.batch_ending_at(&places).map_err(unclear)?;
         let line = log.line_to(last, &proved).map_err(unclear)?;
         let wanting = self.reader.get()?.left_out(producer, line.clone()).await?.batches;
         log.check_nothing_earlier(last, &line, &proved, &wanting).map_err(unclear)?;
+        if self.driver.roster().analysts_out(leaving).next().is_some() {
+            // What archives had before that object was saved was there before the theft, whoever can open it.
+            let sure = log.witnessed(&line, &self.stamped_before(producer, last.labels.newest_ns).await);
+            let choices = log.ends_of(&sure).chain(log.ends_of(&line)).map(|it| it.batch.id).collect();
+            log.check_links_are_secret(&(&line - &sure), &choices, is_secret)
+                .map_err(|why| self.unclear(producer, why))?;
+        }
         Ok(log.tips(&line))
+    }
+
+    /// Whether no analyst that is out, or is `leaving`, can open a capsule. One that cannot be read proves nothing.
+    fn is_secret(&self, capsule: CapsuleId, leaving: &[MachineId]) -> bool {
+        let capsule = self.store.read_here(|store| store.capsule(&capsule)).ok().flatten();
+        capsule.is_some_and(|it| !self.driver.roster().was_open_to_those_out(&it, leaving))
     }
 
     /// The batches that the disk which saved the object at these places had saved by then.

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
 use blindmesh_sync::limits::QUERY_CAPSULES;
-use blindmesh_sync::wire::Serial;
+use blindmesh_sync::wire::{RewrapReport, Serial};
 use blindmesh_sync::{Query, Reply, are_enough_to_erase};
-use tokio::time::Instant;
+use futures_util::future::join_all;
+use tokio::time::{Instant, timeout};
 
 use super::KeyDuties;
 use super::TURN;
@@ -19,6 +20,9 @@ use crate::seeds::Effort;
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
 /// that it keeps from the rest.
 const ARCHIVES_CHECKED: usize = 2;
+
+/// The longest that a sync spends on checking.
+const CHECK_IN_A_SYNC: Duration = Duration::from_secs(10);
 
 /// Beyond this many doubts, no more are taken on until some are settled.
 const MAX_DOUBTS: usize = 1 << 16;
@@ -42,12 +46,7 @@ impl KeyDuties {
         let mut archives = BTreeMap::<MachineId, Checked>::new();
         loop {
             let roster = self.next_poll().await;
-            let mut reports = self.store.rewrap_reports();
-            let me = self.signer.id();
-            reports.sort_by_cached_key(|(archive, _)| {
-                *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
-            });
-            for (archive, report) in reports.into_iter().take(ARCHIVES_CHECKED) {
+            for (archive, report) in self.reports_to_check() {
                 let checked = archives.entry(archive).or_default();
                 if report.to_erase == 0 {
                     checked.doubts.clear();
@@ -59,6 +58,38 @@ impl KeyDuties {
                 self.settle_doubts(archive, checked, self.wait(&roster) / 2 + TURN / 2).await;
             }
         }
+    }
+
+    /// For a laptop that runs only to sync, and so is gone before its turn comes. The old seals may be waiting for its word.
+    pub async fn check_rewraps_now(&self) {
+        self.keyring.refresh();
+        let waiting = self.reports_to_check().into_iter().filter(|(_, report)| report.to_erase > 0);
+        let checks = join_all(waiting.map(|(archive, _)| self.check_all_on(archive)));
+        // An archive can give pages without end. What is left is for the next sync.
+        _ = timeout(CHECK_IN_A_SYNC, checks).await;
+    }
+
+    async fn check_all_on(&self, archive: MachineId) {
+        loop {
+            let through = self.checked_in_syncs.lock().get(&archive).copied().unwrap_or_default();
+            let mut checked = Checked { through, ..Checked::default() };
+            self.check_page(archive, &mut checked).await;
+            self.settle_doubts(archive, &mut checked, Duration::ZERO).await;
+            // An archive takes its messages in order, so the last answer also shows that it has our rewraps.
+            if checked.through == through {
+                return;
+            }
+            self.checked_in_syncs.lock().insert(archive, checked.through);
+        }
+    }
+
+    fn reports_to_check(&self) -> Vec<(MachineId, RewrapReport)> {
+        let (mut reports, me) = (self.store.rewrap_reports(), self.signer.id());
+        reports.sort_by_cached_key(|(archive, _)| {
+            *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
+        });
+        reports.truncate(ARCHIVES_CHECKED);
+        reports
     }
 
     async fn check_page(&self, archive: MachineId, checked: &mut Checked) {

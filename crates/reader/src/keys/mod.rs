@@ -8,11 +8,14 @@ mod grant;
 mod keyring;
 mod rewrap;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::Signer;
+use blindmesh_seal::{MachineId, Signer};
+use blindmesh_sync::wire::Serial;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::grant::envelope_for;
@@ -52,6 +55,8 @@ pub(crate) struct KeyDuties {
     keyring: Arc<Keyring>,
     capsules: Arc<Capsules>,
     signer: Signer,
+    /// How far down each archive's rewraps the syncs of this process have got.
+    checked_in_syncs: Mutex<BTreeMap<MachineId, Serial>>,
 }
 
 impl KeyDuties {
@@ -62,7 +67,16 @@ impl KeyDuties {
         capsules: Arc<Capsules>,
         signer: Signer,
     ) -> Self {
-        Self { network: host.clone(), store: host.clone(), hedger, keyring, capsules, signer }
+        let checked_in_syncs = Mutex::default();
+        Self {
+            network: host.clone(),
+            store: host.clone(),
+            hedger,
+            keyring,
+            capsules,
+            signer,
+            checked_in_syncs,
+        }
     }
 
     /// Calls `may_open_more` at each new key or archive.

@@ -401,7 +401,8 @@ impl Display for Absent {
             Absence::Unstored(why) => return write!(f, "missing: this machine is behind, and cannot store more: {why}."),
             Absence::Sealed => {
                 "sealed, and cannot be opened yet. Leave `blindmesh run` going here and on another analyst's laptop, \
-                 which sends the keys. If that does not help, an archive that has them must return."
+                 which sends the keys. If that does not help, an archive that has them must return, or an admin must \
+                 run `blindmesh recover keys`."
             }
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })

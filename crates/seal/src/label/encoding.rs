@@ -21,7 +21,7 @@ const NS_PER_MS: u64 = 1_000_000;
 
 impl Label {
     /// Its plaintext, in the present version.
-    pub(super) fn to_bytes(&self) -> Result<Vec<u8>, Error> {
+    pub(crate) fn to_bytes(&self) -> Result<Vec<u8>, Error> {
         self.validate()?;
         let mut out = Vec::with_capacity(48 + self.name.len());
         put_varint(&mut out, self.flags());

@@ -125,6 +125,11 @@ impl Store {
         batches.map(|batch| batch.map(|batch| batch.first..batch.end())).collect()
     }
 
+    /// The first few of those batches.
+    pub fn unkeyed_batches_of(&self, producer: MachineId, max: usize) -> Result<Vec<BatchRef>> {
+        self.ledger.index.values(Tag::Unkeyed.key(&[producer.as_bytes()])).take(max).collect()
+    }
+
     /// The first few such batches, of any producer.
     pub fn unkeyed_batches(&self, max: usize) -> Result<Vec<BatchRef>> {
         self.ledger.index.values(Tag::Unkeyed.key(&[])).take(max).collect()

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::Side;
 use crate::Engine;
+use crate::cx::Cx;
 use crate::follower::Cost;
 use crate::holder::{Challenge, Known};
 use crate::keys::take_bare_capsule;
@@ -107,7 +108,8 @@ impl Engine {
         if self.side.with_holder(|it| it.greet(cx!(self), holder_view!(self))) {
             let summary = self.snapshot().summary();
             let over_allowance = self.follower.over_allowance(cx!(self));
-            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance));
+            let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
+            self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by));
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::saturating_u32;
+use blindmesh_seal::{MachineId, saturating_u32};
 
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
@@ -120,12 +120,20 @@ impl Holder {
     }
 
     /// A summary takes time in proportion to the producers, so in a crowd one serves all who are waiting.
-    pub fn welcome(&mut self, cx: &mut Cx, summary: Summary, over_allowance: &[blindmesh_seal::MachineId]) {
+    pub fn welcome(
+        &mut self,
+        cx: &mut Cx,
+        summary: Summary,
+        over_allowance: &[MachineId],
+        needs_mending_by: impl Fn(&mut Cx, MachineId) -> bool,
+    ) {
         self.visits.next_welcome =
             cx.now + WELCOME_PER_MACHINE * saturating_u32(cx.roster.machines().count());
         for (conn, visits) in std::mem::take(&mut self.visits.unwelcomed) {
-            let is_over = cx.conns.get(conn).is_some_and(|open| over_allowance.contains(&open.peer));
-            let welcome = Message::Welcome { summary, has_room: cx.has_room() && !is_over };
+            let Some(visitor) = cx.conns.get(conn).map(|open| open.peer) else { continue };
+            let has_room = cx.has_room() && !over_allowance.contains(&visitor);
+            let needs_mending = (has_room && needs_mending_by(cx, visitor)).then_some(true);
+            let welcome = Message::Welcome { summary, has_room, needs_mending };
             (0..visits).for_each(|_| cx.send(conn, &welcome));
         }
     }

@@ -29,7 +29,7 @@ use self::report::PeerKeys;
 use self::retire::Retirement;
 use self::take::check_to_pass_on;
 use self::tree::Tree;
-pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules};
+pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
 
 use crate::cx::Cx;
 use crate::limits::{NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};

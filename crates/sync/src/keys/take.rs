@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note, NoteId, Subject};
+use blindmesh_store::{Run, Shelf};
 use bytes::Bytes;
 
 use super::WRITES;
@@ -13,7 +14,8 @@ use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
 use crate::limits::{
-    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, REWRAPS_PER_CAPSULE,
+    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, REWRAPS_PER_CAPSULE, UNKEYED_EACH,
+    UNKEYED_RUNS,
 };
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -280,6 +282,30 @@ pub(crate) fn unkeyed_capsules(cx: &mut Cx) -> Stored<Reply> {
         capsules.extend(cx.store.batch(&batch)?.capsules());
     }
     Ok(Reply::Due(capsules.into_iter().filter(|id| !cx.store.has_capsule(id)).collect()))
+}
+
+/// The listed runs from where each producer first has a batch that only the recovery key opens here. No archive claims
+/// such a batch, so a reader that was not told would give the version before it.
+pub(crate) fn unkeyed_runs(cx: &mut Cx) -> Vec<(MachineId, Run)> {
+    let mut found = Vec::new();
+    if !cx.store.unkeyed_batches(1).is_ok_and(|batches| !batches.is_empty()) {
+        return found;
+    }
+    for producer in cx.roster.machines().map(|machine| machine.id) {
+        let batches = cx.store.unkeyed_batches_of(producer, UNKEYED_EACH).unwrap_or_default();
+        if let Some(first) = batches.iter().find(|batch| !is_torn(cx, batch)) {
+            let runs = cx.store.runs(Shelf::Listed, producer).iter().filter(|run| run.end > first.first);
+            found.extend(runs.rev().take(UNKEYED_EACH).map(|&run| (producer, run)));
+        }
+    }
+    found.truncate(UNKEYED_RUNS);
+    found
+}
+
+/// A power cut can leave a batch without even its capsule. That was never signed for, and nothing would open it.
+fn is_torn(cx: &mut Cx, batch: &BatchRef) -> bool {
+    let capsule = cx.store.batch(batch).map(|batch| batch.capsule());
+    capsule.is_ok_and(|id| matches!(cx.store.capsule_summary(&id), Ok(None)))
 }
 
 fn warn_unstored(error: blindmesh_store::Error) {

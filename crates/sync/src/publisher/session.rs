@@ -23,6 +23,9 @@ const KNOCK_SLACK: Duration = Duration::from_millis(25);
 const PROBE_SLACK: Duration = Duration::from_millis(100);
 /// An archive may ask for a batch again for want of a capsule, or after a spoilt resume, but not for ever.
 const RESENDS: u8 = 2;
+/// How often a gateway asks whether its archive still needs mending, and how many times, since the archive may lie.
+const MENDING_PAUSE: Duration = Duration::from_secs(4);
+const MENDING_VISITS: u8 = 15;
 
 pub(super) struct Session {
     conn: ConnId,
@@ -43,6 +46,9 @@ pub(super) struct Session {
     /// What the latest welcome said.
     has_room: Option<bool>,
     was_referred: bool,
+    /// Whether the latest welcome asked us to stay and mend the archive, and how many have.
+    is_mending: bool,
+    mending_visits: u8,
 
     /// Bytes of bodies and batches: those that we sent, and those that the archive admits to.
     sent: u64,
@@ -79,6 +85,8 @@ impl Session {
             next_visit: cx.now,
             has_room: None,
             was_referred: false,
+            is_mending: false,
+            mending_visits: 0,
             sent: 0,
             received: 0,
             lead: 0,
@@ -140,6 +148,19 @@ impl Session {
     /// Says which visit this welcomes. `None` if there is none.
     pub fn on_welcome(&mut self, has_room: bool) -> Option<u64> {
         self.visits.pop_front().inspect(|_| self.has_room = Some(has_room))
+    }
+
+    pub fn stay_to_mend(&mut self, cx: &mut Cx, is_needed: bool) {
+        self.is_mending = is_needed && self.mending_visits < MENDING_VISITS;
+        if self.is_mending {
+            self.mending_visits += 1;
+            self.next_visit = self.next_visit.min(cx.now + MENDING_PAUSE);
+            cx.wake_by(self.next_visit);
+        }
+    }
+
+    pub fn is_mending(&self) -> bool {
+        self.is_mending
     }
 
     pub fn is_welcomed(&self) -> bool {

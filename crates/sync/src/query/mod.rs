@@ -234,7 +234,7 @@ fn digest_of(runs: &[ProducerRuns], is_whole: bool, is_indexing: bool) -> [u8; 3
 /// Whether a reply about runs is this archive's own answer to this nonce. Unless we know its roster too, it may
 /// have producers that we did not ask about.
 fn is_signed_by(cx: &Cx, reply: &Reply, archive: MachineId, nonce: Nonce) -> bool {
-    let Reply::Runs { runs, is_whole, is_indexing, signed: Some(answer) } = reply else { return false };
+    let Reply::Runs { runs, is_whole, is_indexing, signed: Some(answer), .. } = reply else { return false };
     (answer.signer, answer.nonce, answer.list)
         == (archive, nonce, Some(digest_of(runs, *is_whole, *is_indexing)))
         && answer.is_signed(cx.roster.mesh())

@@ -185,3 +185,14 @@ fn two_clones_that_go_on_with_one_object_share_no_key_stream() {
         assert!(given_away < after / 10, "{given_away} of {after} bytes");
     }
 }
+
+#[test]
+fn nor_do_the_labels_of_clones_that_save_one_short_payload() {
+    let [one, other] = ["a", "b"].map(|letter| {
+        let mut encryptor = Encryptor::new(MESH, PRODUCER, &mut SeededEntropy::new([1; 32]));
+        encryptor.update(b"1.42", &mut Vec::new());
+        encryptor.finish(&Label::new(letter.repeat(100), 0), &mut Vec::new()).unwrap().item.label
+    });
+    let given_away = one.iter().zip(&other).filter(|&(one, other)| one ^ other == b'a' ^ b'b').count();
+    assert!(given_away < 10, "{given_away} of 100 bytes");
+}

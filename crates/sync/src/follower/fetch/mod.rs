@@ -163,8 +163,16 @@ impl Fetcher {
     /// A publisher has said what it could send again.
     pub fn on_offer(&mut self, cx: &mut Cx, claims: &Claims, conn: ConnId, runs: Vec<Run>) {
         let Some(open) = cx.conns.get(conn) else { return };
-        self.offers.insert(conn, (runs, cx.now));
+        // One that visits often must not keep putting off the time at which it is asked.
+        if self.offers.get(&conn).is_none_or(|(offered, _)| *offered != runs) {
+            self.offers.insert(conn, (runs, cx.now));
+        }
         self.consider_offer(cx, claims, open.peer);
+    }
+
+    pub fn needs_mending_by(&self, cx: &mut Cx, claims: &Claims, producer: MachineId) -> bool {
+        self.pending.get(&producer).is_some_and(|pending| pending.fruitless.is_empty())
+            && self.offer_of(cx, claims, producer).is_some()
     }
 
     fn consider_offer(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
