@@ -21,7 +21,8 @@ The other ways in which the outbox loses bytes have these proofs:
 | A capsule is blanked in a log that is set aside | Everything under it was read, and nothing there is left to send. |
 
 An earlier design renamed large bodies too, and counted unread objects as lost, to call that off later. In 2 of 20 runs with kills it left a false alert, or bodies that no log
-accounted for. The causes were not traced. This design keeps neither kind of state: the alert is worked out from the files, and a body goes with its log.
+accounted for. The causes were not traced. This design keeps neither kind of state: the alert is worked out from the files, and a body goes with its log. One of its own first twenty runs still left a false alert.
+The simulator then showed how that can come: a body is deleted with proof while its log is set aside, a restart loses the proof, and the body passes for one that has vanished. Such a body now leaves an empty file.
 
 **Test.** `outbox/tests/gate.rs` and `publisher/tests/strays.rs`. With the gate trusting the cursor, or a read error taken for rot, they find the objects gone.
 The simulator checks at each deletion that the object was found on three archives. `--cards` adds read errors that pass and sectors that stay bad. Its planted tests catch `take-errors-for-rot`, and show that
@@ -32,5 +33,4 @@ With the separate cures of L03, L04 and L11 taken out, real gateways lost nothin
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
 **Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read.
-So does a replicated large body that was deleted while its log was set aside, if a restart finds no proof in the store. It cannot be told from a body that has vanished, and a false alert is the lesser harm.
 An analyst that restarts while it has the alert tells of its end only once. If that archive has missed the alert and its clock is behind, the others keep it until the analyst next connects or saves.

@@ -53,7 +53,7 @@ fn a_read_error_that_is_taken_for_rot_is_caught() {
 fn a_cursor_that_slips_loses_nothing_unless_the_gate_trusts_it() {
     assert_caught("skip-objects,trust-the-cursor", "deleted");
     let summary = first_violation("skip-objects", &["--seeds=40"]);
-    assert!(summary.ends_with(": 0 failed\n"), "{summary}");
+    assert!(summary.trim_end().ends_with(": 0 failed"), "{summary}");
 }
 
 #[test]

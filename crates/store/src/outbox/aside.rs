@@ -141,6 +141,8 @@ impl Outbox {
     }
 
     fn review_log(&self, log: LogName, cursor: &mut CursorFile, gives_up: bool) -> Result<()> {
+        // Failing this, the worst is a false alert.
+        self.mark_deleted_bodies(log).ok();
         let mut verdict = self.judge(log, self.passed_in(log), true);
         let mut lost = &verdict.rotten_records | &verdict.rotten_parts;
         let given_up = {

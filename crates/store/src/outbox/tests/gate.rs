@@ -323,3 +323,20 @@ fn a_bad_sector_at_the_end_of_a_log_refuses_one_save_at_most() {
     let ids = producer.save(&[10]).or_else(|_| producer.save(&[10])).unwrap();
     assert_eq!(producer.ids().last(), ids.last());
 }
+
+#[test]
+fn a_body_that_was_deleted_with_proof_does_not_pass_for_rot_once_that_proof_is_gone() {
+    let mut producer = Producer::new();
+    let start = producer.outbox.end();
+    producer.save(&[LARGE, LARGE]).unwrap();
+    let ids = producer.save_over_a_bad_sector();
+    producer.release(start + 1).unwrap();
+    producer.release(producer.outbox.end()).unwrap();
+    producer.outbox.review();
+
+    producer.landed.lock().clear();
+    producer.disk.mend_reads();
+    let producer = producer.restart(1);
+    assert_eq!(Vec::from_iter(producer.send_strays().into_values()), ids);
+    assert_eq!((producer.files(), producer.outbox.lost()), (vec![], 0));
+}
