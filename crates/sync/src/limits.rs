@@ -230,3 +230,6 @@ pub const STAMPS_PER_PRODUCER: usize = 64;
 pub const UNKEYED_EACH: usize = 4;
 /// See [`UNKEYED_EACH`].
 pub const UNKEYED_RUNS: usize = 1024;
+
+/// How many envelopes a gateway keeps, for archives that lack them.
+pub const RELAYED_ENVELOPES: usize = 64;

@@ -6,7 +6,7 @@ use blindmesh_lab::harness::{Node, Result, Role};
 use blindmesh_links::Link;
 use blindmesh_node::Folder;
 use blindmesh_seal::{
-    Batch, BatchId, Chain, Draft, Label, LabelCipher, LabelVersion, ObjectId, ObjectKey, OsEntropy,
+    Audience, Batch, BatchId, Chain, Draft, Label, LabelCipher, LabelVersion, ObjectId, ObjectKey, OsEntropy,
     OwnedItem, Readers, Signer,
 };
 use blindmesh_sync::courier::{Entry, Found, Parcel, Scanner};
@@ -75,7 +75,11 @@ impl<'a> Desk<'a> {
         if let Readers::Generation(_, key) = &mut audience.readers {
             key.clone_from(&audience.recovery);
         }
-        let chain = Chain::start(self.signer.mesh(), self.signer.id(), &audience, &mut OsEntropy);
+        self.sealed_to(&audience, unsent)
+    }
+
+    fn sealed_to(&self, audience: &Audience, unsent: &Unsent) -> Unsent {
+        let chain = Chain::start(self.signer.mesh(), self.signer.id(), audience, &mut OsEntropy);
         let draft = Draft { capsule: chain.capsule().id(), ..unsent.draft() };
         let mut sealed = unsent.with(draft.sign(&self.signer, None, None));
         sealed.parcel.capsules = vec![chain.capsule().to_bytes().to_vec().into()];
@@ -420,6 +424,27 @@ fn a_removed_gateways_garbage_capsule_does_not_keep_the_rewrap_from_ending() -> 
         }
     }
     admin.ls().map(drop)
+}
+
+#[test]
+fn nor_does_one_that_is_sealed_only_to_a_removed_laptop() -> Result<()> {
+    let mesh = Mesh::enrolled(2, 3, 2)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.add_flags(["--retire-after", "0s"]));
+    mesh.start_all()?;
+    let (admin, desk, roster) = (&mesh["analyst-0"], Desk::new(&mesh), roster_of(&mesh["gateway-0"]));
+    mesh["analyst-1"].stop();
+    let stolen = roster.member(roster.identify("analyst-1").unwrap()).unwrap();
+    let readers = Readers::Direct([(stolen.id, stolen.sealing_key.clone().unwrap())].into());
+    desk.publish(&[
+        &desk.sealed_to(&Audience { readers, ..roster.audience() }, &desk.save("level", b"forged")?)
+    ])?;
+    admin.remove("gateway-0", &["analyst-1", "--trust-nothing"])?;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("the rewrap to end", |it| {
+            (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (2, 0, 0)
+        })?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_lab::harness::{Result, Role};
+use blindmesh_lab::harness::{Result, Role, wait_until};
 use blindmesh_links::Link;
 
 use crate::mesh::*;
@@ -47,6 +47,25 @@ fn what_a_laptop_saved_under_such_a_generation_travels_with_its_envelopes() -> R
     mesh.destroy("analyst-0")?;
     assert_eq!(import(&mesh["archive-0"], &file)?["delivered"], 1);
     await_reads(&mesh["analyst-1"], [&notes])
+}
+
+#[test]
+fn a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generation() -> Result<()> {
+    let mesh = Mesh::running(2, 4, 2)?;
+    let (gateway, first) = (&mesh["gateway-0"], &mesh["archive-0"]);
+    let others = ["archive-1", "archive-2", "archive-3"].map(|name| &mesh[name]);
+    [gateway, &mesh["gateway-1"], &mesh["analyst-1"]].into_iter().chain(others).for_each(|node| node.stop());
+    mesh["analyst-0"].remove("gateway-1", &[OFFLINE])?;
+    mesh.await_roster_of("analyst-0", "archive-0")?;
+    gateway.start()?;
+    mesh.await_roster_of("analyst-0", "gateway-0")?;
+    wait_until("the envelopes", || Ok(gateway.dir().join("data/files/envelopes").exists()))?;
+    gateway.stop();
+    ["analyst-0", first.name()].into_iter().try_for_each(|name| mesh.destroy(name))?;
+
+    others.into_iter().try_for_each(|archive| archive.start())?;
+    gateway.start()?;
+    await_reads(&mesh["analyst-1"], [&publish(gateway, "after")?])
 }
 
 #[test]

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use blindmesh_roster::Standing;
 use blindmesh_seal::{BatchRef, Capsule, CapsuleId, GenerationId, MachineId, Note, Target};
 use blindmesh_store::Cursor;
 use blindmesh_sync::limits::{QUERY_CAPSULES, QUERY_DUE_CAPSULES};
@@ -253,7 +254,10 @@ impl KeyDuties {
     /// rewrapped, and would be due for ever.
     fn is_a_thiefs_garbage(&self, capsule: &Capsule) -> bool {
         let roster = self.store.roster();
-        let is_analyst = |&id: &MachineId| roster.machine(id).is_some_and(|it| it.sealing_key.is_some());
+        let is_analyst = |&id: &MachineId| {
+            roster.machine(id).is_some_and(|it| it.sealing_key.is_some())
+                && roster.standing(id) != Standing::Removed
+        };
         let is_for_nobody = match capsule.target() {
             Target::Generation(generation) => roster.generation_key(*generation).is_none(),
             Target::Direct(readers) => !readers.iter().any(is_analyst),

@@ -132,6 +132,11 @@ impl Engine {
         let Some(open) = self.conns.get_mut(share.conn) else { return };
         open.our_heads = share.heads.clone();
         self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), share.conn, &share.records));
+        let conn = share.conn;
+        let envelopes = self.side.with_keys(|it| it.envelopes_to_relay(cx!(self), conn, &share.records));
         self.membership.send(cx!(self), share);
+        if !envelopes.is_empty() {
+            cx!(self).send(conn, &Message::Envelopes(envelopes));
+        }
     }
 }

@@ -4,12 +4,14 @@
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
+//! - `early` and `relay` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
 mod early;
 mod inbox;
 mod pull;
+mod relay;
 mod report;
 mod retire;
 mod take;
@@ -25,6 +27,7 @@ use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
+pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
 use self::take::check_to_pass_on;
@@ -46,6 +49,8 @@ const WRITES: Writes = Writes(());
 pub(crate) struct Keys {
     is_caught_up: bool,
     envelopes: Tree,
+    /// Whether none is of the current generation.
+    lacks_envelopes: bool,
     /// Empty, except on an archive.
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
@@ -140,6 +145,7 @@ impl Keys {
         self.take_early_envelopes(cx);
         self.forget_pulls();
         self.refile_envelopes(cx);
+        self.ask_for_relayed(cx, cx.conns.iter().map(|(conn, _)| conn));
         self.survey_if_outdated(cx);
         self.send_reports(cx);
     }
@@ -233,6 +239,8 @@ impl Keys {
         // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
         refile(&mut self.envelopes, cx.roster, &envelopes);
+        let is_lacking = |current| envelopes.iter().all(|envelope| envelope.generation() != current);
+        self.lacks_envelopes = cx.roster.current_generation().is_some_and(is_lacking);
     }
 
     fn are_durable(&self) -> bool {

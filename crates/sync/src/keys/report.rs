@@ -87,6 +87,7 @@ impl Keys {
     }
 
     pub fn on_greeted(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.ask_for_relayed(cx, [conn].into_iter());
         if cx.conns.get(conn).and_then(|open| open.role).is_some_and(|role| role != Role::Gateway) {
             self.peers.insert(conn, PeerKeys::default());
             self.send_reports(cx);

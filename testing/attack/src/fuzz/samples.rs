@@ -109,6 +109,8 @@ fn rare_messages() -> Vec<Message> {
         Message::Restatement(records().remove(0)),
         Message::WantPast(CAST.roster.ids().collect()),
         Message::Past(records()),
+        Message::Envelopes(records()),
+        Message::WantEnvelopes,
         Message::Room(1, Default::default()),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
