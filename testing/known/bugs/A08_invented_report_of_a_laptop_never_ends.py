@@ -23,7 +23,7 @@ with Mesh() as mesh:
     until(lambda: len(liar.to_archives()) == 3, "the honest archives do not dial")
     if FAULT:
         saved_lost = 1 << 1
-        liar.to_archives()[0].say("Reports", [[id_of(ben), [saved_lost, None, 0, 0, None, None, 1], 0, 1]])
+        liar.to_archives()[0].say("Reports", [[id_of(ben), [saved_lost, None, 0, 0, None, None, 1], 0, 1 << 43]])
         within(60, lambda: all("gateway_saved_lost" in alerts(it) for it in mesh.archives[1:]))
     time.sleep(5)
     liar.end()

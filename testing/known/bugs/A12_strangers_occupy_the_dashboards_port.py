@@ -42,4 +42,4 @@ with Mesh() as mesh:
         connected.acquire()
     time.sleep(2)
     answers = sum(bool(is_answered(endpoint(dashboard))) for _ in range(3))
-    verdict(answers == 3, f"{answers} of 3 checks from another address are answered within 10 s")
+    verdict(answers == 3, f"{answers} of 3 checks from another address are answered within 10 s", is_race=True)

@@ -12,6 +12,9 @@ from ..outcome import FAULT, said, setup, verdict
 BY_COURIER = 2045
 
 with Mesh() as mesh:
+    # Thousands of fsyncs would take most of the time.
+    for name in "gauge", "archive-0", "archive-1", "archive-2":
+        mesh.small_disk(name, 500 << 20)
     (gauge,) = mesh.usual()
     # The first boots go by courier, only because that is quicker: by radio each new disk is shown every earlier run.
     for boot in range(BY_COURIER):

@@ -23,7 +23,7 @@ with Mesh() as mesh:
     ben.stop()
     (log,) = (ben.dir / "data/outbox").glob("0*-*")
     with open(log, "r+b") as file:
-        file.seek(8192)
+        file.seek(len(file.read().rstrip(b"\0")) - 3000)
         file.write(bytes(512))
     ben.start()
     ben.call("sync", "--timeout", "30s", check=False)

@@ -9,7 +9,7 @@ import subprocess
 from ..mesh import Mesh, alerts, held, preload, put_many, rows
 from ..outcome import FAULT, race, until, verdict, within
 
-FILES = 80_000  # So that the index outgrows its cache.
+FILES = 200_000  # So that the index outgrows its cache.
 HANGING_DISK = r"""
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -41,7 +41,7 @@ with Mesh() as mesh:
     mesh.settle()
     if FAULT:
         hang.touch()
-    for id in ids[:: FILES // 10]:
+    for id in ids[:: FILES // 20]:
         subprocess.Popen(archive.command("get", "--raw", id), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     race(not FAULT or within(60, has_hung.exists), "all of the index is in memory")
     is_dark = within(60, lambda: "holders_dark" in alerts(other))
