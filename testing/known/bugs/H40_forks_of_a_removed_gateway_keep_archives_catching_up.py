@@ -1,12 +1,13 @@
 """A stolen gateway signs different rivals of its batches for two halves of the archives, which have just restarted. It
-is then removed, with its honest batches trusted. Every link is up and all digests agree, but some archives go on saying
-that they are catching up, with no alert. That breaks "catching up never deadlocks".
+is then removed, with its honest batches trusted. Every link is up and all digests agree, but some archives go back to
+catching up, and stay so, with no alert. That breaks "catching up never deadlocks".
 
 Right: all become ready.
 """
 
 import os
 import struct
+import time
 
 from blake3 import blake3
 from blindmesh_reader.batches import Batch
@@ -14,7 +15,7 @@ from blindmesh_reader.capsules import Capsule
 
 from ..keys import Key, copy_of, courier_entry, entries, varint
 from ..links import Firewall
-from ..mesh import Mesh, alerts, held, wipe
+from ..mesh import Mesh, alerts, held, out, syncs_until, wipe
 from ..outcome import FAULT, until, verdict, within
 
 LATER, RIVALS = 16, 31 if FAULT else 1
@@ -59,6 +60,10 @@ with Mesh() as mesh:
     for wall in walls:
         wall.allow(archives)
     admin.call("remove", "gauge", "--trust-batch", older.id.hex(), "--trust-batch", newer.id.hex(), "--yes")
+    syncs_until(admin, lambda: all("gauge" in out(it) for it in archives), "the removal does not spread")
+    time.sleep(10)  # Until the halves have met again, each is ready.
     states = lambda: [archive.status()["state"] for archive in archives]
-    is_ready = within(90, lambda: set(states()) == {"ready"})
-    verdict(is_ready, f"90 s later they are {states()}, with the alerts {list(map(alerts, archives))}", is_race=True)
+    is_ready = within(60, lambda: set(states()) == {"ready"})
+    verdict(
+        is_ready, f"a minute later they are {states()}, with the alerts {list(map(alerts, archives))}", is_race=True
+    )
