@@ -8,7 +8,7 @@ fn first_violation(bug: &str, options: &[&str]) -> String {
     first_violation_with("", bug, options)
 }
 
-/// The first that has these words. Empty if there is none.
+/// The first line that has these words. Blank if there is none.
 fn first_violation_with(words: &str, bug: &str, options: &[&str]) -> String {
     let mut sim = Command::new(blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh-sim")));
     sim.args(["--seeds=1000", "--threads=1"])
@@ -17,7 +17,7 @@ fn first_violation_with(words: &str, bug: &str, options: &[&str]) -> String {
         .stdout(Stdio::piped());
     let mut sim = sim.spawn().unwrap();
     let mut lines = BufReader::new(sim.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-    let line = lines.find(|line| line.contains(words)).unwrap_or_default();
+    let line = lines.find(|line| line.contains(words)).unwrap_or_default() + "\n";
     sim.kill().and_then(|()| sim.wait()).unwrap();
     line
 }
