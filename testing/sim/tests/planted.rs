@@ -8,7 +8,7 @@ fn first_violation(bug: &str, options: &[&str]) -> String {
     first_violation_with("", bug, options)
 }
 
-/// The first that has these words. Empty if there is none.
+/// The first line that has these words. Blank if there is none.
 fn first_violation_with(words: &str, bug: &str, options: &[&str]) -> String {
     let mut sim = Command::new(blindmesh_plant::planted(env!("CARGO_BIN_EXE_blindmesh-sim")));
     sim.args(["--seeds=1000", "--threads=1"])
@@ -17,7 +17,7 @@ fn first_violation_with(words: &str, bug: &str, options: &[&str]) -> String {
         .stdout(Stdio::piped());
     let mut sim = sim.spawn().unwrap();
     let mut lines = BufReader::new(sim.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-    let line = lines.find(|line| line.contains(words)).unwrap_or_default();
+    let line = lines.find(|line| line.contains(words)).unwrap_or_default() + "\n";
     sim.kill().and_then(|()| sim.wait()).unwrap();
     line
 }
@@ -53,7 +53,7 @@ fn a_read_error_that_is_taken_for_rot_is_caught() {
 fn a_cursor_that_slips_loses_nothing_unless_the_gate_trusts_it() {
     assert_caught("skip-objects,trust-the-cursor", "deleted");
     let summary = first_violation("skip-objects", &["--seeds=40"]);
-    assert!(summary.ends_with(": 0 failed\n"), "{summary}");
+    assert!(summary.trim_end().ends_with(": 0 failed"), "{summary}");
 }
 
 #[test]

@@ -121,8 +121,8 @@ impl Outbox {
         gate.aside.insert(log, Aside::of(verdict));
         gate.changes += 1;
         drop(gate);
-        // Failing this, it keeps its first name, and the next start judges it again.
-        self.disk.link(&log.path(DIR), &path(log)).ok();
+        // Before the cursor is written. Failing this, it keeps its first name, and the next start judges it again.
+        self.link_aside(log).ok();
     }
 
     pub(super) fn link_aside(&self, log: LogName) -> Result<()> {
@@ -141,6 +141,8 @@ impl Outbox {
     }
 
     fn review_log(&self, log: LogName, cursor: &mut CursorFile, gives_up: bool) -> Result<()> {
+        // Failing this, the worst is a false alert.
+        self.mark_deleted_bodies(log).ok();
         let mut verdict = self.judge(log, self.passed_in(log), true);
         let mut lost = &verdict.rotten_records | &verdict.rotten_parts;
         let given_up = {
