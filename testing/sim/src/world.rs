@@ -50,7 +50,7 @@ pub enum Happening {
     Closed(ConnId),
     /// A job takes effect on the disk at one moment, and the engine hears of it at a later one.
     Run(Job),
-    Finished(Done),
+    Finished(Box<Done>),
 }
 
 impl World {
@@ -196,10 +196,10 @@ impl World {
             },
             Happening::Run(job) => {
                 let wait = Duration::from_micros(self.dice.u64(..5_000));
-                self.schedule(wait, process, Happening::Finished(job.run()));
+                self.schedule(wait, process, Happening::Finished(job.run().into()));
                 Ok(())
             }
-            Happening::Finished(done) => self.drive(process, |engine, now| engine.finished(now, done)),
+            Happening::Finished(done) => self.drive(process, |engine, now| engine.finished(now, *done)),
         }
     }
 
@@ -234,7 +234,7 @@ impl World {
                 Action::Run(job) if job.is_brief() => {
                     let slowest_us = if self.dice.u8(..16) == 0 { 20_000 } else { 200 };
                     let wait = Duration::from_micros(self.dice.u64(..slowest_us));
-                    self.schedule(wait, process, Happening::Finished(job.run()));
+                    self.schedule(wait, process, Happening::Finished(job.run().into()));
                 }
                 Action::Run(job) => {
                     let slowest_ms = if self.dice.u8(..16) == 0 { 800 } else { 20 };
