@@ -22,7 +22,7 @@ The other ways in which the outbox loses bytes have these proofs:
 
 An earlier design renamed large bodies too, and counted unread objects as lost, to call that off later. In 2 of 20 runs with kills it left a false alert, or bodies that no log
 accounted for. The causes were not traced. This design keeps neither kind of state: the alert is worked out from the files, and a body goes with its log. One of its own first twenty runs still left a false alert.
-The simulator then showed how that can come: a body is deleted with proof while its log is set aside, a restart loses the proof, and the body passes for one that has vanished. Such a body now leaves an empty file.
+The simulator then showed how that can come: a body is deleted with proof while its log is set aside, a restart loses the proof, and the body passes for one that has vanished. Such a body now leaves an empty file. So does one that an earlier process deleted before its log was set aside: without that, one seed still failed 3 runs of 6, and with it none of 18.
 
 **Test.** `outbox/tests/gate.rs` and `publisher/tests/strays.rs`. With the gate trusting the cursor, or a read error taken for rot, they find the objects gone.
 The simulator checks at each deletion that the object was found on three archives. `--cards` adds read errors that pass and sectors that stay bad. Its planted tests catch `take-errors-for-rot`, and show that

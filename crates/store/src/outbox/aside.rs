@@ -123,6 +123,7 @@ impl Outbox {
         drop(gate);
         // Before the cursor is written. Failing this, it keeps its first name, and the next start judges it again.
         self.link_aside(log).ok();
+        self.mark_deleted_bodies(log).ok();
     }
 
     pub(super) fn link_aside(&self, log: LogName) -> Result<()> {

@@ -331,6 +331,7 @@ fn a_body_that_was_deleted_with_proof_does_not_pass_for_rot_once_that_proof_is_g
     producer.save(&[LARGE, LARGE]).unwrap();
     let ids = producer.save_over_a_bad_sector();
     producer.release(start + 1).unwrap();
+    let producer = producer.restart(2);
     producer.release(producer.outbox.end()).unwrap();
     producer.outbox.review();
 
