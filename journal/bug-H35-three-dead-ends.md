@@ -13,5 +13,5 @@ that a backlog which returns after every laptop was lost may need `recover keys`
 
 **Cost.** None.
 
-**Still open.** A machine that was away while all its archives were replaced knows no address that answers. That was not reproduced or
-changed.
+**Attacked.** A gateway that was off while all its archives were replaced was cut off, and a courier's file from a laptop brought it back.
+No other fix is possible: a gateway only dials, and every address that it knows is dead. KNOWN-LIMITS.md says what to do.

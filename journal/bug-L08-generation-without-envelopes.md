@@ -20,6 +20,12 @@ for gateways of the first release.
 **Cost.** A gateway that is admitted or visited from an offline laptop, when the last record is a generation, seals to each analyst until it
 hears from an archive: 1.2 kB more a capsule for each, and a rewrap later. A letter has one more trailing field.
 
-**Still open.** A gateway can take the record from the first archive that has it to another. If the laptop reached only that one archive,
-and both are lost before it has reached a second, the envelopes are lost. Removing the lost laptop brings a new generation, but what was
-sealed meanwhile takes `recover keys`.
+**Attacked.** The removal reached one archive while three others were off, a gateway learned the generation there, and that archive and the
+laptop were lost. What the gateway then saved was called replicated, and opened to nobody. Minting anew would not have saved it, and nor would
+refusing receipts: a gateway cannot seal again what it has saved. So the envelopes now go where the record goes (`sync/keys/relay.rs`). An
+archive that does not know two others to have them sends them to the gateway behind the record, and one that lacks them asks its gateways.
+The test is `a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generation`; the same steps as a script failed without it.
+It costs two messages, and 1.3 kB for each analyst to any gateway that hears of a generation that early.
+
+**What is left.** A gateway of an earlier version relays nothing, and that program cannot be changed. And the one archive can be lost in the
+moment between sending the record and the envelopes. The other order would put them ahead of a removal on a slow radio.

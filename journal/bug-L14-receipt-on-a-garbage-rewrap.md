@@ -15,5 +15,7 @@ gateway that never drained.
 
 **Cost.** A restored gateway sends a replicated backlog again if its seals were erased and a later removal has made their rewraps stale.
 
-**Still open.** A hostile archive can still do it with an admin's laptop that has not been removed yet, which has the same power over
-erasure (L17).
+**Attacked.** Its script was played again, and the three ways to a receipt were read. Nothing new came of it.
+
+**What is left.** A hostile archive can still do it with an admin's laptop that has not been removed yet. That laptop can have the seal erased
+anyway, and L17 shows why nothing can stop it.

@@ -13,6 +13,12 @@ and rewraps them. The batch is then claimed, and other archives take it with an 
 
 **Cost.** One new query and one new alert.
 
-**Still open.** Until `recover keys` has run, the batch has one copy, and a read gives the version before with no warning of its own. A
-gateway that runs only to `sync` leaves before an archive asks it for what was lost. Neither was attempted: claiming batches that have no
-seal would let a hostile archive pass off such copies as whole.
+**Attacked.** Until `recover keys` had run, a read said "not found", or gave the version before, in silence. And a gateway that ran only to
+`sync` left before it was asked. Both are mended. An archive's reply to `Runs` now names the runs that it has nothing to open, and still does
+not claim them. A read lists those batches, which their producer signed, and exits with 3 as for any that is sealed. A `Welcome` says when the
+archive is going to ask for something, and a sync then stays, for a minute at most on each connection, since the archive may lie. The test is
+`a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_sealed`: without the fix the read said "not found". Each message
+has one more trailing field.
+
+Before the gateway has been heard again, no machine in reach of a laptop that was shut knows of the write. It takes the phrase because a
+gateway that kept the seals would open its past to a thief.

@@ -12,6 +12,10 @@ the named object's capsule.
 
 **Cost.** It also stops for an honest object that was saved before any laptop's removal, and for a laptop's own objects.
 
-**Still open.** If the named object was saved after the gateway had heard of the laptop's removal, and older ones were still unsent at the
-theft, a forgery can stand in their place. Stopping for every older capsule too would end the flag's use for good at a mesh's first removal
-of a laptop. Nothing helps if the laptop is removed only afterwards.
+**Attacked.** An object that was saved after the gateway had heard of the laptop's removal was taken as proof of an older one that had been
+unsent, and whose capsule that laptop could open. Such a batch now stops the command, unless two archives' stamps (T13) show that they had it
+before the named object was saved. Without that, the removal went ahead in
+`nor_is_an_earlier_object_under_such_a_capsule_proved_unless_archives_had_it_in_time`. So once a laptop has been removed, the flag needs two
+archives in reach for any gateway that is older than that removal.
+
+If a laptop is removed only afterwards, nothing tells the command that it was stolen. The pages say to remove it first.

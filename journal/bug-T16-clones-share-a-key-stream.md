@@ -15,4 +15,11 @@ has two new vectors, which the Python reader passes too. No frozen case changed.
 **Cost.** A format: laptops must be upgraded before gateways, since an earlier version cannot open suite 5. Every payload is hashed once
 more, and long ones use ChaCha20 even where AES is faster. That was not measured.
 
-**Still open.** Two clones that finish with equal payloads share their labels' key stream, which shows where those differ.
+**Attacked.** Suite 5 was read as a design. Its keys are apart, the tag covers the index, the last flag and the payload, and it is compared in
+constant time. Two things were wrong beside it. Clones that saved one short payload under two names gave away the XOR of their labels: 100 of
+100 bytes in `nor_do_the_labels_of_clones_that_save_one_short_payload`. And a payload was hashed under the object's key with no label of
+purpose, so one chosen payload led to a secret of another clone. Both the payload and the label are now mixed in, under a key of their own.
+No format changes.
+
+Clones that finish one object of several chunks with the same bytes make the same ciphertext, and its two labels share a key stream. Its name
+was given before they parted, so that shows how its two times differ, and an archive sees when each arrives.

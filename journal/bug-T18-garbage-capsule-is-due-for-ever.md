@@ -13,5 +13,8 @@ blank rewrap. Archives then erase the seal as usual. A blank exposes nothing, so
 
 **Cost.** One more query for capsules that do not open. A rewrap whose payload is all 0xFF now means a blank.
 
-**Still open.** A capsule that a thief seals straight to removed analysts alone, or to a generation that no member has, cannot be shown to
-be garbage, and stays due.
+**Attacked.** A capsule that a thief sealed straight to a laptop which was then removed stayed due. It now gets a blank too
+(`nor_does_one_that_is_sealed_only_to_a_removed_laptop`, which timed out without that). By reading: a hostile archive cannot pass an honest
+capsule off as garbage, since its id commits to its seals, and an analyst that is not among its readers finds no seal, and not a bad one.
+
+**Still open.** A capsule for a generation that a stolen admin minted and granted to nobody cannot be shown to be garbage, and stays due.

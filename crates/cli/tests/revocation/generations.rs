@@ -54,7 +54,10 @@ fn a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generati
     let mesh = Mesh::running(2, 4, 2)?;
     let (gateway, first) = (&mesh["gateway-0"], &mesh["archive-0"]);
     let others = ["archive-1", "archive-2", "archive-3"].map(|name| &mesh[name]);
-    [gateway, &mesh["gateway-1"], &mesh["analyst-1"]].into_iter().chain(others).for_each(|node| node.stop());
+    [gateway, &mesh["gateway-1"], &mesh["analyst-1"]]
+        .into_iter()
+        .chain(others)
+        .for_each(|node| _ = node.stop());
     mesh["analyst-0"].remove("gateway-1", &[OFFLINE])?;
     mesh.await_roster_of("analyst-0", "archive-0")?;
     gateway.start()?;
