@@ -13,3 +13,6 @@ waits until an archive has that.
 the fix, the new analyst's `get` exited with 3 in both.
 
 **Cost.** A few round trips more in `admit`, within `--sync-timeout`.
+
+**Attacked.** An admin that had missed a removal admitted an analyst while one archive was frozen. It did not wait for that one, and the
+new laptop read at once.

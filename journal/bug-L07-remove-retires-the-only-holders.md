@@ -18,3 +18,6 @@ removed earlier among the three.
 
 **Cost.** Removing an archive waits for its heartbeat twice, for at most `--sync-timeout` each time. Removing more than two mints a
 generation for each pair, and can stop after a pair, which it then says. Offline, the third archive in a mesh's life takes `--force`.
+
+**Attacked.** Four of seven archives were removed while a gateway wrote, and the command was killed after the first pair. Run again, it
+finished, and with those four off every replicated file was read.

@@ -16,3 +16,6 @@ still signed on the roster that the operator saw, so that a thief can neither st
 generation for the removed laptop.
 
 **Cost.** None.
+
+**Attacked.** One admin ran `sync`, `keep ben` and `readmit ben` without pause while another removed ben. No store had an envelope of the
+new generation for ben.

@@ -15,5 +15,9 @@ trusts more than a folder has, `recover read` exits with 3. A restatement's own 
 
 **Cost.** A removal grows by about 50 bytes a tip: under 1 kB as a rule, and 4 kB from an offline laptop. No format changes.
 
-**Still open.** If more is lost than those last batches, what lies between the loss and the nearest named batch before it is suspect until
-an admin runs `vouch`. So is the history of a gateway that an earlier version removed.
+**Attacked.** With `--trust-through` the 25th of 40 batches, a new laptop read exactly those 25, with no warning, and `recover read` wrote
+them and exited with 0. So the extra batches that are named trusted nothing more.
+
+**What no fix can do.** If more is lost than those last batches, what lies between the loss and the nearest named batch before it is suspect until
+an admin runs `vouch`. So is the history of a gateway that an earlier version removed. Without the lost batch, no hash ties the earlier ones to
+what the admin signed, and a thief could have made them. Reads warn of it.

@@ -20,7 +20,7 @@ with Mesh() as mesh:
         deed = next(deed for deed in (cbor2.loads(it[2:-64])[2] for it in records) if deed[0] == 4)
         key.record(records, key.heads(records), deed)
         plant(stolen, records)
-    has_spread = lambda: all(it.status()["roster"]["digest"] == stolen.status()["roster"]["digest"] for it in mesh.archives)
+    has_spread = lambda: len({it.status()["roster"]["digest"] for it in [stolen, *mesh.archives]}) == 1
     syncs_until(stolen, has_spread, "the generation does not spread")
     thief = Thief(stolen, mesh.archives[0])
     thief.start_capsule(is_garbage=True)
