@@ -13,4 +13,4 @@ forked up to a bound, a node fetches only its trusted runs, from their tips back
 **Cost.** Such a machine's suspect batches spread no further until they are vouched for. Its part of the digest differs from an earlier
 version's.
 
-**Still open.** Nodes still count different numbers of its suspect objects.
+Nodes still count different numbers of its suspect objects. That is the bound on forks at work, and no read by name depends on them.
