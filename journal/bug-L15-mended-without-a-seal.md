@@ -20,5 +20,6 @@ archive is going to ask for something, and a sync then stays, for a minute at mo
 `a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_sealed`: without the fix the read said "not found". Each message
 has one more trailing field.
 
+The batch has one copy until then, so a read that does without that archive misses it, as it would any write that is not replicated.
 Before the gateway has been heard again, no machine in reach of a laptop that was shut knows of the write. It takes the phrase because a
 gateway that kept the seals would open its past to a thief.

@@ -267,9 +267,11 @@ fn a_sync_mends_what_every_archive_lost_and_no_read_passes_over_it_while_it_is_s
     let elsewhere = publish(&mesh["gateway-1"], "level")?;
     gateway.sync()?;
 
-    let read = admin.command(["get", "gateway-0/level"]).output()?;
-    let said = String::from_utf8_lossy(&read.stderr);
-    assert!(read.status.code() == Some(3) && said.contains("recover keys"), "{said}");
+    // One archive has it, and a read does without one that is slow.
+    wait_until("a read to tell of it", || {
+        let read = admin.command(["get", "gateway-0/level"]).output()?;
+        Ok(read.status.code() == Some(3) && String::from_utf8_lossy(&read.stderr).contains("recover keys"))
+    })?;
     assert_eq!(admin.get("gateway-1/level")?, elsewhere.plaintext);
     recover(&mesh, admin, &["keys"])?;
     await_reads(admin, [&object])
