@@ -121,6 +121,33 @@ fn a_read_goes_on_for_as_long_as_an_archive_says_that_its_bytes_are_on_their_way
 }
 
 #[test]
+fn a_read_from_a_bucket_that_is_down_outlasts_any_number_of_short_breaks_in_its_connection() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.fleet["analyst-0"].start()?;
+    mesh.fleet["analyst-0"].sync()?;
+    mesh.fleet["archive-1"].kill();
+    mesh.fleet["archive-2"].kill();
+    mesh.cold().stop();
+    mesh.server.stop();
+    mesh.cold().start()?;
+    let (analyst, cold, (saved, bytes)) =
+        (&mesh.fleet["analyst-0"], &mesh.fleet["archive-0"], &mesh.objects[3]);
+    let read = std::thread::scope(|scope| {
+        let read = scope.spawn(|| analyst.get(saved.id));
+        for _ in 0..8 {
+            std::thread::sleep(std::time::Duration::from_secs(5));
+            cold.kill();
+            std::thread::sleep(std::time::Duration::from_millis(1200));
+            cold.start()?;
+        }
+        mesh.server.resume();
+        read.join().unwrap()
+    });
+    assert!(read? == *bytes);
+    Ok(())
+}
+
+#[test]
 fn the_phrase_does_not_take_a_segment_that_the_bucket_has_lost_for_an_empty_one() -> Result<()> {
     let mesh = Mesh::start()?;
     mesh.fleet.nodes().iter().for_each(|node| node.kill());

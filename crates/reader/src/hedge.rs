@@ -2,9 +2,11 @@
 //! *hedged* by asking the next as well.
 //!
 //! An archive whose bytes are arriving is not slow, though our own link may be. To ask another would only crowd that link.
-//! So every wait here is lengthened by the time that the bytes which have come have earned.
+//! So a wait is lengthened by the time that the bytes which have come have earned. But one archive alone may be dripping
+//! them, or be on a thin line itself. So it earns nothing unless a second is as slow, or has lately been.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -30,6 +32,11 @@ const BYTES_PER_EXTRA_SECOND: f64 = (256 << 10) as f64;
 /// than it takes. So one cannot hold a read up for long by dripping its answer.
 const SLOWEST_SHARE: f64 = 32.0;
 
+/// Once two archives have both been slow, our link is held to be so for this many times as long.
+const SLOW_LINK_FACTOR: u32 = 16;
+/// How often a wait that has been lengthened is weighed again.
+const REWEIGH: Duration = Duration::from_secs(1);
+
 /// How long an archive goes to the back of the queue.
 const SLOW_PENALTY: Duration = Duration::from_secs(30);
 const LIAR_PENALTY: Duration = Duration::from_secs(600);
@@ -53,6 +60,8 @@ pub(crate) struct Hedger {
     usual: Mutex<UsualWait>,
     /// The bytes a second at which answers have lately come, at best.
     rate: Mutex<f64>,
+    /// Until when slowness is blamed on our own link.
+    slow_until: Mutex<Option<Instant>>,
     received_from: Box<dyn Fn(MachineId) -> u64 + Send + Sync>,
 }
 
@@ -67,8 +76,15 @@ impl Default for Hedger {
 impl Hedger {
     /// `received_from` counts the bytes that have come from an archive.
     pub fn new(received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static) -> Self {
-        let (penalties, usual, rate) = Default::default();
-        Self { started: Instant::now(), penalties, usual, rate, received_from: Box::new(received_from) }
+        let (penalties, usual, rate, slow_until) = Default::default();
+        Self {
+            started: Instant::now(),
+            penalties,
+            usual,
+            rate,
+            slow_until,
+            received_from: Box::new(received_from),
+        }
     }
 
     /// Asks `archives`, best first, until `judge` has had enough. A silent archive is not given up
@@ -77,28 +93,42 @@ impl Hedger {
     pub async fn ask<A, F: Future<Output = Option<A>>>(
         &self,
         bytes: u64,
-        mut archives: Vec<MachineId>,
+        archives: Vec<MachineId>,
+        ask: impl FnMut(MachineId) -> F,
+        judge: impl FnMut(A) -> Verdict,
+    ) -> bool {
+        self.ask_among(bytes, || archives.clone(), ask, judge).await
+    }
+
+    /// The same, with any archives that come within reach meanwhile. The first to connect may be the one that lies.
+    pub async fn ask_among<A, F: Future<Output = Option<A>>>(
+        &self,
+        bytes: u64,
+        archives: impl Fn() -> Vec<MachineId>,
         mut ask: impl FnMut(MachineId) -> F,
         mut judge: impl FnMut(A) -> Verdict,
     ) -> bool {
         let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_EXTRA_SECOND);
-        archives.sort_by_cached_key(|&archive| self.penalty_left(archive));
-        let mut archives = archives.into_iter();
-        let mut answers = FuturesUnordered::new();
+        let (mut answers, mut tried) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut silent, mut unanswered) = (BTreeMap::new(), 0);
         loop {
-            if let Some(archive) = archives.next() {
+            let untried = archives().into_iter().filter(|archive| !tried.contains(archive));
+            if let Some(archive) = untried.min_by_key(|&archive| self.penalty_left(archive)) {
+                tried.insert(archive);
                 let answer = ask(archive);
                 answers.push(async move { (archive, answer.await) });
                 silent.insert(archive, Instant::now());
                 unanswered += 1;
             }
             let wait = self.timeout(unanswered) + for_bytes;
-            // Only so many may lie. If more are as slow, it is our link that has become so.
-            let rate = if silent.len() < COPIES { *self.rate.lock() } else { 0.0 };
             let awaited = Vec::from_iter(silent.keys().copied());
-            let Some(next) = self.wait_at(rate, &awaited, wait, answers.next()).await else { continue };
+            let Some(next) =
+                self.wait(&awaited, wait, answers.next(), |sent| self.earned_by_rivals(sent)).await
+            else {
+                continue;
+            };
             let Some((archive, answer)) = next else { return false };
+            let raced_since = silent.values().max().copied().filter(|_| silent.len() > 1);
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
                 self.penalise(archive, SLOW_PENALTY);
@@ -110,6 +140,9 @@ impl Hedger {
             match judge(answer) {
                 Verdict::Enough => {
                     self.note_answer(bytes, asked.elapsed());
+                    if let Some(since) = raced_since {
+                        *self.slow_until.lock() = Some(Instant::now() + since.elapsed() * SLOW_LINK_FACTOR);
+                    }
                     return true;
                 }
                 Verdict::Lacking => {}
@@ -137,34 +170,43 @@ impl Hedger {
         wait: Duration,
         work: impl Future<Output = R>,
     ) -> Option<R> {
-        let rate = *self.rate.lock();
-        self.wait_at(rate, archives, wait, work).await
+        self.wait(archives, wait, work, |sent| earned(sent.first(), *self.rate.lock())).await
     }
 
-    /// The same, on a link that carries `rate` bytes a second.
-    async fn wait_at<R>(
+    /// Gives `work` as long as `wait`, and what `earn` makes of the bytes that each archive has sent, the most first.
+    async fn wait<R>(
         &self,
-        rate: f64,
         archives: &[MachineId],
         wait: Duration,
         work: impl Future<Output = R>,
+        earn: impl Fn(&[u64]) -> Duration,
     ) -> Option<R> {
-        let (began, mut work) = (Instant::now(), pin!(work));
-        let Some(mut deadline) = began.checked_add(wait) else { return Some(work.await) };
+        let mut work = pin!(work);
+        let Some(unearned) = Instant::now().checked_add(wait) else { return Some(work.await) };
         let counts = || archives.iter().map(|&archive| (self.received_from)(archive));
-        let (before, slowest) =
-            (Vec::from_iter(counts()), (rate / SLOWEST_SHARE).max(SLOWEST_REPLY_RATE.into()));
+        let (before, mut deadline) = (Vec::from_iter(counts()), unearned);
         loop {
             if let Ok(result) = timeout_at(deadline, &mut work).await {
                 return Some(result);
             }
-            let most = counts().zip(&before).map(|(now, before)| now.saturating_sub(*before)).max();
-            let earned = Duration::from_secs_f64(most.unwrap_or(0).min(FRAME_BYTES as u64) as f64 / slowest);
-            deadline = began + wait + earned;
+            let mut sent =
+                Vec::from_iter(counts().zip(&before).map(|(now, before)| now.saturating_sub(*before)));
+            sent.sort_unstable_by_key(|&bytes| Reverse(bytes));
+            deadline = (unearned + earn(&sent)).min(Instant::now() + REWEIGH);
             if deadline <= Instant::now() {
                 return None;
             }
         }
+    }
+
+    /// How much longer to wait for archives that have all been asked for one thing.
+    fn earned_by_rivals(&self, sent: &[u64]) -> Duration {
+        // Only so many may lie. If more are as slow, it is our link that has become so.
+        if sent.len() >= COPIES {
+            return earned(sent.first(), 0.0);
+        }
+        let is_link_slow = self.slow_until.lock().is_some_and(|until| Instant::now() < until);
+        earned(if is_link_slow { sent.first() } else { sent.get(1) }, *self.rate.lock())
     }
 
     fn note_answer(&self, bytes: u64, took: Duration) {
@@ -199,6 +241,12 @@ impl Hedger {
     fn penalise(&self, archive: MachineId, period: Duration) {
         self.penalties.lock().add(archive, self.started.elapsed(), period);
     }
+}
+
+/// The time that these bytes earn, on a link that carries `rate` bytes a second.
+fn earned(bytes: Option<&u64>, rate: f64) -> Duration {
+    let slowest = (rate / SLOWEST_SHARE).max(SLOWEST_REPLY_RATE.into());
+    Duration::from_secs_f64(bytes.map_or(0, |&bytes| bytes.min(FRAME_BYTES as u64)) as f64 / slowest)
 }
 
 #[cfg(test)]
@@ -250,25 +298,47 @@ mod tests {
         }
     }
 
-    /// Who is asked for 200 kB, if the first sends at this rate and any other at once.
-    async fn asked_at(hedger: &mut Hedger, bytes_per_s: u64) -> usize {
+    /// How many are asked for 200 kB, if the first sends at one rate and any other at the second.
+    async fn asked_at(hedger: &mut Hedger, bytes_per_s: [u64; 2]) -> usize {
         let (began, mut queries) = (Instant::now(), 0);
-        hedger.received_from = Box::new(move |_| began.elapsed().as_millis() as u64 * bytes_per_s / 1000);
-        let ask = |_| {
+        let rate_of = move |archive| bytes_per_s[usize::from(archive != FROZEN)];
+        hedger.penalties = Mutex::default();
+        hedger.received_from = Box::new(move |it| began.elapsed().as_millis() as u64 * rate_of(it) / 1000);
+        let ask = |archive| {
             queries += 1;
-            tokio::time::sleep(Duration::from_secs(if queries == 1 { 200_000 / bytes_per_s } else { 0 }))
-                .map(Some)
+            tokio::time::sleep(Duration::from_secs(200_000 / rate_of(archive))).map(Some)
         };
         assert!(hedger.ask(200_000, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         queries
     }
 
+    const SLOW: u64 = 8_000;
+    const FAST: u64 = 1_000_000;
+
     #[tokio::test(start_paused = true)]
     async fn an_answer_that_is_arriving_is_asked_for_once_unless_the_link_is_known_to_be_far_faster() {
         let mut hedger = Hedger::default();
-        assert_eq!(asked_at(&mut hedger, 8_000).await, 1);
-        assert_eq!(asked_at(&mut hedger, 100).await, 2);
-        assert_eq!(asked_at(&mut hedger, 8_000).await, 2);
+        assert_eq!(asked_at(&mut hedger, [SLOW, SLOW]).await, 2);
+        assert_eq!(asked_at(&mut hedger, [SLOW, SLOW]).await, 1);
+        assert_eq!(asked_at(&mut hedger, [100, FAST]).await, 2);
+        assert_eq!(asked_at(&mut hedger, [SLOW, FAST]).await, 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_archive_that_drips_does_not_pass_for_a_slow_link() {
+        let began = Instant::now();
+        assert_eq!(asked_at(&mut Hedger::default(), [SLOW, FAST]).await, 2);
+        assert!(began.elapsed() < SOLE_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_archive_that_connects_while_the_only_other_is_silent_is_asked() {
+        let (hedger, began) = (Hedger::default(), Instant::now());
+        let connected = || if began.elapsed() < SOLE_TIMEOUT { vec![FROZEN] } else { vec![FROZEN, HONEST] };
+        let ask =
+            |archive| async move { if archive == FROZEN { std::future::pending().await } else { Some(()) } };
+        let asking = hedger.ask_among(0, connected, ask, |()| Verdict::Enough);
+        assert_eq!(tokio::time::timeout(MAX_TIMEOUT, asking).await, Ok(true));
     }
 
     #[tokio::test(start_paused = true)]

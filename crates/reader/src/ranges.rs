@@ -50,13 +50,24 @@ pub(crate) struct Ranges {
     locker: Arc<Locker>,
     window: Window,
     throttle: Throttle,
+    /// When an archive last said that some bytes were on their way. A query that is still queued has yet to hear that.
+    put_off_at: Mutex<Option<Instant>>,
     wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
 }
 
 impl Ranges {
     pub fn new(host: &Arc<impl Network + Store>, hedger: Arc<Hedger>, locker: Arc<Locker>) -> Self {
-        let (window, throttle, wanted) = Default::default();
-        Self { network: host.clone(), store: host.clone(), hedger, locker, window, throttle, wanted }
+        let (window, throttle, put_off_at, wanted) = Default::default();
+        Self {
+            network: host.clone(),
+            store: host.clone(),
+            hedger,
+            locker,
+            window,
+            throttle,
+            put_off_at,
+            wanted,
+        }
     }
 
     /// Sends the queries that reads are waiting for.
@@ -137,8 +148,11 @@ impl Ranges {
         let deadline = Instant::now() + BUCKET_TIMEOUT;
         let mut is_coming = false;
         loop {
-            // A connection that ends meanwhile says nothing of the bucket.
-            is_coming = self.ask_in_turn(&wanted).await.unwrap_or(is_coming && !is_offline(&*self.network));
+            is_coming = self.ask_in_turn(&wanted).await.unwrap_or_else(|| {
+                // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
+                is_coming && !is_offline(&*self.network)
+                    || self.put_off_at.lock().is_some_and(|at| at.elapsed() < READ_TIMEOUT)
+            });
             if !is_coming || Instant::now() >= deadline {
                 return;
             }
@@ -155,7 +169,7 @@ impl Ranges {
             return Some(false);
         };
         let (archives, count, mut is_coming) =
-            (self.network.sources(Some(&batch)), wanted.lock().len(), None);
+            (|| self.network.sources(Some(&batch)), wanted.lock().len(), None);
         let ask = |archive| {
             let (wanted, asked_at) = (wanted.lock(), Instant::now());
             let slots = Vec::from_iter(wanted.keys().copied());
@@ -165,11 +179,14 @@ impl Ranges {
         };
         let judge = |(archive, asked_at, slots, reply): (_, Instant, Vec<usize>, _)| {
             is_coming = is_coming.max(Some(matches!(reply, Reply::Behind)));
+            if matches!(reply, Reply::Behind) {
+                *self.put_off_at.lock() = Some(Instant::now());
+            }
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
             self.window.note_answer(archive, asked_at.elapsed());
             hand_over(&mut wanted.lock(), slots.into_iter().zip(proofs))
         };
-        if self.hedger.ask(bytes, archives, ask, judge).await {
+        if self.hedger.ask_among(bytes, archives, ask, judge).await {
             place.note_delivery();
             return Some(false);
         }

@@ -166,7 +166,8 @@ impl Capsules {
         }
         let missing = Vec::from_iter(capsules);
         let fetch = |lot: &'_ [(CapsuleId, BatchRef)]| {
-            let archives = self.network.sources(lot.last().map(|(_, newest)| newest));
+            let newest = lot.last().map(|(_, newest)| *newest);
+            let archives = move || self.network.sources(newest.as_ref());
             self.fetch_from(archives, lot.iter().map(|(capsule, _)| *capsule).collect(), effort)
         };
         let fetches: Vec<_> = missing.chunks(QUERY_CAPSULES).map(fetch).collect();
@@ -190,7 +191,7 @@ impl Capsules {
     /// lacks is left shut.
     pub async fn fetch_from(
         &self,
-        archives: Vec<MachineId>,
+        archives: impl Fn() -> Vec<MachineId>,
         capsules: Vec<CapsuleId>,
         effort: Effort<'_>,
     ) -> Seeds {
@@ -208,7 +209,7 @@ impl Capsules {
             Effort::Thorough | Effort::Recovering(_) => Duration::MAX,
         };
         // Whatever has been opened by then is kept either way.
-        self.hedger.while_arriving(&archives, limit, self.hedger.ask(0, archives.clone(), ask, judge)).await;
+        self.hedger.while_arriving(&archives(), limit, self.hedger.ask_among(0, archives, ask, judge)).await;
         seeds
     }
 

@@ -227,7 +227,7 @@ impl KeyDuties {
         let mut archives = self.network.sources(None);
         archives.retain(|other| *other != archive);
         archives.insert(0, archive);
-        let seeds = self.capsules.fetch_from(archives, capsules.to_vec(), effort).await;
+        let seeds = self.capsules.fetch_from(|| archives.clone(), capsules.to_vec(), effort).await;
         let mut garbage = Vec::new();
         let shut: Vec<_> = capsules.iter().copied().filter(|&id| seeds.get(id).is_none()).collect();
         if !shut.is_empty() && matches!(effort, Effort::Thorough) {
