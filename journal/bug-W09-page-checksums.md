@@ -10,4 +10,6 @@
 
 **Cost.** Both formats change. An old catalog is rebuilt, so until there is a link it has only the names that are pinned. Mending the pins needs room for a second copy. The layer is `unsafe` code, and only one process can have either database open.
 
-**Still open.** Found by reading, and not seen: if a node is killed after SQLite has copied its log into the database and before the next write, and a bit of that log then flips, SQLite replays only the log's start over newer pages. Each page is then intact, and the whole may not be.
+**Attacked.** A laptop of the release before, with pins, was stopped or killed, upgraded with no link, and read all that it had pinned. One hole was found by reading: if a node is killed after SQLite has copied its log into the database, and a bit of the log then flips,
+SQLite replays only the log's start, over newer pages. `replay.rs` now works out where SQLite will stop, and calls the database damaged if it has a page from beyond there. A log that a power cut has torn was never copied, and costs no rebuild.
+Without that, `a_flipped_bit_in_a_log_that_was_being_copied_does_not_mix_old_pages_with_new` opened the mixed catalog. The pins take the same check, which has no test of its own there. It costs one more read of the log after a kill.

@@ -14,9 +14,9 @@ use std::{ptr, slice};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
-const CHECKSUM_BYTES: u8 = 4;
+pub(crate) const CHECKSUM_BYTES: u8 = 4;
 /// SQLite reads the log's pages together with this much of a header, when it checks the log after a crash.
-const FRAME_HEADER_BYTES: usize = 24;
+pub(crate) const FRAME_HEADER_BYTES: usize = 24;
 
 /// What becomes of the bytes that a database cuts off the end of its files.
 #[derive(Clone, Copy)]
@@ -149,7 +149,7 @@ macro_rules! system {
 }
 
 /// Nothing else that SQLite reads or writes has such a length.
-fn is_page(len: usize) -> bool {
+pub(crate) fn is_page(len: usize) -> bool {
     len >= 512 && len.is_power_of_two()
 }
 

@@ -52,6 +52,7 @@ mod pipeline;
 mod ranges;
 mod reader;
 mod repeats;
+mod replay;
 mod resolve;
 mod rounds;
 mod salvage;

@@ -9,8 +9,8 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, Row, params_from_iter};
 
 use super::locker::checked;
-use crate::Result;
 use crate::database::{self, Leftovers};
+use crate::{Result, replay};
 
 const DATABASE: &str = "pins.sqlite";
 
@@ -51,6 +51,7 @@ impl Folder {
             db.execute_batch("PRAGMA secure_delete = ON")?;
             return Ok(db);
         }
+        replay::check(&path)?;
         open_in(&self.path)
     }
 
