@@ -9,3 +9,5 @@
 **Test.** `no_form_of_signature_outlives_its_date`. Without the fix, the expired URL was not refused.
 
 **Cost.** A client of version 2 whose clock is over 15 minutes out is refused, as one of version 4 already was.
+
+**Attacked.** An expired URL's signature was sent in twelve ways: with two dates, with `x-amz-date`, beside a version 4 header in either order, with a second `Expires`, and as URL and header at once. Each got 400 or 403.

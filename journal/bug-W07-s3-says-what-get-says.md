@@ -10,4 +10,8 @@
 
 **Cost.** Availability. While a gateway has a backlog, its older files and its listings get 503 after a wait of 3 to 20 s. After a loss, its older files get 409, and its unknown names 503, until `--s3-despite lost`.
 
-**Still open.** A client that compares sizes alone, as `aws s3 sync --size-only` does, still keeps a copy of the same size.
+**Attacked.** A gateway was killed with a backlog. Reads and listings of another station were answered, as promised, but the list of the stations themselves (`aws s3 ls s3://blindmesh/`) got 503 for as long as that gateway
+was away. A backlog hides no station, so that listing now ignores it. The first test above has one more line for that, which was added after the refusal had been seen on a real node. A listing of the gateway's own files, or of the whole
+bucket, stays refused until the gateway returns, or is removed and written off, or the node has `--s3-despite unsent`.
+
+**No bug.** `aws s3 sync --size-only` keeps a doubtful copy of the same size. It keeps an old copy of a sound file in just the same way, since it was told to look at nothing else, and no listing can know the copy's size.

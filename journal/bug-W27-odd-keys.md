@@ -10,4 +10,6 @@
 
 **Cost.** Such a page goes through every name under its prefix. The catalog has one more index.
 
-**Still open.** A key of over 1,024 bytes is still listed, and `s3s` refuses to read it. The refusal of a listed key with `..` was not looked into. Both are loud.
+**Attacked.** Keys with `..`, `.` and empty steps, of this station and of another, were listed and then read by their listed keys. All were served.
+
+**No bug.** A name of over 1,024 bytes with its station is listed, and its read is refused with 400. S3 has no such keys. To leave it out of the listing would hide a file in silence, and `get` reads it.

@@ -246,6 +246,7 @@ def a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accep
     assert refusal(analyst.get_object, Key=level) == "ServiceUnavailable"
     assert refusal(analyst.get_object, Key="gateway-0/photo-49") == "ServiceUnavailable"
     assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
+    assert analyst.list_objects_v2(Bucket=BUCKET, Delimiter="/")["CommonPrefixes"] == [{"Prefix": "gateway-0/"}]
     with restarted_analyst("--s3-despite=unsent") as analyst:
         reply = analyst.get_object(Bucket=BUCKET, Key=level)
         assert reply["Body"].read() == b"older" and "unsent" in doubt(reply)

@@ -2,7 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use blindmesh_node::{Browse, Cause, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
+use blindmesh_node::{Absence, Browse, Cause, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
@@ -53,7 +53,7 @@ impl Bucket {
             request.after = Some(from_token(token)?);
         }
         let own = self.station();
-        let known = self.expect_whole(&request.prefix, warnings).await?;
+        let known = self.expect_whole(&request, warnings).await?;
         let Page { files, folders, next } = self.browse(request, &prefix, &known, warnings).await?;
         let (files, are_doubtful) = self.listed(files, warnings).await?;
         let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
@@ -93,10 +93,16 @@ impl Bucket {
 
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes. Returns the
     /// doubts that are told only of the files on which they bear.
-    pub(super) async fn expect_whole(&self, prefix: &str, warnings: &mut Warnings) -> S3Result<Doubts> {
+    pub(super) async fn expect_whole(&self, request: &Browse, warnings: &mut Warnings) -> S3Result<Doubts> {
         let (reader, mut wait) = (self.node.reader().map_err(to_s3)?, BacklogWait::new());
+        let is_of_stations = request.delimiter.as_deref() == Some("/") && !request.prefix.contains('/');
         loop {
-            let doubts = reader.demand().accept(reader.check(prefix).await.map_err(to_s3)?).map_err(to_s3)?;
+            let mut doubts =
+                reader.demand().accept(reader.check(&request.prefix).await.map_err(to_s3)?).map_err(to_s3)?;
+            if is_of_stations {
+                // A backlog hides no station, since it is known only by later objects of that station.
+                doubts = doubts.without(&[Absence::OnTheirWay, Absence::Abandoned]);
+            }
             if !wait.pause_for(&doubts, warnings).await {
                 return warnings.expect_whole_listing(&doubts.for_listing()).map(|()| doubts.written_off());
             }

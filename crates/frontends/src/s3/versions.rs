@@ -75,7 +75,7 @@ impl Bucket {
         warnings: &mut Warnings,
     ) -> S3Result<Vec<Entry>> {
         let (reader, mut entries) = (self.node.reader().map_err(to_s3)?, Vec::new());
-        let known = self.expect_whole(&request.prefix, warnings).await?;
+        let known = self.expect_whole(&request, warnings).await?;
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
