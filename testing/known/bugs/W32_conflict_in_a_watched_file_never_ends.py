@@ -1,6 +1,6 @@
 """A gateway's card, with the logger's file on it, is put back from an image, and the logger goes on. The card before
 had sent rows that this one lacks, so a read warns of a conflict, and S3 refuses the file. Syncs, new rows and
-`write-off` do not end that. The only way out is to retract those rows, which are true.
+`write-off` do not end that. The only way out is to retract the last of those rows, which are true.
 
 Right: an admin who has looked can settle it.
 """

@@ -151,7 +151,9 @@ class Dataset:
                 return False
 
         versions = self._versions[latest.producer, latest.label.name]
-        own = self._histories[latest.producer].conflicts(latest, versions, begins_with)
+        parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
+        settled = [part for part in parts if part.hidden and part.label.name == latest.label.name]
+        own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
         return [*own, *self._of_other_gateways(latest), *(other for other in self._cut_off(latest) if not begins_with(other))]
 
     def _cut_off(self, last):

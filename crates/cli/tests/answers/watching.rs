@@ -482,3 +482,30 @@ fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_
     assert_eq!(analyst.ls()?.len(), 8 + 2);
     Ok(())
 }
+
+#[test]
+fn retracting_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card() -> Result<()> {
+    let station = Station::new()?;
+    let log_each = |rows: &[&str]| {
+        rows.iter().try_for_each(|row| {
+            station.watch(&[])?;
+            station.log("level.csv", row)?;
+            station.sync_and_kill()
+        })
+    };
+    log_each(&["1\n"])?;
+    let image = Image::of(station.gateway())?;
+    log_each(&["2\n", "3\n", "4\n"])?;
+    image.restore(station.gateway())?;
+    fs::write(station.logger.join("level.csv"), "1\n")?;
+    log_each(&["5\n", "6\n"])?;
+    let in_conflict = Read::against("1\n5\n6\n", &["1\n2\n3\n4\n"]);
+    assert_eq!(station.read("level.csv")?, in_conflict);
+
+    let other = station.versions("level.csv")?.remove(1).id;
+    assert_eq!(exit_code(station.analyst(), &["retract", &other])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n5\n6\n"));
+    assert_eq!(exit_code(station.analyst(), &["retract", "--undo", &other])?, 0);
+    assert_eq!(station.read("level.csv")?, in_conflict);
+    Ok(())
+}
