@@ -10,4 +10,7 @@
 
 **Cost.** The index is copied beside the output while it runs. An archive that once lost a segment gives exit 3 for good, even if it has fetched the contents again, since its folder cannot show that.
 
-**Still open.** A newest segment that is gone leaves no trace if the index never knew of it, or has been opened by the archive since. The folder is then that of an archive that was behind.
+**Attacked.** The newest segment was deleted, and the archive's folder opened once, by `verify`. The index then forgets the segment, and `recover read` gave the older version with exit 0. It now also looks for the batches that the index
+has noted as lost. `recover_read_says_that_the_newest_segment_is_gone_after_its_archive_has_opened_the_folder` failed without that.
+
+**No fix is possible** for a newest segment that is gone together with the index, or before the index knew of it. What is left is, byte for byte, the folder of an archive that was stopped just before that segment began.

@@ -144,8 +144,8 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.last_unlisted(producer, run))
     }
 
-    fn batch_at(&self, producer: MachineId, position: u64) -> Option<BatchRef> {
-        self.store.look(|store| store.at(Shelf::Listed, producer, position).ok()?.pop())
+    fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef> {
+        self.store.look(|store| store.at(Shelf::Listed, producer, position).unwrap_or_default())
     }
 
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted> {

@@ -84,8 +84,8 @@ pub trait Logs: Member {
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
-    /// A listed batch that covers a position.
-    fn batch_at(&self, producer: MachineId, position: u64) -> Option<BatchRef>;
+    /// The listed batches that cover a position.
+    fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef>;
     /// Lists a batch whose signature has been checked. It may wait for the disk.
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted>;
     /// A producer's objects that three archives had, that none has now, and that were never listed here.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use blindmesh_seal::{Batch, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
 use bytes::Bytes;
 
 use crate::index::rows::Tag;
@@ -106,6 +106,12 @@ pub fn lost_segments(disk: &dyn Disk, index: &Path) -> Result<u64> {
         }
     }
     Ok(last.map_or(0, |last| last.saturating_add(1) - sound.len() as u64))
+}
+
+/// The batches that an archive has found gone with their segment, by a copy of its index. It may have fetched them again.
+pub fn lost_batches(index: &Path) -> Vec<BatchRef> {
+    let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) else { return Vec::new() };
+    index.values(Tag::Lost.key(&[])).map_while(Result::ok).collect()
 }
 
 /// Reads every intact capsule and note.

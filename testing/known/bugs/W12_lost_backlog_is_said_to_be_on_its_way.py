@@ -1,10 +1,7 @@
-"""A gateway's card dies while its backlog drains, and it is put back from an image. The backlog is gone, but reads say
-that it is "still on the way ... Read again later", and `write-off` does not end that. Each new save then takes one off
-the count, as if it were arriving, until the warning ends with the loss never told. READING.md promises a warning of
-backlog that will never come.
+"""A gateway's card dies while its backlog drains, and the gateway is wiped, syncs, and saves nothing. The backlog is
+gone, but reads say that it is "still on the way ... Read again later", and `write-off` does not end that.
 
-Right would be to call it lost, as for a wiped gateway that has saved again (`--control`). With `--wiped` it is wiped,
-syncs, and saves nothing.
+Right would be to call it lost, as it is once the gateway has saved again (`--control`).
 """
 
 import os
@@ -14,15 +11,11 @@ import time
 
 from ..links import Link
 from ..mesh import Mesh, alerts
-from ..outcome import FAULT, race, until, variant, verdict
-
-WIPED = variant("--wiped")
+from ..outcome import FAULT, race, until, verdict
 
 with Mesh() as mesh:
     [gauge], link = mesh.usual(), Link()
     gauge.put("first.txt", b"1\n", "--wait")
-    image = mesh.root / "image"
-    shutil.copytree(gauge.dir, image, symlinks=True, ignore=shutil.ignore_patterns("*sock*"))
 
     link.cut()
     gauge.start("--proxy", link.url)
@@ -41,15 +34,11 @@ with Mesh() as mesh:
     link.cut()
     race(b"on the way" in mesh.admin.call("ls", "--names", "gauge/").stderr, "the backlog has all arrived")
 
-    if FAULT and not WIPED:
-        shutil.rmtree(gauge.dir)
-        shutil.copytree(image, gauge.dir, symlinks=True)
-    else:
-        shutil.rmtree(gauge.dir / "data")
+    shutil.rmtree(gauge.dir / "data")
     gauge.start()
     mesh.admin.start()
     for n in range(3):
-        if not WIPED:
+        if not FAULT:
             gauge.put(f"later/{n}.txt", b"3\n", "--wait")
         gauge.call("sync")
         time.sleep(12)

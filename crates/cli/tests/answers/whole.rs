@@ -383,6 +383,38 @@ fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -
 }
 
 #[test]
+fn backlog_that_died_with_a_card_stays_lost_while_an_image_of_that_card_fills_its_positions() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    let image = Image::of(gateway)?;
+    let files = |size| (0..100).map(move |number| (format!("{size}-{number}"), noise_bytes(number, size)));
+    gateway.put_many(&[], files(100_000), drop)?;
+    gateway.put("newest", b"1.42")?;
+    let with_backlog = Image::of(gateway)?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    image.restore(gateway)?;
+    gateway.set_flags([""; 0]);
+
+    gateway.put_replicated("later", b"1.57")?;
+    assert!(answer(analyst, &["ls"])?.1.contains("is lost"));
+    answer(analyst, &["write-off"])?;
+    gateway.put_many(&[], files(10), drop)?;
+    gateway.put_replicated("later", b"1.63")?;
+    assert_eq!(answer(analyst, &["ls"])?.1, "");
+    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("written off"));
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.63");
+
+    // A copy that still has the backlog ends the loss.
+    with_backlog.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(sure(analyst, "gateway-0/old")?, "1.21");
+    Ok(())
+}
+
+#[test]
 fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_way() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -491,6 +523,21 @@ fn recover_read_says_that_a_segment_is_gone_or_short_wherever_it_lay() -> Result
     fs::remove_file(archive.data_dir().join("index.db"))?;
     assert_eq!(rescue(&mesh, &[])?.0, 0);
     assert!(is_noticed(&segments[1], |path| fs::remove_file(path))?);
+    Ok(())
+}
+
+#[test]
+fn recover_read_says_that_the_newest_segment_is_gone_after_its_archive_has_opened_the_folder() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    for text in ["old", "new"] {
+        archive.start()?;
+        mesh["gateway-0"].put_replicated("level", text.as_bytes())?;
+        archive.stop();
+    }
+    fs::remove_file(last_segment(archive))?;
+    assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY);
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
     Ok(())
 }
 

@@ -35,6 +35,12 @@ impl Chains {
         runs.push(run);
     }
 
+    /// Whether this batch has been added, or twins of its objects.
+    pub fn covers(&self, batch: &BatchRef) -> bool {
+        let runs = self.runs.get(&batch.producer).map_or(&[][..], Vec::as_slice);
+        batch.positions().all(|position| runs.iter().any(|run| run.positions().contains(&position)))
+    }
+
     pub fn add_nameless(&mut self, batch: BatchRef, position: u64) {
         self.nameless.entry(batch).or_default().push(position);
     }

@@ -94,7 +94,8 @@ impl Salvage {
         including: Including,
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
-        let lost_segments = scan::lost_segments(&*disk, &copy_of_index(index, scratch.path()))?;
+        let index = copy_of_index(index, scratch.path());
+        let lost_segments = scan::lost_segments(&*disk, &index)?;
         let mut salvage = Self {
             seeds: RefCell::default(),
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
@@ -108,7 +109,8 @@ impl Salvage {
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
         let mut chains = salvage.list(&*disk)?;
-        chains.damaged += lost_segments;
+        let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
+        chains.damaged += lost_segments.max(lacks_lost_batch.into());
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)

@@ -386,8 +386,8 @@ impl Display for Absent {
                  old version. If its gateway cannot send them again, run `blindmesh write-off` to accept that."
             }
             Absence::Abandoned => {
-                "lost: it was removed or wiped before it had sent its backlog. Its older files may be short, or an \
-                 old version. To accept that, run `blindmesh write-off` on your laptop."
+                "lost: it was removed or wiped, or put back from an image, before it had sent its backlog. Its older \
+                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \

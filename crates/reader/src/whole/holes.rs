@@ -10,12 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{EraId, MachineId, ONE_OUTBOX};
+use blindmesh_seal::{Batch, EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
 use blindmesh_sync::Vanished;
 
 use super::{Absence, Absent, Doubt, producers_under};
-use crate::{Logs, Result, Store};
+use crate::{KeyStore, Logs, Result, Store};
 
 /// The store's file of the losses that this machine's operator knows of.
 const WRITTEN_OFF_FILE: &str = "holes-written-off";
@@ -116,11 +116,12 @@ fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Opt
 pub(super) struct Losses {
     store: Arc<dyn Store>,
     logs: Arc<dyn Logs>,
+    keys: Arc<dyn KeyStore>,
 }
 
 impl Losses {
-    pub fn new(store: Arc<dyn Store>, logs: Arc<dyn Logs>) -> Self {
-        Self { store, logs }
+    pub fn new(host: &Arc<impl Store + Logs + KeyStore>) -> Self {
+        Self { store: host.clone(), logs: host.clone(), keys: host.clone() }
     }
 
     /// How far each producer has said that it is done. Take this before the archives are asked: a later report may
@@ -157,11 +158,13 @@ impl Losses {
         let has_reported = self.logs.has_reported_loss(producer);
         let runs = self.logs.trusted_runs(producer);
         let is_out = self.logs.roster().member(producer).is_none();
-        let mut holes = holes_of_log(&runs, is_out, |run| {
-            let batch = self.logs.batch_at(producer, run.end - 1)?;
-            // If that batch has rotted, its outbox only counts as an earlier one.
-            Some(self.store.batch(&batch).ok()?.era()?.id)
-        });
+        let mut holes = holes_of_log(&runs, is_out, |run| self.last_era(producer, run));
+        for start in runs.iter().filter(|run| self.is_left_behind(producer, run, &runs)).map(|run| run.start)
+        {
+            // The other disk is filling the same positions, so only the last is sure to be this one's.
+            holes.retain(|hole| hole.positions.end != start);
+            holes.push(Hole { positions: start - 1..start, fate: Fate::Abandoned, next_outbox: Some(start) });
+        }
         // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
         for hole in &mut holes {
             let distance = done_before.and_then(|done| done.checked_sub(hole.positions.end));
@@ -184,6 +187,40 @@ impl Losses {
         }
         holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
         (runs, holes)
+    }
+
+    /// Whether a run overtook a backlog that has not come, and a copy of its disk has since gone on from before that.
+    fn is_left_behind(&self, producer: MachineId, run: &Run, runs: &[Run]) -> bool {
+        let Some((base, before)) = run.base.zip(run.start.checked_sub(1)) else { return false };
+        if self.logs.batches_at(producer, before).iter().any(|batch| batch.id == base) {
+            return false;
+        }
+        let era = self.last_era(producer, run);
+        let mut earlier =
+            runs.iter().filter(|it| it.start < run.start && run.start.saturating_sub(it.end) < ONE_OUTBOX);
+        era.is_some()
+            && earlier.any(|other| self.last_era(producer, other) > era)
+            && !self.batches_at(producer, run.start).filter(|first| first.prev() == Some(base)).any(|first| {
+                self.batches_at(producer, before).any(|earlier| self.may_follow(&first, &earlier))
+            })
+    }
+
+    /// Whether a batch's disk may have saved an earlier one's objects. A copy sends those too, in batches of its own.
+    fn may_follow(&self, batch: &Batch, earlier: &Batch) -> bool {
+        let (life, era) = (earlier.dot().life, |batch: &Batch| batch.era().map(|era| era.id));
+        let capsule = || self.keys.capsule(&batch.capsule()).ok().flatten();
+        era(earlier) <= era(batch)
+            || life == batch.dot().life
+            || capsule().is_some_and(|capsule| capsule.after().iter().any(|dot| dot.life == life))
+    }
+
+    /// If a run's last batch has rotted, it only counts as an earlier one.
+    fn last_era(&self, producer: MachineId, run: &Run) -> Option<EraId> {
+        Some(self.batches_at(producer, run.end - 1).find(|batch| batch.id() == run.tip)?.era()?.id)
+    }
+
+    fn batches_at(&self, producer: MachineId, position: u64) -> impl Iterator<Item = Batch> {
+        self.logs.batches_at(producer, position).into_iter().filter_map(|batch| self.store.batch(&batch).ok())
     }
 
     /// The objects that the archives lost before this node had listed them.

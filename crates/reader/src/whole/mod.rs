@@ -35,7 +35,7 @@ pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
-use crate::{Error, Hint, Logs, Network, Result, Store};
+use crate::{Error, Hint, Host, Logs, Network, Result, Store};
 
 /// How long a user who will take what is at hand is kept waiting for something better.
 const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,11 +95,11 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(host: &Arc<impl Network + Store + Logs>, hedger: Arc<Hedger>, indexer: Arc<Indexer>) -> Self {
+    pub fn new(host: &Arc<impl Host>, hedger: Arc<Hedger>, indexer: Arc<Indexer>) -> Self {
         let (network, store, logs) = (host.clone(), host.clone(), host.clone());
         let roll_calls = Arc::new(RollCalls::new(network.clone(), hedger.clone()));
         let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
-        let losses = Losses::new(store.clone(), logs.clone());
+        let losses = Losses::new(host);
         Self {
             network,
             store,
