@@ -9,3 +9,5 @@
 **Test.** `a_name_that_is_also_a_folder_or_is_too_long_for_a_disk_is_copied_under_another_spelling` got exit 1 without the fix.
 
 **Cost.** None.
+
+**Attacked.** Files were saved under the real names `a~folder` and `a~folder/b`, beside `a` and `a/b`. Nothing was overwritten. `get -r` and `recover read` exit 1 and name the one file that has no place, which `get NAME -o FILE` reads.

@@ -13,4 +13,4 @@ run's own disk had: an image that has the backlog sends it in batches of its own
 While a running clone has the later era, its original's backlog is called lost until it has arrived.
 
 **Still open.** A gateway that is wiped or put back, and has saved nothing since, has signed nothing that shows it. Its backlog is "on the way" until its next save. `recover read` does not tell of the loss once the positions are filled.
-Seeds 500807 and 501960 of `testing/together` were not replayed.
+Seeds 500807 and 501960 of `testing/together` still fail, since in both the gateway saves nothing more. It would have to say that it has given the hole up, and sign that: an unsigned report is any archive's to invent. That was not built.
