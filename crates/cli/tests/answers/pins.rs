@@ -179,3 +179,19 @@ fn a_read_by_id_of_what_is_pinned_warns_of_a_retraction_that_the_archives_know_o
     );
     Ok(())
 }
+
+#[test]
+fn a_laptop_that_has_yet_to_reach_an_archive_does_not_say_that_it_could_not_fetch() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (analyst, link) = (&mesh["analyst-0"], network.add_node().unwrap());
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.sync()?;
+    link.set_link(Link::new(Duration::from_millis(200), None));
+    analyst.set_flags(["--keep", "all", "--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    analyst.start()?;
+    wait_until("the object to be kept", || {
+        let status = analyst.status()?;
+        assert!(!status.has_alert("pins_behind"));
+        Ok(status.objects.held == 1)
+    })
+}

@@ -20,6 +20,7 @@ use crate::layout::Lookup;
 use crate::ranges::Ciphertext;
 use crate::rounds::after_change;
 use crate::seeds::{Effort, Seeds, capsules_of};
+use crate::whole::is_offline;
 use crate::{Error, Result};
 
 /// Arrivals that nobody is waiting for wait this long, and share a round.
@@ -69,7 +70,7 @@ impl Pins {
                 () = after_change(&mut changes, DELAY) => {}
             }
             changes.mark_unchanged();
-            let round = self.rounds.begin();
+            let (round, is_early) = (self.rounds.begin(), self.is_about_to_connect());
             let result = tokio::select! {
                 biased;
                 () = self.changed.notified() => continue,
@@ -86,8 +87,17 @@ impl Pins {
             // Whoever asked finds out what is still owed, and whether that matters.
             let is_told = |error: &&Error| !matches!(error, Error::NotAllPinned { .. } | Error::PinsDamaged);
             self.rounds.end(round, result.as_ref().err().filter(is_told));
-            self.store.alerts().track(Fault::PinsBehind, result);
+            if is_early && matches!(result, Err(Error::NotAllPinned { .. })) {
+                // There was nobody to ask. The first connection brings another round.
+                tried = Tried::default();
+            } else {
+                self.store.alerts().track(Fault::PinsBehind, result);
+            }
         }
+    }
+
+    fn is_about_to_connect(&self) -> bool {
+        !self.network.is_online() || self.network.sources(None).is_empty() && !is_offline(&*self.network)
     }
 
     async fn keep_all_owed(&self, tried: &mut Tried) -> Result<(), Stop> {
