@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use blindmesh_seal::{Heads, MachineId};
+use blindmesh_seal::{Heads, MachineId, RecordId};
 use bytes::Bytes;
 
 use crate::account::Machines;
@@ -67,10 +67,17 @@ impl Roster {
         Appointments { roster: self, shortest }
     }
 
-    /// Whether records that are not here make `key` an admin, in a line from somebody who [may remove](Self::may_remove).
-    pub fn is_appointed_by(&self, records: &[Bytes], key: MachineId) -> bool {
-        self.follow(records, |author| self.may_remove(author))
-            .any(|record| appointed_by(&record).contains(&key))
+    /// If records that are not here make `key` an admin, in a line from somebody who [may remove](Self::may_remove), the ids
+    /// and authors of those in that line.
+    pub fn line_to(&self, records: &[Bytes], mut key: MachineId) -> Vec<(RecordId, MachineId)> {
+        let mut line = Vec::new();
+        for record in Vec::from_iter(self.follow(records, |author| self.may_remove(author))).iter().rev() {
+            if appointed_by(record).contains(&key) {
+                key = record.author();
+                line.push((record.id(), key));
+            }
+        }
+        line
     }
 
     /// If records that are not here admit a stranger, in a line from an admin who is out, that admin.

@@ -175,6 +175,34 @@ fn nor_does_one_object_that_is_retracted_and_restored_many_thousands_of_times() 
     }));
 }
 
+/// The release before stopped honest admins at this many replacements, when its weights had come to 7 MiB.
+#[test]
+fn as_many_replacements_as_the_release_before_allowed_do_not_fill_a_roster() {
+    for machines in [420, 1_000] {
+        let is_full = survives(&founded(), |admin| {
+            let name = |number: usize| format!("gauge-{}", number % machines);
+            let key = |number: usize| format!("key-{number}");
+            let mut weight = machines * 600;
+            admin.sign("a", admission((0..machines).map(|it| gateway(&key(it), &name(it), None)).collect()));
+            let (mut counted, mut old) = (0, 0);
+            while weight < 7 << 20 {
+                admin.sign("a", removal(&[key(old)]));
+                admin.sign("a", Deed::Generation { key: sealing_key(ROOT) });
+                admin.sign(
+                    "a",
+                    admission(vec![gateway(&key(old + machines), &name(old), Some(id(&key(old))))]),
+                );
+                for (index, record) in admin.records.iter().enumerate().skip(counted) {
+                    weight += 2 * record.bytes().len() + index / 8 + 256;
+                }
+                (counted, old, weight) = (admin.records.len(), old + 1, weight + 600);
+            }
+            println!("{old} replacements among {machines} machines");
+        });
+        assert!(!is_full);
+    }
+}
+
 #[test]
 fn an_honest_roster_that_has_replaced_every_gateway_twice_has_room_to_spare() {
     let is_full = survives(&founded(), |admin| {

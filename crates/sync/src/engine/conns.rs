@@ -22,12 +22,10 @@ impl Engine {
     pub fn dial_failed(&mut self, now: Now, dial: DialId) {
         self.begin_activity(now);
         let archive = self.dialler.on_failed(cx!(self), dial);
-        if let Side::Gateway { publisher } = &mut self.side {
-            match archive {
-                Some(archive) => publisher.on_dial_failed(cx!(self), archive),
-                None => publisher.on_witness_failed(cx!(self), dial),
-            }
-        }
+        self.side.with_publisher(|publisher| match archive {
+            Some(archive) => publisher.on_dial_failed(cx!(self), archive),
+            None => publisher.on_witness_failed(cx!(self), dial),
+        });
     }
 
     /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.

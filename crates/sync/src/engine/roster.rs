@@ -101,6 +101,7 @@ impl Engine {
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
         self.sightings.sight(cx!(self), peer, heads);
+        self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }
 
     pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) {

@@ -20,40 +20,38 @@ use crate::refusal::Handled;
 use crate::wire::{Blobs, Message};
 
 const FILE: &str = "awaited-removals";
-const NEWCOMERS_FILE: &str = "awaited-newcomers";
+const LINES_FILE: &str = "awaited-lines";
 /// A thief can sign any number, and must not take the places of an honest admin's.
 const MOST_PER_AUTHOR: usize = 16;
-/// It can also appoint any number of admins. Honest ones never come to this many removals between them.
-const MOST_BY_NEWCOMERS: usize = 256;
+/// It can also appoint any number of admins. Honest ones never come to this many records between them.
+const MOST_IN_LINES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct AwaitedRemovals {
     by_author: BTreeMap<MachineId, BTreeSet<RecordId>>,
-    newcomers: Newcomers,
+    lines: Lines,
 }
 
-/// The removals of admins whose appointments we have only been shown.
+/// The removals of admins whose appointments we have only been shown, and those for which an author has no place left.
 #[derive(Default, Encode, Decode)]
-struct Newcomers {
+struct Lines {
+    /// The id and the author of each removal, and then of the appointments behind it.
     #[n(0)]
-    authors: BTreeMap<RecordId, MachineId>,
-    /// Whether there was no room for one, so that only a restatement can end the wait.
+    all: BTreeSet<Vec<(RecordId, MachineId)>>,
+    /// If there was no room for one, how many restatements the roster had. Only the next can end the wait.
     #[n(1)]
-    has_overflowed: bool,
-    /// How many the roster had. The next leaves out every newcomer that it does not bring.
-    #[n(2)]
-    restatements: usize,
+    overflowed_at: Option<usize>,
 }
 
 impl AwaitedRemovals {
     pub fn load(cx: &mut Cx) -> Self {
-        let mut awaited = Self { by_author: cx.load_state(FILE), newcomers: cx.load_state(NEWCOMERS_FILE) };
+        let mut awaited = Self { by_author: cx.load_state(FILE), lines: cx.load_state(LINES_FILE) };
         awaited.review(cx);
         awaited
     }
 
     pub fn is_empty(&self) -> bool {
-        self.by_author.is_empty() && self.newcomers.is_empty()
+        self.by_author.is_empty() && self.lines.is_empty()
     }
 
     pub fn on_removal(&mut self, cx: &mut Cx, bytes: &[u8], appointments: &[Bytes]) -> Handled {
@@ -62,10 +60,10 @@ impl AwaitedRemovals {
         if cx.roster.contains(&record.id()) {
             return Ok(());
         }
-        if cx.roster.may_remove(record.author()) {
-            self.add(record.id(), record.author());
-        } else if cx.roster.is_appointed_by(appointments, record.author()) {
-            self.newcomers.add(cx.roster, &record);
+        let is_unplaced = cx.roster.may_remove(record.author()) && !self.add(record.id(), record.author());
+        let behind = cx.roster.line_to(appointments, record.author());
+        if is_unplaced || !behind.is_empty() {
+            self.lines.add(cx.roster, [vec![(record.id(), record.author())], behind].concat());
         }
         self.review(cx);
         Ok(())
@@ -73,39 +71,45 @@ impl AwaitedRemovals {
 
     /// Forgets those that have come, and those whose authors a restatement has left out.
     pub fn review(&mut self, cx: &mut Cx) {
-        self.newcomers.authors.retain(|id, _| !cx.roster.contains(id));
-        if self.newcomers.is_empty() || self.newcomers.restatements < cx.roster.restatement_count() {
-            let authors = std::mem::take(&mut self.newcomers).authors;
-            authors.into_iter().for_each(|(id, author)| self.add(id, author));
-        }
+        self.lines.review(cx.roster);
         self.by_author.retain(|&author, ids| {
             ids.retain(|id| !cx.roster.contains(id));
             cx.roster.may_remove(author) && !ids.is_empty()
         });
         cx.save_state_if_changed(FILE, &self.by_author);
-        cx.save_state_if_changed(NEWCOMERS_FILE, &self.newcomers);
+        cx.save_state_if_changed(LINES_FILE, &self.lines);
     }
 
-    fn add(&mut self, removal: RecordId, author: MachineId) {
+    /// Says whether it has a place.
+    fn add(&mut self, removal: RecordId, author: MachineId) -> bool {
         let ids = self.by_author.entry(author).or_default();
         if ids.len() < MOST_PER_AUTHOR {
             ids.insert(removal);
         }
+        ids.contains(&removal)
     }
 }
 
-impl Newcomers {
+impl Lines {
     fn is_empty(&self) -> bool {
-        self.authors.is_empty() && !self.has_overflowed
+        self.all.is_empty() && self.overflowed_at.is_none()
     }
 
-    fn add(&mut self, roster: &Roster, removal: &Record) {
-        self.restatements = roster.restatement_count();
-        if self.authors.len() < MOST_BY_NEWCOMERS {
-            self.authors.insert(removal.id(), removal.author());
-        } else {
-            self.has_overflowed = true;
+    fn add(&mut self, roster: &Roster, line: Vec<(RecordId, MachineId)>) {
+        if self.all.iter().map(Vec::len).sum::<usize>() + line.len() <= MOST_IN_LINES {
+            self.all.insert(line);
+        } else if !self.all.contains(&line) {
+            self.overflowed_at = Some(roster.restatement_count());
         }
+    }
+
+    /// A restatement may be older than a line, and so ends it only by leaving out whoever it rests on.
+    fn review(&mut self, roster: &Roster) {
+        self.overflowed_at.take_if(|&mut count| count < roster.restatement_count());
+        self.all.retain(|line| {
+            let mut lacking = line.iter().take_while(|(id, _)| !roster.contains(id));
+            lacking.any(|&(_, author)| roster.may_remove(author))
+        });
     }
 }
 
@@ -115,12 +119,11 @@ pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], peer: MachineId, hea
     if roster.role_asked_by(peer) != Some(Role::Gateway) {
         return Vec::new();
     }
-    // A machine that is out is sent restatements, and no other admin's removals.
-    let is_shown = |record: &&Record| match record.deed() {
-        Deed::Restate { .. } => true,
-        Deed::Remove { .. } => roster.member(peer).is_some(),
-        _ => false,
-    };
+    // A machine that is out is sent only the proof of that. A thief may have signed it, to hide its own removal.
+    let proof: Option<BTreeSet<_>> =
+        roster.member(peer).is_none().then(|| roster.proof_for(peer).iter().map(Record::id).collect());
+    let is_shown =
+        |record: &&Record| removes(record) && proof.as_ref().is_none_or(|proof| proof.contains(&record.id()));
     let latest: BTreeMap<_, _> = lacking.iter().filter(is_shown).map(|it| (it.author(), it)).collect();
     let appointments = roster.appointments_beyond(heads);
     let sized = |(author, record): (_, _)| {

@@ -188,11 +188,57 @@ fn a_removal_is_sent_ahead_only_of_a_long_past_or_an_unknown_one() {
         kit.roster.retract(&signer(ADMIN), &junk).unwrap();
         kit.roster = without(&kit.roster, GATEWAYS[1]);
         let heads = if is_known { old } else { Heads::new([RecordId::from_bytes([9; 32])]) };
-        for (peer, is_member) in [(GATEWAYS[0], true), (GATEWAYS[1], false), ("stranger", false)] {
+        for (peer, is_admitted) in [(GATEWAYS[0], true), (GATEWAYS[1], true), ("stranger", false)] {
             let conn = greet(&mut kit, &mut membership, peer, heads.clone());
             let was_sent = kit.sent(conn).iter().any(|message| matches!(message, Message::Removal(..)));
-            assert_eq!(was_sent, is_sent && is_member, "{peer}");
+            assert_eq!(was_sent, is_sent && is_admitted, "{peer}");
         }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_out_is_shown_no_later_removal() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    kit.roster = without(&kit.roster, GATEWAYS[0]);
+    let own = kit.roster.records().last().unwrap().bytes().clone();
+    kit.roster = without(&kit.roster, GATEWAYS[1]);
+    let mut membership = started(&mut kit);
+    let conn = greet(&mut kit, &mut membership, GATEWAYS[0], Heads::new([RecordId::from_bytes([9; 32])]));
+    let removal = |message| if let Message::Removal(record, _) = message { Some(record) } else { None };
+    assert_eq!(Vec::from_iter(kit.sent(conn).into_iter().filter_map(removal)), [own]);
+}
+
+#[test]
+fn an_admins_earlier_removals_do_not_take_the_place_of_its_latest() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let (mut membership, mut earlier) = (started(&mut kit), kit.roster.clone());
+    for name in (0..20).map(|number| format!("weir-{number}")) {
+        earlier.admit(&signer(ADMIN), &[crate::kit::request(&name, Role::Gateway)], false).unwrap();
+        earlier = without(&earlier, &name);
+        membership.on_removal(&mut kit.cx(), earlier.records().last().unwrap().bytes(), &[]).unwrap();
+    }
+    let latest = without(&earlier, GATEWAYS[1]);
+    membership.on_removal(&mut kit.cx(), latest.records().last().unwrap().bytes(), &[]).unwrap();
+    for (roster, embargo) in [(earlier, Some(Embargo::Awaited)), (latest, None)] {
+        grow(&mut kit, &mut membership, roster);
+        finish_saves(&mut kit, &mut membership);
+        assert_eq!(membership.embargo(), embargo);
+    }
+}
+
+#[test]
+fn a_restatement_from_before_a_newcomers_appointment_does_not_end_the_wait_for_its_removal() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let (mut membership, mut restated) = (started(&mut kit), kit.roster.clone());
+    restated.restate(&signer("recovery"), &[id(ADMIN), id(GATEWAYS[0])], Vec::new()).unwrap();
+    let mut latest = restated.clone();
+    let line = [appoint(&mut latest, ADMIN, "ben")];
+    latest.remove(&signer("ben"), vec![Trust { machine: id(ADMIN), tips: Vec::new() }]).unwrap();
+    membership.on_removal(&mut kit.cx(), latest.records().last().unwrap().bytes(), &line).unwrap();
+    for (roster, embargo) in [(restated, Some(Embargo::Awaited)), (latest, None)] {
+        grow(&mut kit, &mut membership, roster);
+        finish_saves(&mut kit, &mut membership);
+        assert_eq!(membership.embargo(), embargo);
     }
 }
 

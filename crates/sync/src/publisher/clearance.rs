@@ -1,4 +1,4 @@
-//! What a gateway has to hear after a start, before its first page may leave.
+//! What a publisher has to hear after a start, before its first page may leave.
 //!
 //! Its card may have been put back from an image, or have refused its last writes, so it may have forgotten a removal.
 //! Three archives' word will not do, since a thief can admit three. So each senior address must have answered, or have been
@@ -7,6 +7,8 @@
 //! After a run that did not end cleanly, whoever told it of a removal may be out of reach, so it also waits for more than
 //! half of the archives. That makes a leak less likely, and no more: its card is as after any power cut, and three archives
 //! must be enough in the end. So it waits for [`LONGEST_DOUBT`], or for [`DOUBTFUL_SYNCS`] if its runs are shorter.
+//!
+//! A laptop's disk can be put back too. It dials every archive anyway, and so only waits for the outcome.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +23,7 @@ use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE, TURNS_AFTER_DIAL};
 use crate::membership::quorum_of;
+use crate::news::News;
 
 const FILE: &str = "last-run";
 /// A witness shows any removal right after its `Hello`. One that drips holds up pages for no longer than this.
@@ -35,6 +38,8 @@ pub(super) struct Clearance {
     heard: BTreeSet<MachineId>,
     dialled: Vec<Address>,
     answers: Answers,
+    /// The archives that a laptop has dialled in vain, in this try.
+    missed: BTreeSet<MachineId>,
     /// Since when nothing but this has held up a page, in this try and in all.
     trying_since: Option<Now>,
     held_since: Option<Now>,
@@ -97,6 +102,7 @@ impl Clearance {
     pub fn try_afresh(&mut self) {
         (self.answers, self.trying_since, self.retry_at) = (Answers::Unasked, None, None);
         self.dialled.clear();
+        self.missed.clear();
     }
 
     pub fn on_sync(&mut self) {
@@ -154,6 +160,38 @@ impl Clearance {
         }
     }
 
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
+        if !self.is_granted && self.trying_since.is_some() {
+            self.missed.insert(archive);
+            cx.wake_by(cx.now);
+        }
+    }
+
+    /// The same as [`Self::advance`], for a laptop.
+    pub fn await_dials(&mut self, cx: &mut Cx, rtt: Duration) {
+        if self.is_granted {
+            return;
+        }
+        for (_, open) in cx.conns.iter() {
+            if open.their_heads.as_ref().is_some_and(|heads| cx.roster.has_caught_up_with(heads)) {
+                self.heard.insert(open.peer);
+            }
+        }
+        let is_first = self.trying_since.is_none();
+        let (since, mut is_waiting) = (*self.trying_since.get_or_insert(cx.now), false);
+        for archive in BTreeSet::from_iter(self.unheard(cx).map(|address| address.archive)) {
+            let is_connected = cx.conns.of_peer(archive).next().is_some();
+            // One that is out is dialled seldom, and the link may have been down the last time.
+            if is_first && !is_connected && cx.roster.member(archive).is_none() {
+                cx.tell(News::Dial { archive, fast_open: false });
+            }
+            let longest = if is_connected { LONGEST_HOLD } else { SILENCE };
+            let is_missed = !is_connected && self.missed.contains(&archive);
+            is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
+        }
+        self.is_granted = !is_waiting;
+    }
+
     fn grant_if_enough(&mut self, cx: &mut Cx, sync: u64) -> bool {
         let members = BTreeSet::from_iter(
             seniors(cx).map(|it| it.archive).filter(|&id| cx.roster.member(id).is_some()),
@@ -174,6 +212,6 @@ impl Clearance {
     }
 }
 
-fn seniors<'a>(cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> + use<'a> {
+pub(super) fn seniors<'a>(cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> + use<'a> {
     cx.roster.addresses().iter().take(SENIOR_ADDRESSES)
 }

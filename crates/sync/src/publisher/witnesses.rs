@@ -14,11 +14,11 @@ use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::WriteNumber;
 
 use super::calls::{Calls, is_stopped};
-use super::clearance::Clearance;
+use super::clearance::{Clearance, seniors};
 use super::schedule::{Outcome, Schedule};
 use crate::cx::Cx;
 use crate::limits::SILENCE;
-use crate::{Action, ConnId, DialId, Event, Now};
+use crate::{Action, ConnId, DialId, Embargo, Event, Now};
 
 /// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
 const ANSWERS_WAIT: Duration = Duration::from_secs(30);
@@ -34,6 +34,8 @@ pub(super) struct Witnesses {
     /// The round trip of the latest round that heard anybody.
     rtt: Duration,
     clearance: Clearance,
+    /// Whether all have been called for the removal that the disk is refusing.
+    has_spread: bool,
 }
 
 /// One sync's witnesses.
@@ -120,6 +122,7 @@ impl Witnesses {
         }
         cx.conns.iter().for_each(|(conn, _)| self.listen_to(cx, conn));
         self.end_finished_calls(cx);
+        self.spread_if_unstored(cx);
         self.dial_the_unheard(cx, is_uploading);
         self.end_round_if_over(cx);
     }
@@ -162,9 +165,17 @@ impl Witnesses {
     }
 
     /// Says whether pages may leave.
-    pub fn recount(&mut self, cx: &mut Cx) -> bool {
-        self.clearance.recount(cx, self.schedule.sync());
-        cx.role != Role::Gateway || self.clearance.is_granted()
+    pub fn recount(&mut self, cx: &mut Cx, rtt: Duration) -> bool {
+        if cx.role == Role::Gateway {
+            self.clearance.recount(cx, self.schedule.sync());
+        } else {
+            self.clearance.await_dials(cx, rtt);
+        }
+        self.clearance.is_granted()
+    }
+
+    pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.clearance.on_dial_failed(cx, archive);
     }
 
     pub fn seek_clearance(&mut self, cx: &mut Cx, rtt: Duration) {
@@ -272,6 +283,14 @@ impl Witnesses {
         }
         self.save_progress(cx);
         cx.wake_by(cx.now);
+    }
+
+    /// A restart will lose a removal that the disk refuses. So it is left with every archive in reach, of which any can bring it back.
+    fn spread_if_unstored(&mut self, cx: &mut Cx) {
+        let is_unstored = cx.embargo == Some(Embargo::Unstored);
+        if !std::mem::replace(&mut self.has_spread, is_unstored) && is_unstored {
+            seniors(cx).for_each(|address| self.calls.dial(cx, address.clone(), false));
+        }
     }
 
     fn dial_the_unheard(&mut self, cx: &mut Cx, is_uploading: bool) {

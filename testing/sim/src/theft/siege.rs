@@ -42,6 +42,8 @@ struct Siege {
     floods_gateway: bool,
     /// The thief tells the gateway that the honest archives are out.
     ousts_archives: bool,
+    /// The thief removes the gateway behind the junk, where only the honest archives see it. No seed draws this.
+    ousts_gateway: bool,
     /// The thief removes the remover, once the gateway has stopped.
     removes_remover: bool,
     /// The remover was made an admin behind the junk.
@@ -96,6 +98,7 @@ impl Siege {
                 .max(20_000 * u64::from(only_syncs)),
             floods_gateway: one_in(32),
             ousts_archives: one_in(6),
+            ousts_gateway: false,
             removes_remover: one_in(3),
             is_remover_new: one_in(3),
             has_second_remover: one_in(3),
@@ -187,6 +190,9 @@ impl Play {
     fn respond(&mut self) -> Result<(), Violation> {
         let (mut roster, stolen) =
             (with_junk(self.siege.junk_bytes, "for the archives"), [&[BEN], &HOSTILE[..]].concat());
+        if self.siege.ousts_gateway {
+            roster = removing(&roster, BEN, &[VICTIM]);
+        }
         if self.siege.needs_restatement() {
             let stay = [ADA, DORA, VICTIM, ARCHIVES[0], ARCHIVES[1]].map(id);
             roster.restate(signer(RECOVERY), &stay, Vec::new()).expect("a restatement");
@@ -221,6 +227,10 @@ impl Play {
         let radio_time = Duration::from_secs(8 * self.siege.junk_bytes as u64 / self.siege.radio_bytes_per_s);
         let (mut syncs, mut syncs_to_hear, mut deadline) = (0, 0, None);
         while !self.has_response() {
+            // One that is out is never sent the response. It is enough that it stays stopped.
+            if self.siege.ousts_gateway && syncs > BOUND {
+                break;
+            }
             if syncs >= BOUND {
                 self.expel_thief()?;
                 if self.world.now > *deadline.get_or_insert(self.world.now + radio_time + LONGEST_SYNC) {
@@ -330,6 +340,7 @@ mod tests {
         radio_bytes_per_s: 8_000,
         floods_gateway: false,
         ousts_archives: false,
+        ousts_gateway: false,
         removes_remover: false,
         is_remover_new: false,
         has_second_remover: false,
@@ -347,6 +358,11 @@ mod tests {
     #[test]
     fn a_gateway_stays_stopped_when_the_thief_removes_the_remover() -> Result<(), Violation> {
         play(Siege { removes_remover: true, ..SLOW })
+    }
+
+    #[test]
+    fn a_gateway_stops_when_the_thief_has_removed_it_behind_junk() -> Result<(), Violation> {
+        play(Siege { ousts_gateway: true, radio_bytes_per_s: 2_000, ..SLOW })
     }
 
     #[test]

@@ -44,10 +44,15 @@ struct Upload {
 
 impl Gateway {
     fn new() -> Self {
-        let (kit, mut entropy) = (Kit::new(ME), SeededEntropy::new([7; 32]));
+        Self::named(ME)
+    }
+
+    /// A laptop publishes too.
+    fn named(me: &str) -> Self {
+        let (kit, mut entropy) = (Kit::new(me), SeededEntropy::new([7; 32]));
         let (mesh, audience) = (kit.roster.mesh(), kit.roster.audience());
         let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
-        let chain = Chain::start(mesh, kit::id(ME), &audience, &mut entropy);
+        let chain = Chain::start(mesh, kit::id(me), &audience, &mut entropy);
         let mut gateway = Self {
             publisher: Publisher::new(outbox.clone()),
             kit,
@@ -67,7 +72,7 @@ impl Gateway {
     }
 
     fn seal(&mut self, size: usize) -> Saved {
-        let mut encryptor = Encryptor::new(self.kit.roster.mesh(), kit::id(ME), &mut self.entropy);
+        let mut encryptor = Encryptor::new(self.kit.roster.mesh(), self.kit.cx().me(), &mut self.entropy);
         let mut ciphertext = Vec::new();
         encryptor.update(&vec![0; size], &mut ciphertext);
         let sealed = encryptor.finish(&Label::new("level.csv", 0), &mut ciphertext).unwrap();

@@ -92,6 +92,35 @@ fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_
 }
 
 #[test]
+fn a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there() {
+    let mut gateway = Gateway::new();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.wait(SECOND, Some(conn));
+    gateway.kit.embargo = Some(crate::Embargo::Unstored);
+    let mut dialled = dials(&gateway.wait(20 * SECOND, Some(conn)));
+    dialled.sort();
+    let mut archives = ARCHIVES.map(kit::id);
+    archives.sort();
+    assert_eq!(dialled, archives);
+}
+
+#[test]
+fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reached() {
+    let mut laptop = Gateway::named(ADMIN);
+    laptop.save(100);
+    let (conn, nonce) = laptop.connect(ARCHIVES[0]);
+    laptop.answer(conn, nonce, &ARCHIVES[..3]);
+    laptop.welcome(conn);
+    let slow = laptop.kit.connect(ARCHIVES[3]);
+    let heads = laptop.kit.conns.get_mut(slow).unwrap().their_heads.take();
+    laptop.wait(10 * SECOND, Some(conn));
+    assert!(laptop.upload(conn).batches.is_empty(), "a page left on the word of three");
+    laptop.kit.conns.get_mut(slow).unwrap().their_heads = heads;
+    laptop.wait(SECOND, Some(conn));
+    assert!(!laptop.upload(conn).batches.is_empty());
+}
+
+#[test]
 fn a_gateway_whose_power_is_always_cut_still_publishes_when_half_the_archives_are_gone() {
     let mut gateway = Gateway::new();
     admit_archives(&mut gateway.kit, 1);
