@@ -16,6 +16,20 @@ With `skip-clearance` planted, the search for sieges finds a page that opens to 
 and six round trips. After a power cut, a gateway that can reach no more than half of the archives waits five minutes. Among six or more, each run writes one small file twice.
 A gateway's own archive may be a thief's, so a link that fails just as the dials are made counts as archives that are out of reach.
 
-**Still open.** A gateway that has forgotten a removal, and can reach no archive that has it, publishes in the end. The second script watches for 20 s, and so passes, but after five minutes its gateway would publish.
-We first built a wait for most archives that lasted 25 syncs. Two tests of thin lines failed, rightly: they kill a gateway and then give it three archives of twenty. That gateway's card is the same, byte for byte, as
-one that refused a removal, and so is all that it can hear. So no rule publishes in the one case and not in the other. Even a majority would not do, since those that have the removal may be fewer.
+**Attacked.** A laptop whose disk was put back had no such wait, and on real processes the removed laptop read what it published through three of the thief's archives. Its first page now waits until each senior
+address has shown its heads, or a dial to it has failed (`a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reached`, which failed before). That costs it four seconds after each start if a dial hangs,
+up to two if one is refused, and 20 if an archive declares records and does not send them.
+
+A gateway whose card refuses a removal now calls every senior address at once, and so leaves the removal with each archive in its reach. After a restart, any of them stops it. That costs a handshake with each
+(`a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there`, which failed before).
+
+**Still open.** A gateway that has forgotten a removal publishes in the end, if it can reach only archives that it could not reach while it knew. The second script watches for 20 s, and so passes, but after five minutes its gateway
+would publish. `testing/known` shows it with no wait. No rule can close this, since these two histories leave the same evidence:
+
+1. The gateway is talking to north. Its card stops taking writes, north sends a removal, and the power is cut. Afterwards it reaches only three archives that are parted from north.
+2. The same, but there is no removal, and north is gone for good.
+
+The card has the same bytes, whatever was noted on it beforehand, and the three say the same. In the second history it has to publish, or one lost archive and a power cut would stop a station for good.
+We first built a wait for most archives that lasted 25 syncs, and two tests of thin lines rightly failed. Even a majority would not do, since those that have the removal may be fewer.
+
+A laptop is shown no removal ahead of its past. So junk that takes its line more than 20 s can still let a page out first.

@@ -22,3 +22,6 @@ These are the times in a test build, on a busy x86-64, for a full roster:
 Each restatement adds twice the first room, and since the pairs are weighed, we expect the time to grow in step with that. A gateway's board was not measured.
 
 **Cost.** An honest roster is full a little sooner: each record weighs two bytes more for each appointment, and one for each eight removed machines. One that was all but full may need a restatement after the upgrade.
+
+**Attacked.** We read the old and the new rules side by side, and found no roster whose members differ, and no remembered answer that outlives what it rests on. The release before stopped honest admins at 1,261
+replacements among 420 gateways, and at 1,197 among 1,000. Neither roster is full now (`as_many_replacements_as_the_release_before_allowed_do_not_fill_a_roster`), though its admins may have to restate before they admit more.

@@ -10,4 +10,8 @@
 
 **Cost.** An archive that came after the first 64 addresses waits its turn among a thief's, until those are removed.
 
-**Still open.** Made-up archives that do answer each keep a connection until they are removed. Nothing bounds an admin's generations or machines but the roster's room, and deleted seals stay in a card's free blocks.
+**Deleted seals.** They stayed in a card's free blocks, and an image of the card showed them. A log's capsules are now overwritten once its name has durably gone, also when held rows are gathered. In the other order, a crash would
+bring back a log that looks rotten. `a_log_that_is_deleted_or_replaced_leaves_no_seal_in_its_blocks` found both copies before. It costs a second reading of the log, and two fsyncs for each that is deleted, or one for each gathering.
+
+**Still open.** Made-up archives that do answer each keep a connection until they are removed. Nothing bounds an admin's generations or machines but the roster's room.
+A power cut between deleting a log and overwriting it leaves its seals in the free blocks, and a card's own controller may keep any old block.

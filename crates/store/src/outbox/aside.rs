@@ -190,7 +190,7 @@ impl Outbox {
         self.audit(&log, from, before).map(|audit| (log, audit))
     }
 
-    fn open_either(&self, name: LogName) -> Result<Log> {
+    pub(super) fn open_either(&self, name: LogName) -> Result<Log> {
         match Log::open(&*self.disk, DIR, name) {
             Err(Error::Missing) => Log::open_at(&*self.disk, &path(name), name),
             log => log,

@@ -185,6 +185,31 @@ fn a_log_that_is_set_aside_keeps_only_the_seal_that_its_gap_may_need() {
 }
 
 #[test]
+fn a_log_that_is_deleted_or_replaced_leaves_no_seal_in_its_blocks() {
+    for is_held in [false, true] {
+        let mut producer = Producer::new();
+        producer.hold(5);
+        let log = Log::open(&producer.disk, DIR, LogName::list(&producer.disk, DIR).unwrap()[0]).unwrap();
+        let capsules =
+            || log.reader(0, u64::MAX).map(Result::unwrap).filter(|it| it.kind == entry::CAPSULE).count();
+        assert_eq!(capsules(), 2);
+        if is_held {
+            let gathered = producer.seal(60).unwrap();
+            let id = gathered.item.id;
+            producer
+                .outbox
+                .replace_held(producer.outbox.held(), producer.chain.capsule(), &[gathered])
+                .unwrap();
+            assert_eq!(producer.ids(), [id]);
+        } else {
+            producer.outbox.let_go();
+            producer.release(producer.outbox.end()).unwrap();
+        }
+        assert_eq!(capsules(), 0);
+    }
+}
+
+#[test]
 fn no_one_sector_has_both_copies_of_a_capsule() {
     for sector in 0..3 {
         let mut producer = Producer::new();
