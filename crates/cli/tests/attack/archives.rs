@@ -58,6 +58,17 @@ impl Lair {
     /// Has a stopped analyst `get` a name. We tell it that we have nothing, and nor has any archive that it asks
     /// after through us. Then something else happens.
     fn deny_all(&self, analyst: &Node, name: &str, then: impl FnOnce() + Send) -> Output {
+        self.claim_and_deny(Vec::new(), analyst, name, then)
+    }
+
+    /// The same, but we claim these runs, and hand none of them over.
+    fn claim_and_deny(
+        &self,
+        changes: Vec<ProducerRuns>,
+        analyst: &Node,
+        name: &str,
+        then: impl FnOnce() + Send,
+    ) -> Output {
         let (id, mut then) = (key_of(analyst).id(), Some(then));
         let mut get = analyst.plain_command(["get", name]);
         let get = get.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -67,13 +78,17 @@ impl Lair {
             Ok(callers.filter_map(greet).find(|line| line.victim == id))
         })
         .unwrap();
+        _ = line.say(Message::Have { changes, fresh: true, of: None });
         let question = |heard| match heard {
-            Message::Query { number, query: Query::Runs(asked, _) }
-            | Message::PassOn { number, query: Query::Runs(asked, _), .. } => Some((number, asked)),
+            Message::Query { number, query } | Message::PassOn { number, query, .. } => Some((number, query)),
             _ => None,
         };
         thread::scope(|scope| {
-            while let Ok((number, asked)) = line.hear(question) {
+            while let Ok((number, query)) = line.hear(question) {
+                let Query::Runs(asked, _) = query else {
+                    _ = line.say(Message::Reply { number, reply: Reply::Missing });
+                    continue;
+                };
                 let runs =
                     asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
                 let reply = Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None };
@@ -370,4 +385,23 @@ fn the_nearest_of_three_archives_does_not_decide_a_read_alone() {
         honest.iter().for_each(|archive| archive.resume());
     });
     assert_eq!(get.stdout, b"1.42", "{get:?}");
+}
+
+#[test]
+fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
+    let fleet = mesh_with_news(3);
+    let honest = [&fleet["archive-1"], &fleet["archive-2"]];
+    let mut line = Intruder::dial(&key_of(&fleet["analyst-0"]), honest[0]).unwrap();
+    line.say(Message::Follow(None)).unwrap();
+    let list = |heard| if let Message::Have { changes, .. } = heard { Some(changes) } else { None };
+    let mut claims = line.hear(list).unwrap();
+    drop(line);
+    claims[0].runs[0].tip = BatchId::from_bytes(id_bytes(0));
+
+    // They answer last, so that the liar is not the one that is done without.
+    honest.iter().for_each(|archive| archive.pause());
+    let resume = || honest.iter().for_each(|archive| archive.resume());
+    let get = Lair::seize(&fleet).claim_and_deny(claims, &fleet["analyst-0"], "gateway-0/level", resume);
+    assert_eq!(get.stdout, b"1.42", "{get:?}");
+    assert!(String::from_utf8_lossy(&get.stderr).contains("archive-0"), "{get:?}");
 }

@@ -35,19 +35,27 @@ pub(super) struct Fetcher {
 }
 
 impl Roll {
-    /// The archives that claim a position of a producer's log.
-    fn claimers(&self, producer: MachineId, position: u64) -> BTreeSet<MachineId> {
+    /// The archives that claim a position of a producer's log, in a run that `counts`.
+    fn claimers(
+        &self,
+        producer: MachineId,
+        position: u64,
+        counts: impl Fn(&Run) -> bool,
+    ) -> BTreeSet<MachineId> {
         let runs = self.claims.get(&producer).into_iter().flatten();
-        runs.filter(|(run, _)| run.positions().contains(&position)).flat_map(|(_, by)| by).copied().collect()
+        let runs = runs.filter(|(run, _)| run.positions().contains(&position) && counts(run));
+        runs.flat_map(|(_, by)| by).copied().collect()
     }
 
-    /// Whether the object at a position could have been replicated, as far as this call can tell.
+    /// Whether a batch at a position, which we do not list, could have been replicated, as far as this call can tell.
     ///
     /// If it cannot, and cannot be fetched, the answer does without it rather than fail. So one archive that claims
     /// what it does not have stops no read, and nor does one that went dark with the only copy of what a gateway
     /// will send again.
-    fn may_be_replicated(&self, producer: MachineId, position: u64) -> bool {
-        let mut holders = self.claimers(producer, position);
+    fn may_be_replicated(&self, logs: &dyn Logs, producer: MachineId, position: u64) -> bool {
+        // Those that claim a batch which we do list there say nothing for another.
+        let is_unlisted = |run: &Run| logs.last_unlisted(producer, run).is_some_and(|it| position < it.end);
+        let mut holders = self.claimers(producer, position, is_unlisted);
         let live = holders.intersection(&self.answered).count();
         if live > 0 {
             holders.extend(self.dark.iter().chain(&self.late));
@@ -126,12 +134,12 @@ impl Fetcher {
         let (roster, mut unlisted) = (self.logs.roster(), Vec::new());
         for tip in roster.trusted(producer)?.into_iter().rev().filter(|tip| tip.start < tip.end) {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
-            let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1) & &roll.answered);
+            let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1, |_| true) & &roll.answered);
             // However it ends, what it leaves unlisted is told of.
             _ = self.fetch_run(producer, &run, &sources).await;
             unlisted.extend(self.logs.last_unlisted(producer, &run));
         }
-        unlisted.retain(|positions| roll.may_be_replicated(producer, positions.end - 1));
+        unlisted.retain(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
         Absent::doubt(&roster, producer, Absence::Unfetched, unlisted.into_iter().next(), &[])
     }
 
@@ -139,7 +147,7 @@ impl Fetcher {
         let unlisted =
             roll.claims.get(&producer)?.keys().filter_map(|run| self.logs.last_unlisted(producer, run));
         let matters = |positions: &Range<u64>| {
-            why != Absence::Unfetched || roll.may_be_replicated(producer, positions.end - 1)
+            why != Absence::Unfetched || roll.may_be_replicated(&*self.logs, producer, positions.end - 1)
         };
         let longest = unlisted.filter(matters).max_by_key(|positions| positions.end - positions.start);
         // They may be the other side of a fork, so where they lie says nothing of when they were written.
