@@ -12,3 +12,8 @@ signer that loses its own will find the batch again. Never adding them up would 
 at the second session's two receipts.
 
 **Cost.** Where archives cannot reach each other, a gateway has to visit two of them a second time.
+
+**Attacked.** The planted `drop-bodies` test had failed once. With that bug planted, a gateway took 42 s to get its three receipts, and the
+whole test lasts about as long. It waited out a timeout at each of five visits. Now, once three archives have had every batch that is under
+way, it moves on as soon as it has the receipt of the one that it is with. Test:
+`once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without_waiting`, which failed before.

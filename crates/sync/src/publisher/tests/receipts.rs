@@ -130,3 +130,21 @@ fn a_receipt_from_an_earlier_session_does_not_count_since_its_disk_may_have_gone
     assert_eq!(gateway.receipts(conn, &batch, &[second, third]), []);
     assert_eq!(gateway.receipts(conn, &batch, &[fourth]), [object]);
 }
+
+#[test]
+fn once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without_waiting() {
+    let (mut gateway, [first, second, third, ..]) = (Gateway::new(), ARCHIVES);
+    let (object, mut batches) = (gateway.save(100), Vec::new());
+    for (archive, is_left) in [(first, false), (second, false), (third, true), (first, true), (second, false)]
+    {
+        let conn = gateway.check_in(archive);
+        batches.extend(gateway.upload(conn).batches);
+        gateway.kit.news();
+        if gateway.receipts(conn, &batches[0], &[archive]) == [object] {
+            return;
+        }
+        assert_eq!(closes(&gateway.kit.news()), is_left, "{archive}");
+        gateway.hang_up(conn);
+    }
+    panic!("it is not replicated");
+}
