@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Still open.** `copies` in `ls --json` is still 0 there, beside the remark, as on a node that is not running.
+**Attacked.** `ls --json` still gave `copies: 0`. The line's fields may only be added to, so it now has `uncounted: true` as well. The test
+checks that, and failed before.

@@ -1,7 +1,7 @@
 //! `sync`: the link-up nudge, and the wait for all to be replicated.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use blindmesh_node::{Fault, Node, Role, State, Status};
@@ -32,9 +32,10 @@ impl Args {
         if !context.json {
             warn_of_endless_wait(&client.ask_within(&status::Report, self.reply_timeout())?)?;
         }
-        let spinner = output::spinner("Syncing");
+        let (spinner, began) = (output::spinner("Syncing"), Instant::now());
         let status = self.wait(&client)?;
         drop(spinner);
+        warn_of_the_unheard(&status, began.elapsed())?;
         status::print(&status, context.json)?;
         // A sync does not wait for what can no longer be sent.
         ensure!(
@@ -59,6 +60,19 @@ impl Args {
 /// A newcomer's first mesh has no archives, and waiting for three receipts there looks like a hang.
 pub fn warn_of_endless_wait(status: &Status) -> io::Result<()> {
     status::too_few_archives(status).map_or(Ok(()), output::remark)
+}
+
+/// Three archives could hold a replicated object between them. An archive does not wait for those that are dark.
+fn warn_of_the_unheard(status: &Status, took: Duration) -> io::Result<()> {
+    let unheard = status.archives.iter().filter(|it| it.heard_ago_s.is_none_or(|ago| ago > took.as_secs()));
+    let names: Vec<_> = unheard.map(|archive| archive.name.as_str()).collect();
+    if status.role != Role::Archive || names.len() < 3 {
+        return Ok(());
+    }
+    output::remark(format!(
+        "This archive may lack replicated data, since these did not answer: {}.",
+        names.join(", ")
+    ))
 }
 
 /// A gateway's count of live archives dates from its last sync, and so says nothing of this one.

@@ -255,5 +255,19 @@ fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> R
     assert!(status.objects.below_three == 0 && status.alerts.is_empty(), "{status:?}");
     assert!(String::from_utf8_lossy(&attempt(analyst, &["status"])?.stdout).contains("counts no copies"));
     assert!(String::from_utf8_lossy(&attempt(analyst, &["ls", "--objects"])?.stderr).contains("not counted"));
+    assert_eq!(analyst.json::<serde_json::Value>(&["ls"])?["uncounted"], true);
     Ok(())
+}
+
+#[test]
+fn an_archives_sync_warns_if_enough_others_are_dark_to_hide_a_replicated_object() -> Result<()> {
+    let fleet = Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 0, 5, 1)?;
+    let warns = || {
+        let said = attempt(&fleet["archive-0"], &["sync"])?;
+        assert!(said.status.success(), "{said:?}");
+        Ok(String::from_utf8_lossy(&said.stderr).contains("did not answer: archive-2, archive-3, archive-4"))
+    };
+    wait_until("all to answer", || Ok(!warns()?))?;
+    ["archive-2", "archive-3", "archive-4"].iter().for_each(|name| fleet[*name].kill());
+    wait_until("the warning", warns)
 }
