@@ -12,3 +12,5 @@ footing and a roster that we know. An archive that brings anything else is the l
 
 **Cost.** A signature for each question that is passed on. On the wire, `Runs` and its reply gain trailing fields. Until both archives are
 upgraded, one that is asked through another counts as dark.
+
+**Attacked.** By reading only: a replay, a reply about other producers, and a signed heartbeat passed off as a reply are all refused.

@@ -13,3 +13,5 @@ until the engine finds its archive silent, and 10 s for a dial.
 
 **Cost.** A read takes as long as the second slowest archive, and as the slowest while any is dark. If two dials hang, or one does while
 another archive is dark, a command with no running node waits 10 s.
+
+**Attacked.** With a liar that answers first and claims too much, rather than too little: see [A13](bug-A13-made-up-tip-stops-reads.md).

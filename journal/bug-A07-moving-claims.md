@@ -14,3 +14,5 @@ an honest archive.
 
 **Cost.** An honest archive that keeps finding rot for 20 s on end, in what it is being asked for, is discounted until it has passed its
 audits again.
+
+**Attacked.** A liar that moves its claim forwards, and takes nothing back, was never caught: see [A03](bug-A03-padding-escapes-audits.md).

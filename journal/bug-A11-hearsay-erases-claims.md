@@ -12,5 +12,7 @@ told us itself is kept apart, and reads still go by that.
 
 **Cost.** None.
 
+**Attacked.** What is still open was reproduced on real processes, and is kept in `testing/known`.
+
 **Still open.** Hearsay that a liar has made up still raises `below_three` until the dark archive returns or is removed, even if the liar
 has been removed. To end that, it has to be kept and passed on under its teller's name.

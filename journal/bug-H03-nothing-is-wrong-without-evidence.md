@@ -13,3 +13,6 @@ and `/healthz` fail with `unsure` if it does not.
 program.
 
 **Cost.** `status --check` can take up to its `--timeout`, a minute, on a node that has just started.
+
+**Attacked.** `status --check` passed on a gateway that was catching up. It now waits, and fails with `unsure`. Test:
+`a_gateway_that_has_reached_no_archive_since_its_start_cannot_tell_that_all_is_well`, which failed before.

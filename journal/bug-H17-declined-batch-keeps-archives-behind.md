@@ -11,3 +11,5 @@
 `catching_up` after 30 s.
 
 **Cost.** None.
+
+**Attacked.** Seed 501121 of `testing/together` still failed, further on: see [H41](bug-H41-declined-for-good.md).

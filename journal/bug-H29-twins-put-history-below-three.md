@@ -14,5 +14,7 @@ below three, and the alarm is raised.
 
 **Cost.** Memory for one more have-list of each archive.
 
-**Still open.** A twin that takes more than 30 s to fetch raises the alarm for its own objects. A node that starts in the middle of this has
-no earlier runs to go by. Seed 1587 of `testing/together` was not replayed.
+**Attacked.** Seed 1587 of `testing/together` passed four runs of four, which is little evidence: it used to fail one in ten. A twin is at
+most one small batch, so to slow it by 30 s took a line of 4 kB/s. There the archive found its peers dark first, with or without a twin.
+
+**Limits.** Until a node has fetched the other batch, a twin cannot be told from a fork with one copy. So after 30 s it raises the alarm.

@@ -5,13 +5,14 @@ gave that laptop its seals.
 
 **Cause.** It waits for a fresh roster before it serves gateways, but not before it serves laptops.
 
-**Fix.** None stands. Answering questions for capsules and rewraps with *behind* until the roster is fresh stopped the thief, and was
-undone: it also stopped every read from the last archive of three, once that had restarted.
+**Fix.** In part. A question for seals waits until the roster is fresh, or until every other archive has given its roster or been dialled
+in vain, or 30 s have passed. So a thief no longer wins by being quicker than the other archives. A first attempt, which waited for a fresh
+roster and nothing less, was undone: the four tests of `copies/signers.rs` failed, which read an object from each of its signers alone.
 
-**Test.** With that fix, the four tests of `copies/signers.rs` failed, which read an object from each of its signers alone.
+**Test.** `an_archive_that_has_missed_a_removal_gives_no_seal_before_the_others_have_answered` got the seal without the fix.
 
-**Cost.** None.
+**Cost.** If most archives neither answer nor refuse a dial, one that has just started opens nothing for a reader for 30 s.
 
-**Still open.** All of it. An archive that has restarted, hears no other, and is asked by a laptop that its roster has as a member, has the
-same evidence whether the others are dead or have removed that laptop. To refuse in one case is to refuse in the other, until an admin has
-removed the dead.
+**Still open.** An archive that can reach no other still serves the laptop, which is what the script in `testing/known` shows. It has the
+same evidence whether the others are dead or have removed that laptop. To refuse in one case is to refuse in the other, and then the last
+of three could not be read until an admin had removed the dead. Nor would that stop a thief who cuts off an archive that is running.

@@ -12,3 +12,6 @@ that failed is then its own.
 **Test.** `a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up`, in `testing/attack`. Without the fix the archive is `ready` with nothing fetched.
 
 **Cost.** See W02.
+
+**Attacked.** The laptop's half had no test, and now has `a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up`. It held.
+Read for a heartbeat that overtakes its list on a new connection: `Follow` always goes before the first ping.

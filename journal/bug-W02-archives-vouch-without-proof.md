@@ -21,5 +21,15 @@ while the archive signed for a write and was put back.
 and a start with no reboot cost nothing where `/run/blindmesh` exists. A new archive's `sync` waits until all but one of the other new ones
 have been started. On the wire, `Pong` and the reply to `Runs` gain trailing fields.
 
-**Still open.** Rot that has not been found, and a restored snapshot of a running archive's memory, leave an archive whole. An archive does
-not wait for the batches of a producer that is beyond its cap or its bound on forks.
+**Attacked.** Two holes, both mended.
+- An archive that had failed its audits counted as heard, even if it had only kept saying *behind*, as one does whose bucket is down. Two
+  emptied archives were then whole after 136 s, with nothing. Now only one that has answered wrongly counts as having lost its disk, and
+  `cannot_vouch` names the other kind. That costs what a dead archive costs. Test: `an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk`.
+- Rot was noticed by a list growing shorter, so a commit that added more than the rot took left the archive whole. Test:
+  `rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes`.
+
+Both tests failed before. `an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again` is new too, and held.
+
+**Limits.** Rot that has not been found, and a snapshot of a running archive's memory, leave no evidence on that archive, so no fix is
+possible there. A reader that hears the others still gets the right answer. An archive does not wait for the batches of a producer that is
+beyond its cap, or of a member that is beyond its bound on forks: it declines those, and would wait for ever.

@@ -11,3 +11,5 @@ one does, the read warns, and names that one.
 
 **Cost.** An archive that alone claims something, and then says nothing, holds up a read of that station for up to a minute, until its
 audits fail.
+
+**Attacked.** With a liar that claims a made-up tip. That stopped every read of the station: see [A13](bug-A13-made-up-tip-stops-reads.md).

@@ -1,6 +1,6 @@
 """An honest archive is off while a laptop is removed, the old keys are rewrapped, and the others erase the old seals.
-It comes back, and until it has reached another archive it gives the removed laptop seals and ciphertext: it waits for
-three rosters before it serves a gateway, but not before it serves a laptop. Here its own dials fail, and the thief's
+It comes back, and if it can reach no other archive it gives the removed laptop seals and ciphertext: it waits for
+three rosters before it serves a gateway, but for a laptop it only tries to get them. Here its own dials fail, and the thief's
 arrive. That breaks "a node that comes back with an old disk catches up before it answers".
 
 Right: it gives out no seal or rewrap until its roster counts as fresh.

@@ -54,7 +54,7 @@ impl Args {
 
 fn will_know_soon(status: &Status) -> bool {
     let takes_census = !status.copies.is_empty();
-    takes_census && status.alerts.is_empty() && status.unsure.is_some()
+    (takes_census || status.state == State::CatchingUp) && status.alerts.is_empty() && status.unsure.is_some()
 }
 
 pub fn print(status: &Status, json: bool) -> Result<()> {

@@ -49,6 +49,11 @@ impl Follower {
         }
         let fits = self.allowances.fits(cx, batch.producer(), size);
         if !fits && !was_replicated() {
+            // A machine that is out keeps nothing for later, so its cap bounds it instead.
+            let is_out = cx.roster.member(batch.producer()).is_none();
+            if is_trusted || is_out && !self.suspects.is_capped(cx, batch.producer()) {
+                return Some(Cost { suspect_bytes: size, ..cost });
+            }
             self.allowances.note_declined(batch.producer(), size);
             return None;
         }

@@ -16,6 +16,7 @@ use blindmesh_store::{Error, Run, Shelf};
 use rangemap::RangeSet;
 
 use super::fetch::Unserved;
+use super::need::Ours;
 use super::{Claims, Fetcher};
 use crate::Now;
 use crate::cx::Cx;
@@ -47,6 +48,8 @@ const RETRACTIONS: u32 = 10;
 /// Those that come closer together count as one, since one bad sector can take many batches.
 const SAME_RETRACTION: Duration = Duration::from_secs(2);
 
+const DISCOUNTED_FILE: &str = "discounted";
+
 #[derive(Default)]
 pub(crate) struct Audits {
     next: Option<Now>,
@@ -59,6 +62,8 @@ struct State {
     open: Option<(Question, Now)>,
     /// What it last failed to produce. It is asked for that again.
     failed: Option<Sample>,
+    /// Whether it was discounted for what it answered, and not for having no answer yet.
+    is_disproved: bool,
     /// An object that was drawn, and whose batch is on its way from our own disk.
     drawn: Option<(BatchRef, u32)>,
     /// Counted in silences.
@@ -83,18 +88,27 @@ struct UnservedClaim {
 }
 
 enum Question {
-    Range(Sample),
+    Sample(Sample),
     /// The batch behind its [`UnservedClaim`] claim. That is short, so it does not wait in the archive's queue.
     Batch,
 }
 
-#[derive(Clone)]
-struct Sample {
-    batch: BatchRef,
-    index: u32,
-    id: ObjectId,
-    size: u64,
-    range: Range<u64>,
+enum Sample {
+    Range {
+        batch: BatchRef,
+        index: u32,
+        id: ObjectId,
+        size: u64,
+        range: Range<u64>,
+    },
+    /// The batch that ends a run. While we lack that, the run counts as a copy by its positions alone.
+    Tip(MachineId, Run),
+}
+
+/// Where a draw has landed.
+enum Lot {
+    Object(BatchRef, u32),
+    Tip(MachineId, Run),
 }
 
 enum Draw {
@@ -112,7 +126,51 @@ pub(super) struct Audit<'a> {
     fetcher: &'a Fetcher,
 }
 
+impl Sample {
+    fn query(&self) -> Query {
+        match *self {
+            Self::Range { batch, index, ref range, .. } => {
+                Query::Range { batch, index, range: range.clone() }
+            }
+            Self::Tip(producer, run) => Query::Batches { producer, run, positions: run.end - 1..run.end },
+        }
+    }
+
+    fn is_proved_by(&self, cx: &Cx, reply: &Reply) -> bool {
+        match (self, reply) {
+            (Self::Range { id, size, range, .. }, Reply::Range(proof)) => {
+                range::check(*id, *size, range.clone(), proof).is_ok()
+            }
+            (Self::Tip(producer, run), _) => shown_batch(cx, reply).is_some_and(|batch| {
+                (batch.producer, batch.id, batch.end()) == (*producer, run.tip, run.end)
+            }),
+            _ => false,
+        }
+    }
+}
+
 impl Audits {
+    /// Takes up the verdicts from before the restart.
+    pub fn start(&mut self, cx: &mut Cx, claims: &mut Claims) {
+        for archive in cx.load_state::<Vec<MachineId>>(DISCOUNTED_FILE) {
+            claims.set_discounted(archive, true);
+            self.archives.entry(archive).or_default().recheck_at = Some(cx.now + RECHECK);
+        }
+    }
+
+    /// Only an archive keeps its verdicts. A laptop's commands do not run long enough to lift one.
+    pub fn save(cx: &mut Cx, claims: &Claims) {
+        if cx.role == Role::Archive {
+            let discounted = claims.iter().filter(|(_, holder)| holder.is_discounted).map(|(id, _)| id);
+            cx.save_state_if_changed(DISCOUNTED_FILE, &Vec::from_iter(discounted));
+        }
+    }
+
+    /// Whether an archive has shown that it lacks what it claims. One whose bucket is down has not.
+    pub fn is_disproved(&self, archive: MachineId) -> bool {
+        self.archives.get(&archive).is_some_and(|state| state.is_disproved)
+    }
+
     pub(super) fn of<'a>(
         &'a mut self,
         archive: MachineId,
@@ -164,9 +222,9 @@ impl Audit<'_> {
             self.state.open = Some((Question::Batch, cx.now));
             return cx.tell(News::Ask { conn, asker, query });
         }
-        let sample = match self.state.failed.take() {
-            Some(failed) if self.still_claims(cx, &failed.batch) => Some(failed),
-            _ => match self.draw_sample(cx) {
+        let sample = match self.state.failed.take().and_then(|failed| self.to_repeat(cx, failed)) {
+            Some(again) => Some(again),
+            None => match self.draw_sample(cx) {
                 Draw::Cold => return self.recheck(cx),
                 Draw::Done(sample) => {
                     self.state.failures = 0;
@@ -175,12 +233,23 @@ impl Audit<'_> {
             },
         };
         if let Some((sample, conn)) = sample.zip(conn) {
-            let query =
-                Query::Range { batch: sample.batch, index: sample.index, range: sample.range.clone() };
-            self.state.open = Some((Question::Range(sample), cx.now));
+            let query = sample.query();
+            self.state.open = Some((Question::Sample(sample), cx.now));
             cx.tell(News::Ask { conn, asker, query });
         } else if self.claims.is_discounted(self.archive) {
             self.pass(cx);
+        }
+    }
+
+    /// What to ask in place of a sample that it failed, unless it has taken that claim back. A new tip will not do
+    /// for that, or a liar would need only to keep making them up.
+    fn to_repeat(&self, cx: &Cx, failed: Sample) -> Option<Sample> {
+        match failed {
+            Sample::Range { batch, .. } => self.still_claims(cx, &batch).then_some(failed),
+            Sample::Tip(producer, _) => {
+                let (run, _) = unknown_tip(cx, producer, self.claims.runs(self.archive, producer))?;
+                Some(Sample::Tip(producer, run))
+            }
         }
     }
 
@@ -199,10 +268,9 @@ impl Audit<'_> {
     pub fn on_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
         let Some((question, _)) = self.state.open.take() else { return };
         cx.counters.audits += 1;
-        let Question::Range(sample) = question else { return self.on_batch_reply(cx, reply) };
-        let is_proof = |proof| range::check(sample.id, sample.size, sample.range.clone(), proof).is_ok();
+        let Question::Sample(sample) = question else { return self.on_batch_reply(cx, reply) };
         let weight = match &reply {
-            Some(Reply::Range(proof)) if is_proof(proof) => return self.pass(cx),
+            Some(reply) if sample.is_proved_by(cx, reply) => return self.pass(cx),
             None | Some(Reply::Behind) => 1,
             Some(_) => SILENCES_PER_FAILURE,
         };
@@ -210,29 +278,24 @@ impl Audit<'_> {
         self.state.failures = self.state.failures.saturating_add(weight);
         self.recheck(cx);
         if self.state.failures >= SILENCES_PER_FAILURE * FAILURES {
-            self.discount(cx);
+            self.discount(cx, weight == SILENCES_PER_FAILURE);
         }
     }
 
     fn on_batch_reply(&mut self, cx: &mut Cx, reply: Option<Reply>) {
         let Some(unserved) = &mut self.state.unserved else { return };
         let (producer, position) = (unserved.producer, unserved.position);
-        let is_genuine = |bytes: &bytes::Bytes| {
-            let batch = Batch::verify(cx.roster.mesh(), bytes.clone()).map(|batch| batch.reference());
-            batch.is_ok_and(|batch| batch.producer == producer && batch.positions().contains(&position))
-        };
-        let is_shown =
-            matches!(&reply, Some(Reply::Batches(batches)) if batches.first().is_some_and(is_genuine));
+        let shown = reply.as_ref().and_then(|reply| shown_batch(cx, reply));
+        let is_shown = shown.is_some_and(|it| it.producer == producer && it.positions().contains(&position));
         // An honest archive may have found rot meanwhile, and withdrawn the claim.
         if is_shown || self.claims.run_at(self.archive, producer, position).is_none() {
             return self.end_unserved(cx);
         }
         unserved.deferrals += 1;
-        if !matches!(reply, None | Some(Reply::Behind))
-            || unserved.deferrals >= SILENCES_PER_FAILURE * FAILURES
-        {
+        let is_answered = !matches!(reply, None | Some(Reply::Behind));
+        if is_answered || unserved.deferrals >= SILENCES_PER_FAILURE * FAILURES {
             unserved.is_false = true;
-            self.discount(cx);
+            self.discount(cx, is_answered);
         }
         self.recheck(cx);
     }
@@ -245,6 +308,7 @@ impl Audit<'_> {
         self.state.passes = if still_lies { 0 } else { self.state.passes.saturating_add(1) };
         let is_discounted = self.claims.is_discounted(self.archive);
         if is_discounted && self.state.passes >= PASSES {
+            self.state.is_disproved = false;
             self.claims.set_discounted(self.archive, false);
         } else if is_discounted {
             self.recheck(cx);
@@ -274,7 +338,7 @@ impl Audit<'_> {
         if is_new && self.claims.run_at(self.archive, producer, position).is_none() {
             self.state.retractions = (count.saturating_add(1), cx.now);
             if self.retractions(cx) >= RETRACTIONS {
-                self.discount(cx);
+                self.discount(cx, true);
             }
         }
     }
@@ -311,17 +375,21 @@ impl Audit<'_> {
             }
         }
         self.state.recheck_at.get_or_insert(cx.now + RECHECK);
-        if it.is_false || it.empty_answers >= EMPTY_ANSWERS {
+        let is_answered = it.empty_answers >= EMPTY_ANSWERS;
+        if it.is_false || is_answered {
             it.is_false = true;
-            self.discount(cx);
+            self.discount(cx, is_answered);
         }
     }
 
     /// A random byte of a random object.
     fn draw_sample(&mut self, cx: &mut Cx) -> Draw {
         let earlier = self.state.drawn.take().filter(|(batch, _)| self.still_claims(cx, batch));
-        let Some((batch, index)) = earlier.or_else(|| draw_object(cx, self.claims, self.archive)) else {
-            return Draw::Done(None);
+        let lot = earlier.map(|(batch, index)| Lot::Object(batch, index));
+        let (batch, index) = match lot.or_else(|| draw_object(cx, self.claims, self.archive)) {
+            Some(Lot::Object(batch, index)) => (batch, index),
+            Some(Lot::Tip(producer, run)) => return Draw::Done(Some(Sample::Tip(producer, run))),
+            None => return Draw::Done(None),
         };
         let item = match cx.store.batch(&batch) {
             Ok(read) => read.items().nth(index as usize).map(|it| (it.id, it.size)),
@@ -334,11 +402,12 @@ impl Audit<'_> {
         };
         Draw::Done(item.map(|(id, size)| {
             let start = cx.random_below(size);
-            Sample { batch, index, id, size, range: start..start + 1 }
+            Sample::Range { batch, index, id, size, range: start..start + 1 }
         }))
     }
 
-    fn discount(&mut self, cx: &mut Cx) {
+    fn discount(&mut self, cx: &mut Cx, is_disproved: bool) {
+        self.state.is_disproved |= is_disproved;
         self.state.passes = 0;
         if !self.claims.is_discounted(self.archive) {
             tracing::warn!(archive = %self.archive, "an archive failed its audits: it cannot produce data that it says it has. Its copies no longer count, and others are made instead");
@@ -355,6 +424,19 @@ impl Audit<'_> {
     }
 }
 
+/// The first batch of a reply, if its signature is good.
+fn shown_batch(cx: &Cx, reply: &Reply) -> Option<BatchRef> {
+    let Reply::Batches(batches) = reply else { return None };
+    Some(Batch::verify(cx.roster.mesh(), batches.first()?.clone()).ok()?.reference())
+}
+
+/// The first of some runs that lies over objects of ours, and whose tip we lack. And over how many it lies.
+fn unknown_tip(cx: &Cx, producer: MachineId, runs: &[Run]) -> Option<(Run, u64)> {
+    let ours = Ours::on(&cx.store, Shelf::Listed, producer);
+    let unknown = runs.iter().filter(|run| cx.store.cover(Shelf::Listed, producer, run).is_none());
+    unknown.map(|run| (*run, ours.count_within(&run.positions()))).find(|&(_, objects)| objects > 0)
+}
+
 /// `None` also if our own index cannot say, which is nothing against the archive.
 fn batch_in(cx: &Cx, producer: MachineId, run: &Run, position: u64) -> Option<BatchRef> {
     let parts = cx.store.cover(Shelf::Listed, producer, run)?;
@@ -364,10 +446,11 @@ fn batch_in(cx: &Cx, producer: MachineId, run: &Run, position: u64) -> Option<Ba
 }
 
 /// Every object of ours that an archive's claims lie on is as likely as any other. Whatever else it claims, or claims
-/// twice, would only be padding in which an audit finds nothing to ask.
-fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(BatchRef, u32)> {
-    let mut checkable = BTreeMap::<(MachineId, usize), RangeSet<u64>>::new();
+/// twice, would only be padding in which an audit finds nothing to ask. If a claim's tip is not ours, that is asked for.
+fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<Lot> {
+    let (mut checkable, mut tips) = (BTreeMap::<(MachineId, usize), RangeSet<u64>>::new(), Vec::new());
     for (producer, runs) in claims.list_of(archive)?.iter().filter(|&(producer, _)| cx.is_writer(producer)) {
+        tips.extend(unknown_tip(cx, producer, runs).map(|(run, objects)| (Lot::Tip(producer, run), objects)));
         let parts = runs.iter().filter_map(|run| cx.store.cover(Shelf::Listed, producer, run)).flatten();
         for (ours, positions) in parts.filter(|(_, positions)| !positions.is_empty()) {
             checkable.entry((producer, ours)).or_default().insert(positions);
@@ -375,7 +458,12 @@ fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(Batc
     }
     let stretches =
         || checkable.iter().flat_map(|(&of, set)| set.iter().map(move |positions| (of, positions)));
-    let mut nth = cx.random_below(stretches().map(|(_, it)| it.end - it.start).sum());
+    let behind_tips: u64 = tips.iter().map(|(_, objects)| objects).sum();
+    let mut nth = cx.random_below(behind_tips + stretches().map(|(_, it)| it.end - it.start).sum::<u64>());
+    for (tip, objects) in tips {
+        let Some(rest) = nth.checked_sub(objects) else { return Some(tip) };
+        nth = rest;
+    }
     for ((producer, ours), positions) in stretches() {
         if let Some(rest) = nth.checked_sub(positions.end - positions.start) {
             nth = rest;
@@ -383,7 +471,7 @@ fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<(Batc
         }
         let (run, position) = (cx.store.runs(Shelf::Listed, producer).get(ours)?, positions.start + nth);
         let batch = batch_in(cx, producer, run, position)?;
-        return Some((batch, (position - batch.first).try_into().ok()?));
+        return Some(Lot::Object(batch, (position - batch.first).try_into().ok()?));
     }
     None
 }

@@ -4,6 +4,7 @@ use blindmesh_roster::limits::MAX_MEMBERS;
 use blindmesh_seal::{MAX_POSITION, MachineId};
 use blindmesh_store::Run;
 use foldhash::HashMap;
+use rangemap::RangeSet;
 
 use crate::limits::{RUNS_ASSURED, RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use crate::wire::ProducerRuns;
@@ -99,6 +100,13 @@ pub(super) fn is_well_formed(run: &Run) -> bool {
 /// By their positions alone.
 pub(super) fn is_within(run: &Run, other: &Run) -> bool {
     other.start <= run.start && run.end <= other.end
+}
+
+/// Whether `runs` lack something that `before` had, whatever they have gained elsewhere.
+pub(super) fn lacks_any(runs: &[Run], before: &[Run]) -> bool {
+    let positions: RangeSet<u64> = runs.iter().map(Run::positions).collect();
+    length(runs) < length(before)
+        || before.iter().any(|run| positions.gaps(&run.positions()).next().is_some())
 }
 
 /// How many positions some runs claim.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::announce::WINDOW_BYTES;
 use crate::cx::Cx;
 use crate::limits::HEARTBEAT;
 use crate::news::News;
@@ -24,6 +25,16 @@ struct Pings {
     next_ping: Now,
     /// When the latest ping that was answered was sent.
     answered: Option<Now>,
+    /// How much of a have-list has come since our last ping.
+    list_bytes: u64,
+}
+
+impl Pings {
+    /// Each ping brings more of a list that keeps changing. So while much of one is coming they follow each other's
+    /// answers, and not the clock: a fast line is kept busy, and on a thin one nothing piles up.
+    fn is_due(&self, now: Now) -> bool {
+        if self.list_bytes >= WINDOW_BYTES / 2 { self.unanswered.is_empty() } else { now >= self.next_ping }
+    }
 }
 
 impl Heartbeats {
@@ -32,11 +43,16 @@ impl Heartbeats {
         if pings.unanswered.len() < UNANSWERED_PINGS {
             let number = cx.random_u32();
             pings.unanswered.push_back((number, cx.now));
+            pings.list_bytes = 0;
             // Not all at once, since each answer comes behind the changes to a have-list.
             let early = cx.random_time(HEARTBEAT / 4);
             pings.next_ping = cx.now + HEARTBEAT - early;
             cx.send(conn, &Message::Ping(number));
         }
+    }
+
+    pub fn on_have(&mut self, conn: ConnId, bytes: u64) {
+        self.0.entry(conn).and_modify(|pings| pings.list_bytes += bytes);
     }
 
     /// Says when the ping that this answers was sent.
@@ -56,7 +72,7 @@ impl Heartbeats {
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            if cx.now >= self.0.get(&conn).map_or(open.opened_at + HEARTBEAT, |pings| pings.next_ping) {
+            if self.0.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
                 self.ping(cx, conn);
             }
         }

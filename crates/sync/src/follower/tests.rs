@@ -12,7 +12,7 @@ use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
 use crate::news::News;
-use crate::wire::{Lane, Message, ProducerRuns, Reply};
+use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -386,6 +386,98 @@ fn padding_in_a_have_list_does_not_keep_audits_from_what_is_counted() {
 }
 
 #[test]
+fn a_claim_that_stays_ahead_of_what_we_have_is_audited_by_its_tip() {
+    for is_genuine in [true, false] {
+        let mut scene = Scene::new();
+        scene.kit.config.audit_interval = Duration::from_secs(1);
+        list_one(&mut scene, 0);
+        let (mut asked, liar) = (0, id(ARCHIVES[1]));
+        for end in 2.. {
+            let batch = Sample::new(GATEWAYS[0], end - 1, 10).batch;
+            let tip = if is_genuine { batch.id() } else { runs(end)[0].tip };
+            claim_runs(&mut scene, 0, id(GATEWAYS[0]), vec![Run { tip, ..runs(end)[0] }]);
+            // No request for it has yet had the time to go unanswered.
+            scene.kit.advance(Duration::from_secs(1));
+            let Follower { audits, claims, fetcher, .. } = &mut scene.follower;
+            audits.tick(&mut scene.kit.cx(), claims, fetcher);
+            if scene.kit.news().iter().any(|news| matches!(news, News::Ask { .. })) {
+                let reply = Reply::Batches(vec![batch.bytes().clone()]);
+                scene.follower.on_audit_reply(&mut scene.kit.cx(), liar, Some(reply));
+                asked += 1;
+            }
+            assert!(end < 2_000, "it is never audited");
+            if asked == 5 {
+                break;
+            }
+        }
+        assert_eq!(scene.follower.claims().is_discounted(liar), !is_genuine);
+    }
+}
+
+#[test]
+fn an_archives_verdict_on_a_liar_outlasts_its_restart_and_ends_with_audits_that_pass() {
+    let (mut scene, liar) = (Scene::new(), id(ARCHIVES[1]));
+    scene.follower.claims.set_discounted(liar, true);
+    scene.run_for(STEP);
+    scene.kit.store.commit().unwrap();
+    scene.follower = Follower::default();
+    scene.follower.start(&mut scene.kit.cx());
+    assert!(scene.follower.claims().is_discounted(liar));
+    scene.run_for(Duration::from_secs(60));
+    assert!(!scene.follower.claims().is_discounted(liar));
+}
+
+/// A change to a producer that has many runs.
+fn long_entry(number: u64) -> Vec<Run> {
+    (0..500 + number).map(|at| Run { start: 2 * at, end: 2 * at + 1, ..runs(1)[0] }).collect()
+}
+
+#[test]
+fn have_lists_do_not_pile_up_ahead_of_a_followers_next_heartbeat() {
+    let mut scene = Scene::new();
+    let (conn, producer) = (scene.peers[0], id(GATEWAYS[0]));
+    scene.follower.on_follow(&mut scene.kit.cx(), conn, None).unwrap();
+    let lists_sent = |scene: &mut Scene, number| {
+        scene.follower.on_committed(&mut scene.kit.cx(), vec![(producer, long_entry(number))]);
+        let sent = scene.run_for(Duration::from_secs(5));
+        sent.iter()
+            .filter(|(_, sent)| matches!(sent, Message::Have { changes, .. } if !changes.is_empty()))
+            .count()
+    };
+    assert_eq!((0..10).map(|number| lists_sent(&mut scene, number)).sum::<usize>(), 1);
+    scene.follower.on_ping(&mut scene.kit.cx(), conn, 1);
+    assert!(matches!(&scene.kit.sent(conn)[..], [Message::Have { .. }, Message::Pong(..)]));
+}
+
+#[test]
+fn a_follower_asks_for_more_of_a_long_list_at_once_and_for_one_lot_at_a_time() {
+    let mut scene = Scene::new();
+    let conn = scene.peers[0];
+    let mut pings = 0;
+    for number in 0..3 {
+        claim_runs(&mut scene, 0, id("nobody"), long_entry(number));
+        scene.follower.heartbeats.ping_those_due(&mut scene.kit.cx());
+        pings += scene.kit.sent(conn).iter().filter(|sent| matches!(sent, Message::Ping(_))).count();
+        assert_eq!(pings, 1);
+        scene.kit.advance(LIVE_FOR);
+    }
+}
+
+#[test]
+fn rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes() {
+    let (mut scene, producer) = (Scene::new(), id(GATEWAYS[0]));
+    let Scene { kit, follower, .. } = &mut scene;
+    follower.on_committed(&mut kit.cx(), vec![(producer, runs(10))]);
+    let digest = follower.claims().list_of(id(ARCHIVES[0])).unwrap().digest();
+    follower.resume(&kit.cx(), digest);
+    let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
+    for (held, footing) in [(runs(12), Footing::Whole), (with_hole, Footing::Partial)] {
+        follower.on_committed(&mut kit.cx(), vec![(producer, held)]);
+        assert_eq!(follower.footing(&kit.store), footing);
+    }
+}
+
+#[test]
 fn an_archive_that_keeps_moving_a_made_up_claim_is_discounted_and_stays_so() {
     let mut scene = Scene::new();
     for turn in 0..60 {
@@ -476,6 +568,17 @@ fn a_removed_gateways_forks_keep_out_no_trusted_batch_and_keep_no_digests_apart(
         scene.follower.snapshot(Role::Archive, config, roster, store).summary().digest
     });
     assert_eq!(digests[0], digests[1]);
+}
+
+#[test]
+fn catching_up_waits_for_what_is_trusted_of_a_removed_gateways_forks_and_for_no_more() {
+    let (mut scene, honest) = after_endless_forks(0..RUNS_SIDE_BY_SIDE);
+    let has_all = |Scene { kit, follower, .. }: &mut Scene| {
+        follower.has_all_we_would_take(&kit.cx(), id(GATEWAYS[0]), &runs(2))
+    };
+    assert!(!has_all(&mut scene));
+    honest.iter().for_each(|sample| sample.put(&mut scene.kit.store));
+    assert!(has_all(&mut scene));
 }
 
 #[test]

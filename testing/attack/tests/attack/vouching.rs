@@ -1,6 +1,6 @@
 //! An archive says that it has nothing newer only once it has proof, and none says so for another.
 
-use blindmesh_sync::wire::{Frame, Message};
+use blindmesh_sync::wire::{Frame, Lane, Message};
 use blindmesh_sync::{Query, Reply, State};
 
 use crate::*;
@@ -118,10 +118,9 @@ fn a_parting_note_holds_only_for_the_disk_that_it_was_written_of() {
     }
 }
 
-#[test]
-fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
+/// Only the last archive has a batch, and it is more than the others would take.
+fn with_a_declined_batch() -> Ring {
     let (mut ring, mut roster) = (Ring::of([ARCHIVES[3]], |_| {}), CAST.roster.clone());
-    // Only one archive has it, and it is more than the others would take.
     let forged = Thief::of(STOLEN_GATEWAY).forge(1, None, 50_000);
     let bodies = forged.batch.check_bodies(forged.body.clone().into()).unwrap();
     let store = ring.engine(ARCHIVES[3]).tamper();
@@ -134,9 +133,121 @@ fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
     ring.engine(ARCHIVES[3]).tamper().put(&forged.batch, blindmesh_store::Bodies::Small(bodies)).unwrap();
     ring.engine(ARCHIVES[3]).flush();
     ring.run_for(5 * SECOND);
+    ring
+}
 
+#[test]
+fn what_was_declined_for_its_allowance_spreads_once_its_gateway_is_removed() {
+    let mut ring = with_a_declined_batch();
+    remove(&mut ring, STOLEN_GATEWAY, ARCHIVES);
+    ring.run_for(60 * SECOND);
+    assert_eq!(ARCHIVES.map(|archive| runs(&mut ring, archive, STOLEN_GATEWAY).len()), [1; 4]);
+}
+
+#[test]
+fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
+    let mut ring = with_a_declined_batch();
     ring.restart(EMPTIED);
     ring.run_for(30 * SECOND);
     assert_eq!([EMPTIED, ARCHIVES[3]].map(|archive| runs(&mut ring, archive, STOLEN_GATEWAY).len()), [0, 1]);
     assert!(state(&mut ring, EMPTIED) == State::Ready && vouches(&mut ring, EMPTIED));
+}
+
+#[test]
+fn an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk() {
+    let (mut ring, emptied) = (with_one_object(), [ARCHIVES[0], ARCHIVES[1]]);
+    emptied.into_iter().for_each(|archive| ring.stop(archive));
+    hold_batches_back(&mut ring);
+    let mut without_batches = std::mem::replace(&mut ring.tap, Box::new(|_, _| Vec::new()));
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Reply { number, .. }) => vec![frame(&Message::Reply { number, reply: Reply::Behind })],
+        _ => without_batches(from, sent),
+    });
+    emptied.into_iter().for_each(|archive| ring.start(archive, |_| {}));
+    let mut is_named = false;
+    for _ in 0..60 {
+        ring.run_for(10 * SECOND);
+        let now = ring.now;
+        assert!(ring.engine(EMPTIED).parting_note().is_none(), "it is whole after {now:?}");
+        is_named |= ring.engine(EMPTIED).status(now).alerts.iter().any(|alert| alert.code == "cannot_vouch");
+    }
+    assert!(is_named);
+
+    mend_links(&mut ring);
+    ring.run_for(120 * SECOND);
+    assert!(vouches(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
+}
+
+#[test]
+fn an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again() {
+    let (mut ring, rotten) = (archives(), ARCHIVES[0]);
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000);
+    let line = ring.break_in(STOLEN_GATEWAY, rotten);
+    ring.write(line, &forged.parcel(Lane::UrgentLarge));
+    ring.run_for(10 * SECOND);
+    assert!(vouches(&mut ring, rotten));
+
+    hold_batches_back(&mut ring);
+    assert!(ring.disk(rotten).flip_bit(&format!("large/{}", forged.batch.id()), 8 * 100));
+    let line = ring.break_in(ADMIN, rotten);
+    let query = Query::Range { batch: forged.batch.reference(), index: 0, range: 100..101 };
+    ring.say(line, &Message::Query { number: 1, query });
+    ring.run_for(5 * SECOND);
+    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).is_empty() && !vouches(&mut ring, rotten));
+
+    mend_links(&mut ring);
+    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).len() == 1 && vouches(&mut ring, rotten));
+}
+
+#[test]
+fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
+    let mut ring = with_one_object();
+    hold_batches_back(&mut ring);
+    ring.start(ADMIN, |_| {});
+    ring.run_for(3 * SECOND);
+    cut_links(&mut ring);
+    assert_eq!(state(&mut ring, ADMIN), State::CatchingUp);
+    mend_links(&mut ring);
+    assert_eq!(state(&mut ring, ADMIN), State::Ready);
+}
+
+#[test]
+fn a_gateway_that_has_reached_no_archive_since_its_start_cannot_tell_that_all_is_well() {
+    let mut ring = archives();
+    for (offline, is_unsure) in [(Some(GATEWAY), true), (None, false)] {
+        ring.offline = offline;
+        ring.start(GATEWAY, |_| {});
+        ring.run_for(10 * SECOND);
+        let now = ring.now;
+        assert_eq!(ring.engine(GATEWAY).status(now).unsure.is_some(), is_unsure);
+        ring.stop(GATEWAY);
+    }
+}
+
+#[test]
+fn an_archive_that_has_missed_a_removal_gives_no_seal_before_the_others_have_answered() {
+    let (mut ring, [late, others @ ..]) = (archives(), ARCHIVES);
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 100);
+    let line = ring.break_in(STOLEN_GATEWAY, late);
+    ring.write(line, &forged.parcel(Lane::Urgent));
+    ring.run_for(5 * SECOND);
+    ring.stop(late);
+    let mut roster = CAST.roster.clone();
+    let record = roster.remove(&CAST.recovery.signer(), vec![distrust(ADMIN)]).unwrap();
+    let now = ring.now;
+    others
+        .iter()
+        .for_each(|&other| _ = ring.engine(other).add_records(now, &[record.bytes().clone()]).unwrap());
+
+    // The thief is nearer than they are.
+    ring.restart(late);
+    let line = ring.break_in(ADMIN, late);
+    ring.say(line, &Message::Query { number: 1, query: Query::Capsules(vec![forged.capsule.id()]) });
+    let is_seal = |heard: &Message| matches!(heard, Message::Reply { reply: Reply::Capsules(_), .. });
+    for _ in 0..100 {
+        ring.step();
+        assert!(!ring.overhear(line).iter().any(is_seal));
+    }
+    ring.run_for(SECOND);
+    assert!(ring.engine(late).roster().member(CAST.signers[ADMIN].id()).is_none());
 }

@@ -1,0 +1,14 @@
+# H34: a restart forgot that an archive had failed its audits
+
+**How it showed.** `audit_failed` ended at a restart of the archive that had raised it, and the liar counted again.
+
+**Cause.** The verdict was only in memory.
+
+**Fix.** An archive keeps it in `data/files/discounted`, and lifts it only after 32 passes, as before. A laptop does not keep it, since its
+commands do not run long enough to lift one.
+
+**Test.** `an_archives_verdict_on_a_liar_outlasts_its_restart_and_ends_with_audits_that_pass` failed without the fix.
+
+**Cost.** One new file.
+
+**Still open.** The other parts of H34, which the README lists.
