@@ -8,7 +8,8 @@
 follower that has had half of that pings again as soon as its last ping is answered, and not before.
 
 **Test.** `have_lists_do_not_pile_up_ahead_of_a_followers_next_heartbeat` got ten lists for one without the fix, and
-`a_follower_asks_for_more_of_a_long_list_at_once_and_for_one_lot_at_a_time` failed too. Seed 90017 of `testing/promises`, at fleet size, was
+`a_follower_asks_for_more_of_a_long_list_at_once_and_for_one_lot_at_a_time` failed too. The script that showed it
+found all well, in one run. Seed 90017 of `testing/promises`, at fleet size, was
 not replayed.
 
 **Cost.** More pings while lists change quickly. A follower of an earlier build gets long lists only as often as it pings.
