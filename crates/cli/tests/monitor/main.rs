@@ -6,7 +6,8 @@ mod field;
 mod webhook;
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use field::*;
 use serde_json::{Value, json};
@@ -31,6 +32,15 @@ fn station(node: &Node, name: &str) -> Result<Value> {
 /// Waits until the monitor has made its first look.
 fn wait_until_watching(node: &Node) -> Result<()> {
     wait_until("a first look", || Ok(node.dir().join("monitor/stations.json").exists()))
+}
+
+/// Gives a node's later processes the clock that this file has, from moment to moment.
+fn set_clock_by_file(node: &Node, file: &Path, time: &str) -> Result<()> {
+    set_clock(node, "");
+    node.unset_env("FAKETIME");
+    node.set_env("FAKETIME_TIMESTAMP_FILE", file.to_str().unwrap());
+    node.set_env("FAKETIME_NO_CACHE", "1");
+    Ok(fs::write(file, time)?)
 }
 
 /// What a command that must fail says.
@@ -118,11 +128,7 @@ fn a_laptop_that_wakes_asks_the_archives_before_it_blames_a_station() -> Result<
     mesh.enrol(Role::Gateway, 1)?;
     let laptop = &mesh["analyst-0"];
     let clock = mesh.root().join("clock");
-    fs::write(&clock, "+0d")?;
-    set_clock(laptop, "");
-    laptop.unset_env("FAKETIME");
-    laptop.set_env("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap());
-    laptop.set_env("FAKETIME_NO_CACHE", "1");
+    set_clock_by_file(laptop, &clock, "+0d")?;
     notify(laptop, &webhook.url, "10s")?;
     wait_until_watching(laptop)?;
     laptop.pause();
@@ -214,6 +220,42 @@ fn what_a_webhook_refuses_is_shown_and_arrives_once_and_in_order_after_a_crash()
     wait_for_no_alert(archive, "notify_failed")?;
     assert_eq!(webhook.requests()[0]["headers"]["idempotency-key"], webhook.messages()[0]["id"]);
     assert!(!archive.log().contains("s3cret"));
+    Ok(())
+}
+
+#[test]
+fn a_message_that_is_always_refused_holds_up_no_other() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, told) = (&mesh["archive-0"], mesh.root().join("told"));
+    notify(archive, &format!("command:grep 'No longer so' >> {}", told.display()), "0s")?;
+    expect(archive, &["gateway-0", "--within", "1s"])?;
+    wait_for_alert(archive, "notify_failed")?;
+    expect(archive, &["gateway-0", "--as-usual"])?;
+    wait_until("the next message", || Ok(fs::read_to_string(&told)?.contains("gateway-0")))?;
+    wait_for_alert(archive, "notify_failed").map(drop)
+}
+
+#[test]
+fn an_archive_whose_clock_is_put_right_takes_that_for_no_silence() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, clock) = (&mesh["archive-0"], mesh.root().join("clock"));
+    set_clock_by_file(archive, &clock, "-40d")?;
+    notify(archive, "command:true", "0s")?;
+    wait_until_watching(archive)?;
+    mesh["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    wait_until("its data", || Ok(station(archive, "gateway-0")?["state"] == "sending"))?;
+    fs::write(clock.with_extension("new"), "+0d")?;
+    fs::rename(clock.with_extension("new"), clock)?;
+    wait_until("a look by the right clock", || {
+        let saved: Value = serde_json::from_slice(&fs::read(archive.dir().join("monitor/stations.json"))?)?;
+        Ok(saved["looked_at"].as_u64() > Some(UNIX_EPOCH.elapsed().unwrap().as_secs() - 86_400))
+    })?;
+    let mut state = Value::Null;
+    wait_until("a verdict", || {
+        state = station(archive, "gateway-0")?["state"].take();
+        Ok(state != "not_known")
+    })?;
+    assert_eq!(state, "sending");
     Ok(())
 }
 

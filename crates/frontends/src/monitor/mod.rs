@@ -5,6 +5,7 @@
 //! be told, and `target` delivers it. What they remember is in the folder `monitor/`, beside `data/`, so
 //! that it outlives a wiped disk.
 
+mod clock;
 mod disks;
 mod message;
 mod news;
@@ -16,10 +17,11 @@ mod target;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use blindmesh_node::{Fault, Node, State, Status};
+use blindmesh_node::{Fault, Node, Role, State, Status};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use self::clock::Clock;
 pub(crate) use self::disks::Disks;
 pub use self::disks::Forecast;
 use self::message::Message;
@@ -142,7 +144,7 @@ impl Monitor {
     }
 
     async fn watch(self) {
-        let (node, mut saved_at) = (&self.0.node, None::<Instant>);
+        let (node, mut clock, mut saved_at) = (&self.0.node, Clock::new(), None::<Instant>);
         loop {
             // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
             let sightings = stations::sight(node);
@@ -153,7 +155,7 @@ impl Monitor {
             }
             let status = node.status();
             if is_in_touch(&status) {
-                self.look_at_stations(is_any_falling_due, &mut saved_at).await;
+                self.look_at_stations(is_any_falling_due, &mut clock, &mut saved_at).await;
                 self.look_at_disks(&status).await;
             }
             sleep(LOOK_EVERY).await;
@@ -161,15 +163,20 @@ impl Monitor {
     }
 
     /// A change of verdict is saved before anyone is told of it, so that a crash cannot take it back.
-    async fn look_at_stations(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
+    async fn look_at_stations(&self, has_synced: bool, clock: &mut Clock, saved_at: &mut Option<Instant>) {
         let mut saved = self.0.saved.lock().await;
         let mut stations = self.0.stations.lock().clone();
         let sightings = stations::sight(&self.0.node);
-        stations.observe(&sightings, unix_now());
-        if has_synced {
-            stations.mark_overdue(&sightings, unix_now());
+        let (now, jump) = clock.read();
+        // On a laptop, days of sleep look just like a jump.
+        if let Some(jump) = jump.filter(|_| self.0.node.role() != Role::Analyst) {
+            stations.allow_for(jump);
         }
-        let is_urgent = !stations.overdue().eq(saved.overdue());
+        stations.observe(&sightings, now);
+        if has_synced {
+            stations.mark_overdue(&sightings, now);
+        }
+        let is_urgent = jump.is_some() || !stations.overdue().eq(saved.overdue());
         let is_time = saved_at.is_none_or(|at| at.elapsed() > SAVE_EVERY);
         if (is_urgent || is_time) && saved::save_or_alert(&self.0.node, STATIONS_FILE, &stations).await {
             (*saved, *saved_at) = (stations.clone(), Some(Instant::now()));

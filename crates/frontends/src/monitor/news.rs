@@ -80,7 +80,8 @@ impl Debouncer {
     pub fn take(&mut self, standing: &Standing, told: &mut Standing, wait: Duration, now: Instant) -> News {
         let mut codes: BTreeSet<_> = standing.0.keys().chain(told.0.keys()).cloned().collect();
         codes.retain(|code| standing.0.get(code) != told.0.get(code));
-        self.0.retain(|code, _| codes.contains(code));
+        // One that is back as it was told may not stay so, and its time goes on counting until it has.
+        codes.extend(self.0.keys().cloned());
 
         let mut news = News::default();
         for code in codes {
@@ -90,7 +91,11 @@ impl Debouncer {
             if held.names != names {
                 (held.names, held.last_changed) = (names.clone(), now);
             }
-            if now - held.last_changed < wait && now - held.first_changed < wait.saturating_mul(MOST_WAITS) {
+            // An alert that keeps coming back has not ended.
+            let is_overdue = now - held.first_changed >= wait.saturating_mul(MOST_WAITS)
+                && names.is_some()
+                && names.as_ref() != told.0.get(&code);
+            if now - held.last_changed < wait && !is_overdue {
                 continue;
             }
             self.0.remove(&code);
@@ -138,7 +143,13 @@ mod tests {
 
     #[test]
     fn an_alert_that_passes_in_a_moment_is_not_told() {
-        assert_eq!(messages(|second| 0..u64::from(second % 400 < 200)), []);
+        assert_eq!(messages(|second| 0..u64::from(second % 600 < 200)), []);
+    }
+
+    #[test]
+    fn an_alert_that_keeps_coming_back_is_told_once_and_so_is_its_end() {
+        let flapping = |second| 0..u64::from(second < 18_000 && second % 400 < 200);
+        assert_eq!(messages(flapping), [(7_200, 1, 0), (18_100, 0, 1)]);
     }
 
     #[test]

@@ -1,4 +1,6 @@
 //! Getting each message delivered, in order, however often the target fails or this node restarts.
+//!
+//! Only a message that the target refuses is overtaken.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -35,6 +37,8 @@ pub struct Notifier {
     debouncer: Debouncer,
     messages: Messages,
     is_saved: bool,
+    /// How many of the first messages the target has refused in this round of attempts.
+    refused: usize,
     retry_at: Instant,
     retry_after: Duration,
 }
@@ -60,6 +64,7 @@ impl Notifier {
             debouncer: Debouncer::default(),
             messages: saved::load(node, FILE).await,
             is_saved: true,
+            refused: 0,
             retry_at: Instant::now(),
             retry_after: FIRST_RETRY,
         }
@@ -73,7 +78,7 @@ impl Notifier {
         self.save().await;
         while !self.messages.waiting.is_empty() && Instant::now() >= self.retry_at {
             // A stop between a delivery and the note of it would cause a repeat.
-            self.node.clone().unbroken(self.deliver_first()).await;
+            self.node.clone().unbroken(self.deliver_next()).await;
         }
     }
 
@@ -88,23 +93,33 @@ impl Notifier {
         }
     }
 
-    async fn deliver_first(&mut self) {
-        let Some(message) = self.messages.waiting.front() else { return };
+    async fn deliver_next(&mut self) {
+        let Some(message) = self.messages.waiting.get(self.refused) else { return self.retry_later() };
         match self.notify.deliver(message).await {
             Ok(()) => {
                 tracing::info!(id = message.id, title = message.title, "sent a message");
-                self.messages.waiting.pop_front();
+                self.messages.waiting.remove(self.refused);
                 (self.is_saved, self.retry_after) = (false, FIRST_RETRY);
                 self.save().await;
-                self.node.alerts().clear(Fault::NotifyFailed);
+                if self.refused == 0 {
+                    self.node.alerts().clear(Fault::NotifyFailed);
+                }
             }
             Err(error) => {
                 let waiting = count(self.messages.waiting.len() as u64, "message");
                 self.node.alerts().raise(Fault::NotifyFailed, format!("{error} ({waiting} waiting)"));
-                self.retry_at = Instant::now() + self.retry_after;
-                self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
+                if error.may_be_of_one_message() {
+                    self.refused += 1;
+                } else {
+                    self.retry_later();
+                }
             }
         }
+    }
+
+    fn retry_later(&mut self) {
+        (self.refused, self.retry_at) = (0, Instant::now() + self.retry_after);
+        self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
     }
 
     async fn save(&mut self) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use blindmesh_node::{Contact, GatewayReport, MachineId, Node, Role};
 use serde::{Deserialize, Serialize};
 
+use super::clock::Jump;
 use super::{DAY_S, DAYS_KEPT};
 use crate::words::{ago_s, date};
 
@@ -132,6 +133,15 @@ impl Stations {
             self.entry(name, now).observe(&sighting.contact, looked_at, now);
         }
         self.looked_at = now;
+    }
+
+    /// Keeps a jump of this machine's clock from passing for a silence.
+    pub fn allow_for(&mut self, jump: Jump) {
+        self.looked_at = jump.mend(self.looked_at);
+        for station in self.by_name.values_mut() {
+            station.watched_since = jump.mend(station.watched_since);
+            station.last_data = station.last_data.map(|at| jump.mend(at));
+        }
     }
 
     /// Whether [`mark_overdue`](Self::mark_overdue) might find anything, if nothing more were to arrive.

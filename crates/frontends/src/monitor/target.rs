@@ -50,6 +50,17 @@ pub enum DeliveryError {
     TimedOut,
 }
 
+impl DeliveryError {
+    /// Whether the target may take another message all the same.
+    pub(super) fn may_be_of_one_message(&self) -> bool {
+        match self {
+            Self::Refused(status) => status.is_client_error() && *status != StatusCode::TOO_MANY_REQUESTS,
+            Self::Failed(_) => true,
+            Self::Unreachable(_) | Self::CannotRun(_) | Self::TimedOut => false,
+        }
+    }
+}
+
 impl FromStr for Target {
     type Err = &'static str;
 
