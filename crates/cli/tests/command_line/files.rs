@@ -1,9 +1,10 @@
 //! `put` and `get` among real files, and input that goes wrong halfway.
 
+use std::cell::RefCell;
 use std::fs::{self, Permissions};
-use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Output, Stdio};
+use std::process::{Command, Output, Stdio};
 
 use blindmesh_lab::harness::{Fleet, Role, Saved, noise_bytes, wait_until};
 
@@ -193,8 +194,9 @@ fn a_file_that_is_rewritten_as_it_is_put_is_not_saved_and_one_that_grows_is() {
     let fleet = lone_gateway();
     let (gateway, path, old) = (&fleet["gateway-0"], fleet.root().join("survey"), noise_bytes(0, 16 << 20));
     gateway.start().unwrap();
-    let put_while = |change: &dyn Fn() -> io::Result<()>| {
+    let put_between = |prepare: &dyn Fn() -> io::Result<()>, change: &dyn Fn() -> io::Result<()>| {
         fs::write(&path, &old).unwrap();
+        prepare().unwrap();
         let mut file = fs::File::open(&path).unwrap();
         gateway.pause();
         let mut put = gateway.command(["put", "--name", "survey", "-"]);
@@ -209,9 +211,34 @@ fn a_file_that_is_rewritten_as_it_is_put_is_not_saved_and_one_that_grows_is() {
         gateway.resume();
         (put.wait_with_output().unwrap(), gateway.ls().unwrap().len())
     };
+    let put_while = |change: &dyn Fn() -> io::Result<()>| put_between(&|| Ok(()), change);
     let (put, saved) = put_while(&|| fs::write(&path, noise_bytes(1, 16 << 20)));
     assert_fails(&put, "changed while it was being read");
     assert_eq!(saved, 0);
     let (put, saved) = put_while(&|| fs::File::options().append(true).open(&path)?.write_all(b"more"));
     assert_eq!((put.status.code(), saved), (Some(0), 1));
+
+    // Stores to pages that are dirty already change none of the file's times.
+    let mapper = RefCell::new(None);
+    let map = || {
+        let mut python = Command::new("python3");
+        python.args(["-c", MAPPER]).arg(&path).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = python.spawn()?;
+        child.stdout.take().unwrap().read_exact(&mut [0])?;
+        mapper.replace(Some(child));
+        Ok(())
+    };
+    let (put, saved) = put_between(&map, &|| mapper.take().unwrap().wait().map(drop));
+    assert_fails(&put, "changed while it was being read");
+    assert_eq!(saved, 1);
 }
+
+/// Changes both ends of a file through a map. Once that is not recent it says so, and does it again when its input ends.
+const MAPPER: &str = "import mmap, sys, time
+file = open(sys.argv[1], 'r+b')
+memory = mmap.mmap(file.fileno(), 0)
+memory[:3] = memory[-3:] = b'old'
+time.sleep(5)
+print(flush=True)
+sys.stdin.read()
+memory[:3] = memory[-3:] = b'new'";

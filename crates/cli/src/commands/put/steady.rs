@@ -2,12 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::time::SystemTime;
-
-use blindmesh_platform::files::Stat;
-
-/// A file that was written to this lately may be written to again with no change to its times. FAT's are the coarsest.
-const TICK_SECONDS: u64 = 3;
 
 /// Fails at the end of a file if that no longer begins with what was read, so that no splice of two contents is saved.
 ///
@@ -21,8 +15,7 @@ pub struct Steady<R> {
 struct Check {
     file: File,
     start: u64,
-    before: Stat,
-    is_fresh: bool,
+    len: u64,
     read: blake3::Hasher,
 }
 
@@ -32,10 +25,8 @@ impl<R> Steady<R> {
         if !file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
             return Ok(Self { stream, check: None });
         }
-        let (start, before) = (file.stream_position()?, Stat::of(&file)?);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let is_fresh = now.cast_signed().abs_diff(before.changed.0) <= TICK_SECONDS;
-        Ok(Self { stream, check: Some(Check { file, start, before, is_fresh, read: blake3::Hasher::new() }) })
+        let (start, len) = (file.stream_position()?, file.metadata()?.len());
+        Ok(Self { stream, check: Some(Check { file, start, len, read: blake3::Hasher::new() }) })
     }
 }
 
@@ -55,15 +46,10 @@ impl<R: Read> Read for Steady<R> {
 }
 
 impl Check {
+    /// Only the bytes can tell. A store through a memory map may change none of a file's times.
     fn still_holds(&mut self) -> io::Result<bool> {
-        let (before, now) = (self.before, Stat::of(&self.file)?);
-        if !self.is_fresh
-            && (before.len, before.changed, before.written) == (now.len, now.changed, now.written)
-        {
-            return Ok(true);
-        }
         // A file that is emptied ends early, with bytes that it may get again.
-        if self.start + self.read.count() < before.len && now.len < before.len {
+        if self.start + self.read.count() < self.len && self.file.metadata()?.len() < self.len {
             return Ok(false);
         }
         self.file.seek(SeekFrom::Start(self.start))?;
