@@ -10,3 +10,6 @@ so the file is first renamed aside, and is put back if the lease has been broken
 **Test.** `a_file_that_is_open_under_another_name_is_not_deleted`, which loses its second row without the lease, and `a_file_that_is_wanted_at_the_last_moment_stays_and_so_does_one_whose_deletion_was_cut_off`.
 
 **Cost.** Nothing is deleted on a share that has no leases. A logger that opens a file just as it is compared waits for that. Each deletion syncs its folder.
+
+**Attacked.** Thirty kills at random moments of a gateway that was deleting a slow log lost no row. A name of over 236 bytes could not be renamed aside, so its file stayed, with an alert for good. Such a file now goes
+into a folder instead (`a_file_with_the_longest_of_names_is_deleted...`). A logger that opens with `O_NONBLOCK` during the lease is told to try again.

@@ -9,3 +9,5 @@
 **Test.** `a_gateway_that_is_never_up_for_long_saves_what_follows_the_last_line`. Without the fix the file reads as its first line.
 
 **Cost.** After a restart, a row that the logger has half written may be read before its end has come.
+
+That is no wrong answer: the logger's file had just those bytes, and the rest follows when the line ends. Nothing tells such a row from a file's true end.

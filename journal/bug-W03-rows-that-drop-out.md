@@ -15,7 +15,12 @@ happen. A flag in the label would make every laptop that is not yet upgraded ref
 Without the fix the row is not on the card, and the read names no other version. `a_file_that_is_begun_again_on_a_wiped_card...` asserted the silence, and now asserts the warning.
 
 **Cost.** One more fsync for each part, on the logger's disk, and one for each round that saves, so that no power cut takes a cursor back with its file. S3 refuses a file that has lost rows until an admin acts, or the logger replaces it in view. A log that is emptied on purpose while its gateway is off warns too.
-A listing may fetch 1 MiB of two versions to compare them. An unvouched file's number has 40 random bits, and not 64.
+A listing may fetch 1 MiB of two versions to compare them. An unvouched file's number has 39 random bits, and not 64.
 
-**Still open.** A file that is emptied while the gateway watches, or cut to under 4 kB with a newer time, looks just like rotation, and does not warn. Nor do files that are not of rows, or files that were begun again before this change.
-The warning is of a name, so it does not follow the file when the logger renames that.
+**Attacked.** The warning ended when the logger rotated the file, and a growing file that was not of rows had none. A reader now looks under the name with which the file began. Any file that was seen to grow
+counts as one of rows, and a gateway that knows nothing of the last file leaves it to the reader to see whether that had grown. The tests are `the_warning_of_lost_rows_follows_a_file_that_is_rotated`,
+`a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph` and `any_file_that_was_seen_to_grow_is_unvouched...`. A listing now makes two more lookups for each file that has grown.
+
+**What cannot be told.** A file that is emptied in view, by a logger's own power cut, leaves the same bytes and times as one that the logger empties each midnight. One that is cut to its first few lines leaves the same as a
+new file with the same header. The logger's own replacement must read as the new file, and a warning would have S3 refuse such a logger for good. Files that were begun again before this change carry no sign of
+which it was. In each case `ls --versions` has the rows.

@@ -7,9 +7,18 @@
 **Fix.** The cursor of a deleted file of rows stays, and is made durable before the deletion. The next file of that name continues it: the same number, and offsets and marks that go on. Readers need no change.
 A copy of the deleted file is recognised, and repeats no row. Where the file cannot be continued, because its cursor is gone or its start may have rotted, the new one is unvouched and [a read warns](bug-W03-rows-that-drop-out.md).
 
-**Test.** `a_file_that_was_deleted_in_a_loggers_pause_reads_whole`, which without the fix reads as its last row; and three tests of the tracker. The model in `testing/histories` now checks the bytes of continued files too.
+**Test.** `a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_joined`, which without the fix reads as its last row; and three tests of the tracker. The model in `testing/histories` now checks the bytes of continued files too.
 
-**Cost.** A header that the logger writes again is read again. A file of rows that is overwritten less often than `--watch-finished-after` reads as all its contents in turn, since that looks just like appending.
+**Cost.** A header that the logger writes again is read again.
 Up to 4,096 cursors outlive their files, and can confirm a thief's guess at a name, or at 4 kB or more of a file.
 
-**Still open.** No hash is kept of a file of under 4 kB, so if a longer copy of one is put in the folder, its first rows are read twice.
+**Attacked.** On real processes, a `state.txt` that was overwritten four times read as all four contents, with no word. One that was made again empty read as its old content. A growing `gps.nmea` lost
+its start in silence. A slow log read whole, with no row twice, through 30 kills at random moments.
+
+**Second fix.** Once a file is gone, opening it to append and opening it to replace leave the same bytes, inode and times. So no rule can choose, and a longer copy of a short file looks the same again. Every joined file now says
+so, in the top bits of its marks, and a read names the range of the last file alone. The new file is also kept for twice the pause that came before it, which lets the gateway see what the logger does: after one join,
+an overwritten file reads as itself. Keeping every file until that is known would never delete a daily file. Never joining would have S3 refuse a slow logger's one file for good. An empty file, and a growing
+one that is not of rows, are not joined, and are unvouched. The tests are `a_file_that_is_slowly_overwritten_is_joined_once...`, `a_slow_log_is_kept_only_until...` and `a_deleted_file_that_is_made_again_empty...`.
+
+**Its cost.** A joined file warns even if the logger did append. S3 serves it, with the doubt only in a header, since nothing could end a refusal. A file of state stays on the card in the clear while its logger goes on
+rewriting it. A joined file's marks have 39 random bits, and listing it goes through its parts. One older mark in 17 million looks joined.

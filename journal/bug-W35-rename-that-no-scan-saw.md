@@ -10,6 +10,8 @@
 
 **Cost.** Each `put` on a gateway that has watched reads the cursors' file once.
 
-**Still open.** An upload through S3 leaves no note. For another disk there is no cure, because two histories leave the same evidence. In both, an image is taken, the card goes on to save other bytes under the name, and then
+**Attacked.** An upload through S3 left no note. It now does, at the same cost (`a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_back`).
+
+**What cannot be told.** For another disk there is no cure, because two histories leave the same evidence. In both, an image is taken, the card goes on to save other bytes under the name, and then
 the image is put back beside a copy of the file as it was. In one the logger had renamed the file away and back, so it is the last write. In the other the copy is from a backup, so it is not. The cursors, the file's bytes and time, and
 all that was published are [the same in both](histories.md#a-rename-that-no-scan-saw).

@@ -72,6 +72,8 @@ class Write:
     # The times that a listing may give it.
     times_s: list
     id: str = None
+    # The last write to its watched file under the name before, if that has been renamed.
+    renamed_from: "Write" = None
     # Writes to one watched file share this. Others have none.
     file: object = None
     # Of rows that were appended, a scan may find only the first few. This is where they begin.
@@ -141,6 +143,7 @@ class Disk:
     def write_file(self, name, data, times_s, like=None):
         """A watched file is new or rewritten. It is `like` an earlier write if it has been renamed, or is saved again."""
         write = self._add(name, data, times_s, file=object())
+        write.renamed_from = like and (like.renamed_from if like.name == name else like)
         if like and like.retracted != Known.NO:
             write.retracted = Known.PERHAPS
         self.files[name] = self.unscanned[name] = write
@@ -150,6 +153,7 @@ class Disk:
         last = self.files[name]
         grown = {"file": last.file, "appended_at": len(last.data), "retracted": last.retracted}
         self.files[name] = self.unscanned[name] = self._add(name, last.data + rows, times_s, **grown)
+        self.files[name].renamed_from = last.renamed_from
         return self.files[name]
 
     def delete_file(self, name):

@@ -190,8 +190,11 @@ class Name:
                 yield OTHER_ROWS
 
     def _may_follow_a_break(self, write):
-        first = next(other for other in self.writes if other.file is write.file)
-        earlier = [other for other in self.writes if other.file and other.made < first.made]
+        if write.renamed_from and self._may_follow_a_break(write.renamed_from):
+            return True
+        writes = self.station.writes[write.name]
+        first = next(other for other in writes if other.file is write.file)
+        earlier = [other for other in writes if other.file and other.made < first.made]
         seen_at = max((other.made for other in earlier if other.is_replicated and other.saved_by < first.made), default=0)
         is_break = any(seen_at < moment < first.saved_by for moment in self.station.breaks)
         return is_break and any(other.may_show and not write.data.startswith(other.data) for other in earlier)

@@ -18,6 +18,8 @@ pub enum Flaw {
     LapsedRetraction(ObjectId),
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
     LapsedRestoration(ObjectId),
+    /// Its gateway deleted the bytes before this offset, so nobody knows whether the logger added to them or replaced them.
+    Joined(u64),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -45,6 +47,7 @@ impl Flaw {
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) => "lapsed",
             Self::LaterNotKept => "behind",
+            Self::Joined(_) => "joined",
             Self::Hidden => "hidden",
             Self::OnePart(_) => "part",
         }
@@ -75,6 +78,11 @@ impl Flaw {
                 f,
                 "{name} has retracted data that was brought back by an admin who has since been removed, so it is hidden again. \
                  An admin can show it with `blindmesh retract --undo {id}`, or keep it hidden with `blindmesh retract {id}`."
+            ),
+            Self::Joined(offset) => write!(
+                f,
+                "{name} is joined from several files: its gateway deleted it, and the logger made it again. That is the \
+                 whole file if the logger appends. If it replaces the file, read only the last: `get {name} --range {offset}-`."
             ),
             Self::Unfinished => {
                 write!(

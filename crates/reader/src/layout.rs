@@ -143,9 +143,11 @@ impl<'a> Parts<'a> {
         Ok(&self.found.get_or_init(|| found).layout)
     }
 
-    /// It goes through the parts only if some of them could be hidden.
+    /// It goes through the parts only if some of them could be hidden, or there is a join to find.
     pub fn stat(&self) -> Result<Stat> {
-        if self.visibility.may_hide_beside(&self.last) {
+        if self.visibility.may_hide_beside(&self.last)
+            || self.last.details.part.is_some_and(|it| it.is_joined())
+        {
             return Ok(self.layout()?.stat.clone());
         }
         Ok(Stat::of(&self.last))
@@ -218,7 +220,7 @@ impl<'a> Parts<'a> {
             return Ok(Found { layout, flaws: Vec::from_iter(lapse), ambiguous: Vec::new() });
         };
         let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
-        let (mut is_unsent, mut was_ever_cut) = (true, false);
+        let (mut is_unsent, mut was_ever_cut, mut last_join) = (true, false, 0);
         self.each_part(0..=end.end(), |row, part| {
             let offset = row.details.part.map_or(0, |part| part.offset);
             let Some(part) = part else {
@@ -232,17 +234,23 @@ impl<'a> Parts<'a> {
                 }
                 was_ever_cut |= visibility.was_ever_retracted(row);
             }
+            if part.part.follows_a_join() && offset <= end.part.offset {
+                last_join = last_join.max(offset);
+            }
             is_unsent &= row.is_unsent();
             stitcher.add(part);
         })?;
         let Stitched { pieces, cuts, ambiguous } = stitcher.file_up_to(&end);
         let size = size_of(&pieces);
         let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
+        let cut_before_join: u64 =
+            cuts.iter().map(|(_, it)| it.end.min(last_join).saturating_sub(it.start)).sum();
+        let joined = end.part.is_joined().then_some(Flaw::Joined(last_join.saturating_sub(cut_before_join)));
         let mut layout =
             Layout { stat, pieces, is_unsent, was_ever_cut, cuts, last: Some(Arc::new(last.clone())) };
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
         layout.is_unsent &= flaws.is_empty();
-        flaws.extend(lapse);
+        flaws.extend(lapse.into_iter().chain(joined));
         if layout.gaps().any(|gap| first_suspect < gap.end) {
             flaws.push(Flaw::SuspectParts);
         }

@@ -70,7 +70,7 @@ impl Layout {
             return self.has_all_of(conflict.version, evidence).await;
         }
         if conflict.cause == Cause::BegunAgain {
-            return self.has_last_rows_of(conflict.version, evidence).await;
+            return self.has_last_rows_of(conflict, evidence).await;
         }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
     }
@@ -83,23 +83,25 @@ impl Layout {
         }
         match self.part_ending_at(theirs.end, evidence).await.ok()? {
             Some(part) => Some(evidence.digest_of(part.id).await? == theirs),
-            None => self.is_known_to_begin_with(version, u64::MAX, evidence).await,
+            None => self.is_known_to_begin_with(&self.stat.name, version, u64::MAX, evidence).await,
         }
     }
 
     /// Digests that differ settle nothing here, since each gateway has a key of its own for them.
-    async fn has_last_rows_of(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+    async fn has_last_rows_of(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
+        let version = conflict.version;
         if let Some(theirs) = evidence.digest_of(version).await
             && let Ok(Some(part)) = self.part_ending_at(theirs.end, evidence).await
             && evidence.digest_of(part.id).await == Some(theirs)
         {
             return Some(true);
         }
-        self.is_known_to_begin_with(version, LAST_ROWS_BYTES, evidence).await
+        self.is_known_to_begin_with(&conflict.name, version, LAST_ROWS_BYTES, evidence).await
     }
 
     async fn is_known_to_begin_with(
         &self,
+        name: &str,
         version: ObjectId,
         last_bytes: u64,
         evidence: &impl Evidence,
@@ -108,7 +110,7 @@ impl Layout {
         if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
             return Some(verdict);
         }
-        let verdict = self.begins_with(version, last_bytes, evidence).await?;
+        let verdict = self.begins_with(name, version, last_bytes, evidence).await?;
         if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
             if verdicts.len() >= MAX_VERDICTS {
                 verdicts.clear();
@@ -121,11 +123,11 @@ impl Layout {
     /// Compares the bytes, from where the two stop having the same parts to the other's end, or the last of those.
     async fn begins_with(
         &self,
+        name: &str,
         version: ObjectId,
         last_bytes: u64,
         evidence: &impl Evidence,
     ) -> Option<bool> {
-        let name = &self.stat.name;
         let theirs = layout_of(name, version, evidence).await?;
         let shared =
             self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.content != Content::Gap);
@@ -134,7 +136,7 @@ impl Layout {
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }
-        let ours = layout_of(name, self.stat.id, evidence).await?;
+        let ours = layout_of(&self.stat.name, self.stat.id, evidence).await?;
         Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
     }
 }

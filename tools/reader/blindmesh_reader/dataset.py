@@ -119,6 +119,8 @@ class Dataset:
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
+        if latest.label.part and _has_marks(latest) and latest.label.part.after >> 40 == 0xFFFFFF:
+            doubts.append("is joined from several files, and its logger may have meant the last to replace the others")
         parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
         if any(o.ids() & self._undecided for o in [*passed_over, latest, *parts]):
             doubts.append("has data that a removed admin had retracted or brought back, which no longer counts")
@@ -156,13 +158,15 @@ class Dataset:
 
     def _cut_off(self, last):
         """The last part of each earlier file of its name that no gateway saw the logger replace."""
-        station, name = self.roster.machines[last.producer].station, last.label.name
+        station = self.roster.machines[last.producer].station
         while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
             parts = self._parts[last.producer, last.label.part.file]
-            starts = [self._lateness(o) for o in parts if o.label.name == name and o.label.part.offset == 0]
-            below = [o for o in self._trusted[station, name] if starts and self._lateness(o) < min(starts)]
+            start = min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
+            name = start and start.label.name
+            below = [o for o in self._trusted[station, name] if self._lateness(o) < self._lateness(start)]
+            needs_growth = last.label.part.file >> 39 & 1
             last = max(below, key=self._lateness, default=None)
-            if not last or not last.label.part or last.hidden:
+            if not last or not last.label.part or last.hidden or needs_growth and not 0 < last.label.part.offset < last.end():
                 return
             going_on = (o for o in self._parts[last.producer, last.label.part.file] if o.label.part.offset == last.end())
             if any(o.label.name != name and not o.hidden and o.lateness() > last.lateness() for o in going_on):

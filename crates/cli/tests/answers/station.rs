@@ -77,9 +77,11 @@ impl Station {
         let got = attempt(self.analyst(), &["get", &name])?;
         let said = String::from_utf8_lossy(&got.stderr);
         assert!(got.status.success() && said.lines().all(|line| line.contains("conflicting")), "{said}");
-        let ids = said.split("--version ").skip(1).map(|rest| &rest[..64]);
-        let rivals =
-            ids.map(|id| Ok(text(attempt(self.analyst(), &["get", &name, "--version", id])?.stdout)));
+        let offers =
+            said.split("To read that: `get ").skip(1).filter_map(|rest| rest.split_once(" --version "));
+        let rivals = offers.map(|(name, id)| {
+            Ok(text(attempt(self.analyst(), &["get", name, "--version", &id[..64]])?.stdout))
+        });
         Ok(Read { rivals: rivals.collect::<Result<_>>()?, text: text(got.stdout) })
     }
 

@@ -150,6 +150,41 @@ fn a_file_that_was_away_while_its_name_was_put_is_the_latest_once_it_is_back() -
 }
 
 #[test]
+fn a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_back() -> Result<()> {
+    let station = Station::new()?;
+    let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    station.gateway().stop();
+    fs::rename(&path, &aside)?;
+    station.gateway().set_flags(["--s3=0"]);
+    station.gateway().start()?;
+    with_s3(station.gateway(), "s3.put_object(**file, Body=b'other')")?;
+    station.wait_to_read("level.csv", "other")?;
+    fs::rename(aside, path)?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n")?, Read::plainly("1\n"));
+    Ok(())
+}
+
+/// What these Python statements print. They are given a client as `s3`, and the address of `level.csv` as `file`.
+fn with_s3(node: &Node, statements: &str) -> Result<String> {
+    const CLIENT: &str = "import boto3, json, sys
+url, keys = sys.argv[1], json.loads(sys.argv[2])
+s3 = boto3.Session(keys['access_key'], keys['secret_key']).client('s3', 'us-east-1', endpoint_url=url)
+file = {'Bucket': keys['bucket'], 'Key': 'gateway-0/level.csv'}";
+    let (keys, log): (serde_json::Value, _) = (node.json(&["s3-credentials"])?, node.log());
+    let line = log.lines().rfind(|line| line.contains("serving S3")).expect("it serves S3");
+    let url = line.split([' ', '=', '"']).find(|word| word.starts_with("http://")).expect("it says where");
+    let output = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.venv/bin/python"))
+        .args(["-c", &format!("{CLIENT}\n{statements}"), url, &keys.to_string()])
+        .env_clear()
+        .output()?;
+    assert!(output.status.success(), "{output:?}");
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+#[test]
 fn a_logger_that_writes_the_same_bytes_again_replaces_what_was_put_under_their_name() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;
@@ -259,6 +294,37 @@ fn rows_that_a_file_lost_while_the_gateway_was_off_are_warned_of_until_an_admin_
 }
 
 #[test]
+fn the_warning_of_lost_rows_follows_a_file_that_is_rotated() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    fs::write(station.logger.join("level.csv"), "1\n3\n")?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", "1\n3\n")?;
+    fs::rename(station.logger.join("level.csv"), station.logger.join("old.csv"))?;
+    assert_eq!(station.wait_to_read("old.csv", "1\n3\n")?, Read::against("1\n3\n", &["1\n2\n"]));
+    Ok(())
+}
+
+#[test]
+fn a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    for (name, bytes) in [("gps.nmea", "a;"), ("gps.nmea", "b;"), ("camera.jpg", "old")] {
+        station.log(name, bytes)?;
+    }
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    station.gateway().sync()?;
+    ["gps.nmea", "camera.jpg"].iter().try_for_each(|name| fs::write(station.logger.join(name), "new"))?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("gps.nmea", "new")?, Read::against("new", &["a;b;"]));
+    assert_eq!(station.wait_to_read("camera.jpg", "new")?, Read::plainly("new"));
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_rotated_while_the_gateway_is_off_has_lost_no_rows() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;
@@ -273,7 +339,7 @@ fn a_file_that_is_rotated_while_the_gateway_is_off_has_lost_no_rows() -> Result<
 }
 
 #[test]
-fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole() -> Result<()> {
+fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_joined() -> Result<()> {
     let station = Station::new()?;
     station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
     for row in ["1\n", "22\n", "333\n"] {
@@ -281,7 +347,19 @@ fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole() -> Result<()> {
         wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
     }
     station.sync_and_kill()?;
-    assert_eq!(station.read("level.csv")?, Read::plainly("1\n22\n333\n"));
+    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    assert_eq!((read.status.code(), &*read.stdout), (Some(0), &b"1\n22\n333\n"[..]));
+
+    // A logger that replaces the file would have left just the same.
+    let mirror = station.mesh.root().join("mirror");
+    let mirrored = attempt(station.analyst(), &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
+    for said in [&read.stderr, &mirrored.stderr].map(|it| String::from_utf8_lossy(it)) {
+        assert_eq!(said.matches("`get gateway-0/level.csv --range 5-`").count(), 1, "{said}");
+    }
+    station.analyst().add_flags(["--s3=0"]);
+    station.analyst().start()?;
+    let served = with_s3(station.analyst(), "got = s3.get_object(**file); print(got, got['Body'].read())")?;
+    assert!(served.contains("'joined'") && served.contains(r"'1\n22\n333\n'"), "{served}");
     Ok(())
 }
 

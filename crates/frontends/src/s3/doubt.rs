@@ -46,6 +46,8 @@ fn is_grave(doubt: &Doubt) -> bool {
     match doubt {
         // The size counts a gap, and a read that touches it fails.
         Doubt::Flaw(_, Flaw::Gap(_) | Flaw::SuspectParts) => false,
+        // It lacks no row, and nothing could end a refusal.
+        Doubt::Flaw(_, Flaw::Joined(_)) => false,
         // A listing looks into why, and a read finds nothing.
         Doubt::Flaw(_, Flaw::Hidden) => false,
         Doubt::Dark(_) => doubt.may_hide_replicated(),

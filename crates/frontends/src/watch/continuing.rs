@@ -1,12 +1,14 @@
 //! What a new file is to the last one of its name.
 //!
 //! A name reads as its latest file, so the rows of the one before drop out of it. That is right if the logger
-//! replaced the file. If the watcher deleted it, the logger meant to append, so the new file *continues* it. And if
+//! replaced the file. If the watcher deleted it, the logger may have meant to append, so the new file *continues*
+//! it, readers are told of the join, and the new file is kept until the logger shows what it does. And if
 //! nobody saw what happened, it may have been a power cut or another card. The new file is then *unvouched*, and
 //! a reader that finds rows missing from it says so. Whatever a gateway forgets can thus only add a warning.
 
 use std::fs::File;
 use std::io;
+use std::time::Duration;
 
 use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
@@ -17,6 +19,9 @@ use super::fingerprint::Fingerprint;
 
 /// A thief could check guesses at fewer bytes than this, so no hash of so few outlives their file.
 pub const UNGUESSABLE_BYTES: u64 = 4096;
+
+/// A finished file is kept for no longer than this to see what its logger does next.
+const LONGEST_STAY: Duration = Duration::from_secs(14 * 86_400);
 
 /// The deleted files that a file continues. A reader finds their bytes before its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -46,6 +51,20 @@ pub enum Habit {
     /// It put this file in the place of one to which it had added nothing, as it does with a file of its state.
     #[n(2)]
     Rewrites,
+}
+
+/// What the logger does under a name once its file is finished. After a deletion, appending and replacing look alike.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub enum Pauses {
+    #[default]
+    #[n(0)]
+    Unknown,
+    /// It made this file so many milliseconds after it had written the last, and so may be back after as long again.
+    #[n(1)]
+    Returns(#[n(0)] u64),
+    /// It has added to a finished file.
+    #[n(2)]
+    Resumes,
 }
 
 impl Earlier {
@@ -79,7 +98,21 @@ impl Cursor {
             may_be_unsent: self.unsent_until.is_some(),
         };
         let &Self { mark, unsent_from, unsent_until, .. } = self;
-        Some(Self { earlier, mark, unsent_from, unsent_until, habit: Habit::Appends, ..next.clone() })
+        let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };
+        Some(Self { earlier, mark, unsent_from, unsent_until, habit: Habit::Appends, pauses, ..next.clone() })
+    }
+
+    /// Those of a file that is made in its place.
+    pub fn pauses_of_next(&self, stamp: Stamp) -> Pauses {
+        Pauses::Returns(stamp.written_after(self.stamp).as_millis().try_into().unwrap_or(u64::MAX))
+    }
+
+    /// For how long after its last write the file is kept, though it is finished.
+    pub fn stay(&self) -> Duration {
+        match self.pauses {
+            Pauses::Returns(pause_ms) => Duration::from_millis(pause_ms.saturating_mul(2)).min(LONGEST_STAY),
+            Pauses::Unknown | Pauses::Resumes => Duration::ZERO,
+        }
     }
 
     /// Whether the file that has taken its name may be an accident's work, and not the logger's.

@@ -13,7 +13,7 @@ use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use super::continuing::{Earlier, Habit};
+use super::continuing::{Earlier, Habit, Pauses};
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 use super::gathering::Held;
@@ -75,6 +75,8 @@ pub struct Cursor {
     /// Whether it began under another name.
     #[cbor(n(14), default)]
     pub is_renamed: bool,
+    #[cbor(n(15), default)]
+    pub pauses: Pauses,
 }
 
 /// How the start of a file was saved.
@@ -113,6 +115,7 @@ impl Cursor {
             habit: Habit::Unknown,
             head: None,
             is_renamed: false,
+            pauses: Pauses::Unknown,
         }
     }
 

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::{self, DirEntry, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 pub use blindmesh_platform::files::open_without_following as open;
 use blindmesh_platform::files::{FileExt, Lease, Stat, path_from_bytes, rename_if_free, sync_dir};
@@ -18,8 +19,11 @@ const LINE_FILES: [&str; 7] = ["csv", "tsv", "dat", "txt", "log", "jsonl", "ndjs
 /// What other programs call a file that they will rename when it is whole.
 const UNFINISHED: [&str; 4] = [".tmp", ".part", ".partial", "~"];
 
-/// A file has this before its name for a moment, as it is deleted.
+/// A file has this before its name for a moment, as it is deleted. If its name is too long, it is in a folder of this name.
 const DOOMED: &str = ".blindmesh-deletes-";
+
+/// The longest name that Linux takes.
+const MAX_NAME_BYTES: usize = 255;
 
 /// The search for the end of the last whole line goes no further back.
 const MAX_LINE_BYTES: u64 = 64 << 10;
@@ -52,6 +56,12 @@ impl Stamp {
         seconds.checked_mul(1_000_000_000)?.checked_add(nanoseconds)?.try_into().ok()
     }
 
+    /// How much later than that one it was last written.
+    pub fn written_after(self, earlier: Self) -> Duration {
+        let times = self.written_ns().zip(earlier.written_ns());
+        Duration::from_nanos(times.map_or(0, |(later, earlier)| later.saturating_sub(earlier)))
+    }
+
     /// Whether the file was written to, and not just moved, copied or mounted again.
     pub fn was_written_since(self, earlier: Self) -> bool {
         earlier.written.is_some() && earlier.written != self.written
@@ -68,10 +78,11 @@ pub fn list(root: &Path, trouble: &mut Trouble) -> Listing {
         for entry in entries.into_iter().flatten() {
             let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
             let name = escape_name(entry.file_name().as_encoded_bytes());
-            if let Some(own_name) = name.strip_prefix(DOOMED) {
+            if name == DOOMED {
+                trouble.attempt(&folder, listing.put_all_back(&entry, root, &folder));
+            } else if let Some(own_name) = name.strip_prefix(DOOMED) {
                 let name = format!("{folder}{own_name}");
-                let is_back = put_back(&entry.path(), &path_of(root, &name));
-                trouble.attempt(&name, is_back.and_then(|()| listing.add_file(&name, &path_of(root, &name))));
+                trouble.attempt(&name, listing.put_back(&entry.path(), root, &name));
             } else if !is_left_alone(&name) {
                 let name = format!("{folder}{name}");
                 trouble.attempt(&name, listing.add(&name, &entry));
@@ -105,6 +116,23 @@ impl Listing {
         Ok(())
     }
 
+    fn put_back(&mut self, doomed: &Path, root: &Path, name: &str) -> io::Result<()> {
+        let path = path_of(root, name);
+        put_back(doomed, &path).and_then(|()| self.add_file(name, &path))
+    }
+
+    fn put_all_back(&mut self, doomed: &DirEntry, root: &Path, folder: &str) -> io::Result<()> {
+        if !doomed.file_type()?.is_dir() {
+            return Ok(());
+        }
+        for entry in fs::read_dir(doomed.path())? {
+            let entry = entry?;
+            let name = escape_name(entry.file_name().as_encoded_bytes());
+            self.put_back(&entry.path(), root, &format!("{folder}{name}"))?;
+        }
+        fs::remove_dir(doomed.path())
+    }
+
     fn add_file(&mut self, name: &str, path: &Path) -> io::Result<()> {
         self.files.push((name.to_owned(), Stamp::at(path)?));
         Ok(())
@@ -116,9 +144,7 @@ impl Listing {
 /// A program that is waiting to open a file gets it even if it is deleted meanwhile. So the file first loses its
 /// name, after which no more can come, and only then is the lease looked at.
 pub fn delete_unless_wanted(path: &Path, lease: &Lease) -> io::Result<bool> {
-    let mut name = OsString::from(DOOMED);
-    name.extend(path.file_name());
-    let doomed = path.with_file_name(name);
+    let doomed = doomed_path(path)?;
     rename_if_free(path, &doomed)?;
     let (there, leased) = (Stat::without_following(&doomed)?, Stat::of(lease.file())?);
     if there.id != leased.id || !lease.is_unbroken() {
@@ -128,6 +154,20 @@ pub fn delete_unless_wanted(path: &Path, lease: &Lease) -> io::Result<bool> {
     // It is gone whatever this says. If a power cut brought it back, its rows could be read twice.
     let _ = path.parent().map(sync_dir);
     Ok(true)
+}
+
+/// The next scan removes any folder that this makes.
+fn doomed_path(path: &Path) -> io::Result<PathBuf> {
+    let (mut name, own_name) = (OsString::from(DOOMED), path.file_name().unwrap_or_default());
+    name.push(own_name);
+    if name.len() <= MAX_NAME_BYTES {
+        return Ok(path.with_file_name(name));
+    }
+    let folder = path.with_file_name(DOOMED);
+    if !folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        fs::create_dir(&folder)?;
+    }
+    Ok(folder.join(own_name))
 }
 
 fn put_back(doomed: &Path, path: &Path) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! are, and a store through a memory map may not move them at all. So bytes are compared again once the file
 //! has been still for a moment, again when it is finished, and then less and less often.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::files::{self, Stamp};
 use super::piece::Piece;
@@ -114,6 +114,17 @@ impl Found {
 
     pub fn is_finished(&self) -> bool {
         self.holds_still() && self.still_for >= self.finished_after
+    }
+
+    /// Whether it was last written this long ago. Its own time counts too, for a gateway may never be up for so long.
+    pub fn has_rested_for(&self, rest: Duration) -> bool {
+        let written = UNIX_EPOCH + Duration::from_nanos(self.stamp.written_ns().unwrap_or_default());
+        self.still_for >= rest || written.elapsed().is_ok_and(|age| age >= rest)
+    }
+
+    /// Whether it had been finished, as it was with that stamp, when it was next written.
+    pub fn ends_a_pause(&self, before: Stamp) -> bool {
+        self.stamp.written_after(before) >= self.finished_after
     }
 
     /// Whether it has been still for so long that comparing it now settles the matter.

@@ -31,7 +31,7 @@ pub struct Piece {
     pub(super) written_ns: Option<u64>,
     /// Whether the file had more than one part can take.
     pub(super) more_follows: bool,
-    /// Whether it has rows, of which the last is whole.
+    /// Whether it has bytes, and does not stop inside a line of a file of lines.
     pub(super) ends_a_row: bool,
 }
 

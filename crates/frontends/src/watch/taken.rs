@@ -1,7 +1,7 @@
-//! Names that `put` took while their watched files were away.
+//! Names that `put` or S3 took while their watched files were away.
 //!
 //! A file that comes back is then the later write. But if no scan saw it go, it looks as if it had only been given
-//! other permissions, which must not make it the latest. So `put` leaves a note, named by the hash that the cursor has.
+//! other permissions, which must not make it the latest. So each of those leaves a note, named by the hash that the cursor has.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};

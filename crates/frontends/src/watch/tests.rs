@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
 use blindmesh_platform::files::{BAD_SECTOR, Lease};
@@ -49,6 +49,11 @@ impl Logger {
     fn append(&self, name: &str, text: &str) {
         let mut file = File::options().create(true).append(true).open(self.path(name)).unwrap();
         file.write_all(text.as_bytes()).unwrap();
+    }
+
+    fn write_at(&self, name: &str, text: &str, time: SystemTime) {
+        fs::write(self.path(name), text).unwrap();
+        File::open(self.path(name)).unwrap().set_modified(time).unwrap();
     }
 
     fn rename(&self, from: &str, to: &str) {
@@ -736,4 +741,81 @@ fn an_old_file_that_is_given_permissions_or_a_link_or_is_restored_does_not_becom
     logger.restart();
     logger.round();
     assert_eq!(logger.saved.len(), 1);
+}
+
+#[test]
+fn a_file_that_is_slowly_overwritten_is_joined_once_and_says_so_and_then_reads_as_itself() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.write_at("state.txt", "OK\n", SystemTime::now() - 5 * HOUR);
+    logger.pause_until_deleted("state.txt");
+    for (turn, text) in (0..).zip(["FAILED\n", "OK again\n", "ON\n"]) {
+        logger.write_at("state.txt", text, SystemTime::now() + turn * 5 * HOUR);
+        logger.round();
+        logger.now += 5 * HOUR;
+        logger.round();
+        let (read, is_joined) = (logger.read("state.txt"), logger.saved.last().unwrap().1.is_joined());
+        assert_eq!((&*read, is_joined), if turn == 0 { ("OK\nFAILED\n", true) } else { (text, false) });
+        assert!(!logger.is_unvouched("state.txt") || is_joined);
+    }
+    logger.now += 5 * HOUR;
+    logger.pause_until_deleted("state.txt");
+}
+
+#[test]
+fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for (turn, text) in (0..).zip(["1\n", "2\n", "2\n3\n", "4\n"]) {
+        logger.write_at("a.csv", text, SystemTime::now() + turn * 5 * HOUR);
+        logger.round();
+        logger.now += HOUR;
+        logger.round();
+        assert_eq!(logger.path("a.csv").exists(), turn == 1);
+    }
+    assert_eq!(logger.read("a.csv"), "1\n2\n3\n4\n");
+    let joins = logger.saved.iter().filter(|saved| saved.1.follows_a_join()).map(|saved| saved.1.offset);
+    assert_eq!(Vec::from_iter(joins), [2, 6]);
+}
+
+#[test]
+fn a_deleted_file_that_is_made_again_empty_does_not_read_as_it_was_unless_rows_come() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for (name, rows, read) in [("alarms.txt", "", ""), ("a.csv", "2\n", "1\n2\n")] {
+        logger.append(name, "1\n");
+        logger.pause_until_deleted(name);
+        logger.append(name, "");
+        logger.round();
+        logger.append(name, rows);
+        logger.pause_until_deleted(name);
+        assert_eq!(logger.read(name), read);
+    }
+    assert!(logger.is_unvouched("alarms.txt"));
+}
+
+#[test]
+fn any_file_that_was_seen_to_grow_is_unvouched_once_it_is_deleted_or_cut_out_of_sight() {
+    for is_deleted in [true, false] {
+        let mut logger = Logger::with(|options| options.delete = is_deleted);
+        for text in ["a;", "b;"] {
+            logger.append("gps.nmea", text);
+            logger.round();
+            logger.round();
+        }
+        logger.now += HOUR;
+        logger.round();
+        logger.restart();
+        fs::write(logger.path("gps.nmea"), "c;").unwrap();
+        logger.round();
+        logger.round();
+        assert_eq!((&*logger.read("gps.nmea"), logger.is_unvouched("gps.nmea")), ("c;", true));
+    }
+}
+
+#[test]
+fn a_file_with_the_longest_of_names_is_deleted_and_is_put_back_if_that_was_cut_off() {
+    let (mut logger, name) = (Logger::with(|options| options.delete = true), "x".repeat(251) + ".csv");
+    fs::create_dir(logger.path(".blindmesh-deletes-")).unwrap();
+    logger.append(&format!(".blindmesh-deletes-/{name}"), "1\n");
+    logger.pause_until_deleted(&name);
+    logger.round();
+    assert_eq!((&*logger.read(&name), fs::read_dir(logger.path("")).unwrap().count()), ("1\n", 0));
 }

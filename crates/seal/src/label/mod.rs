@@ -88,16 +88,34 @@ impl Part {
     /// These bits of `file` are all set if the file may lack rows of the one that had its name before.
     pub const UNVOUCHED: u64 = 0xff_ffff << 40;
 
+    /// This one is set too if the file is of no kind that has rows, so that the one before matters only if it grew.
+    pub const IF_IT_GREW: u64 = 1 << 39;
+
     /// Whether its gateway did not see the logger put this file in the place of the last one of its name.
     ///
     /// The number says so, and not a flag, because a reader refuses a label with a flag that it does not know.
     pub fn is_unvouched(&self) -> bool {
         self.marks.is_some() && self.file & Self::UNVOUCHED == Self::UNVOUCHED
     }
+
+    /// Whether its file is several of the logger's, of which the gateway deleted all but the last.
+    pub fn is_joined(&self) -> bool {
+        self.marks.is_some_and(|marks| Marks::is_joined(marks.after))
+    }
+
+    /// Whether it is the first part of one of those, other than the first of them.
+    pub fn follows_a_join(&self) -> bool {
+        self.is_joined() && self.marks.is_some_and(|it| (it.before ^ it.after) & (JOINED | TURN) != 0)
+    }
 }
 
 /// A random number that stands for all of a file's bytes up to some offset, and says nothing of what they are.
 pub type Mark = u64;
+
+/// These bits are all set in the marks of a file from its first join on.
+const JOINED: Mark = 0xff_ffff << 40;
+/// This one changes at each join after that.
+const TURN: Mark = 1 << 39;
 
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -111,6 +129,21 @@ pub struct Marks {
     /// Whether the bytes before it were saved in parts without marks, under the same `file`.
     #[n(2)]
     pub follows_unmarked: bool,
+}
+
+impl Marks {
+    /// A mark for more of a file. `at_join` is that of the deleted files which it goes on from, if there are any.
+    pub fn new_mark(random: u64, at_join: Option<Mark>) -> Mark {
+        match at_join {
+            Some(mark) => JOINED | !mark & TURN | random & (TURN - 1),
+            None if Self::is_joined(random) => !random,
+            None => random,
+        }
+    }
+
+    fn is_joined(mark: Mark) -> bool {
+        mark & JOINED == JOINED
+    }
 }
 
 /// One of the checksums that S3 keeps with an object.

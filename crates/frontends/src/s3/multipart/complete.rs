@@ -99,7 +99,7 @@ impl Bucket {
         let mut sums = digests.check(&HeaderMap::new())?;
         sums.checksum = sums.checksum.or(composite);
         let kept = parts.iter().map(|part| KeptPart { size: part.len, checksum: part.sums.checksum.clone() });
-        heading.save(whole, sums, kept.collect()).await
+        heading.save(&self.node, whole, sums, kept.collect()).await
     }
 
     fn note_completed(&self, id: &str, upload: Completed) {

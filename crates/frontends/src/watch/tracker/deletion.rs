@@ -8,6 +8,7 @@ use blindmesh_node::OutboxMarks;
 use blindmesh_platform::files::Lease;
 
 use super::{CURSORS, Tracker};
+use crate::watch::continuing::Habit;
 use crate::watch::cursors::{Cursor, Origin};
 use crate::watch::files::{self, Stamp};
 use crate::watch::losses;
@@ -58,9 +59,7 @@ impl Tracker {
             let deleted = if is_noted { self.delete(name, number) } else { Ok(false) };
             if !self.trouble.attempt(name, deleted) {
                 self.cursors.update(number, |cursor| cursor.is_deleted = false);
-            } else if files::has_lines(name)
-                && self.cursors.get(number).is_some_and(|it| it.origin != Origin::Gzipped)
-            {
+            } else if self.cursors.get(number).is_some_and(|it| is_log(name, it)) {
                 self.cursors.update(number, Cursor::forget_short_contents);
             } else {
                 self.cursors.remove(number);
@@ -71,7 +70,8 @@ impl Tracker {
     }
 
     fn is_done_with(&self, name: &str) -> bool {
-        self.found.get(name).is_some_and(|found| found.is_finished() && self.is_saved(found))
+        let Some(found) = self.found.get(name).filter(|found| found.is_finished()) else { return false };
+        self.is_saved(found) && self.cursor_of(found).is_some_and(|(_, it)| found.has_rested_for(it.stay()))
     }
 
     /// Deletes a file if nothing has it open, and every byte of it has been saved. Says whether it did.
@@ -89,6 +89,11 @@ impl Tracker {
         }
         files::delete_unless_wanted(&path, &lease)
     }
+}
+
+/// Whether the next file of its name may have been meant to go on from it.
+fn is_log(name: &str, cursor: &Cursor) -> bool {
+    (files::has_lines(name) || cursor.habit == Habit::Appends) && cursor.origin != Origin::Gzipped
 }
 
 /// `None` if something has the file open.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::{Entropy, OsEntropy};
+use blindmesh_seal::{Entropy, Marks, OsEntropy};
 
 use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
 use super::files;
@@ -279,7 +279,8 @@ impl Tracker {
             let piece = self.new_piece(name, found);
             let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
             if self.cursors.get(piece.number).is_none_or(|cursor| cursor.saved != piece.to) {
-                piece.after = random(&mut *self.entropy);
+                let at_join = (piece.earlier.len > 0).then_some(piece.earlier.mark);
+                piece.after = Marks::new_mark(random(&mut *self.entropy), at_join);
             }
             self.has_backlog |= found.stamp.len.saturating_sub(piece.from.len) > MAX_PART_BYTES;
             pieces.push(piece);
@@ -311,7 +312,7 @@ impl Tracker {
             let _ = file.sync_data();
         }
         let ends_a_row =
-            found.has_lines && end > from.len && files::end_of_lines(&file, end - 1, end)?.is_some();
+            end > from.len && (!found.has_lines || files::end_of_lines(&file, end - 1, end)?.is_some());
         let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
         let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
