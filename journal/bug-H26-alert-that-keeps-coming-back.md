@@ -6,6 +6,6 @@
 
 **Fix.** That is remembered until the alert has stayed as it was told for one whole wait. Its end is told only once it has stayed away.
 
-**Test.** `an_alert_that_keeps_coming_back_is_told_once_and_so_is_its_end`. `an_alert_that_passes_in_a_moment_is_not_told` asserted this very bug, with gaps shorter than the wait. Its gaps are now longer than that.
+**Test.** `an_alert_that_keeps_coming_back_is_told_once_and_so_is_its_end`, which fails without the fix. `an_alert_that_passes_in_a_moment_is_not_told` asserted this very bug, with gaps shorter than the wait. Its gaps are now longer than that.
 
 **Cost.** None.

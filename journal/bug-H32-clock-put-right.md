@@ -6,7 +6,7 @@
 
 **Fix.** The monitor compares the wall clock with one that cannot be set, and after a jump moves each time that this process had noted (`monitor/clock.rs`).
 
-**Test.** `an_archive_whose_clock_is_put_right_takes_that_for_no_silence`.
+**Test.** `an_archive_whose_clock_is_put_right_takes_that_for_no_silence`. Without the fix the station is overdue.
 
 **Cost.** An archive that is suspended does not count that time as silence.
 

@@ -19,7 +19,7 @@ A listing may fetch 1 MiB of two versions to compare them. An unvouched file's n
 
 **Attacked.** The warning ended when the logger rotated the file, and a growing file that was not of rows had none. A reader now looks under the name with which the file began. Any file that was seen to grow
 counts as one of rows, and a gateway that knows nothing of the last file leaves it to the reader to see whether that had grown. The tests are `the_warning_of_lost_rows_follows_a_file_that_is_rotated`,
-`a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph` and `any_file_that_was_seen_to_grow_is_unvouched...`. A listing now makes two more lookups for each file that has grown.
+`a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph` and `any_file_that_was_seen_to_grow_is_unvouched...`. Each fails without this. A listing now makes two more lookups for each file that has grown.
 
 **What cannot be told.** A file that is emptied in view, by a logger's own power cut, leaves the same bytes and times as one that the logger empties each midnight. One that is cut to its first few lines leaves the same as a
 new file with the same header. The logger's own replacement must read as the new file, and a warning would have S3 refuse such a logger for good. Files that were begun again before this change carry no sign of

@@ -18,7 +18,7 @@ its start in silence. A slow log read whole, with no row twice, through 30 kills
 **Second fix.** Once a file is gone, opening it to append and opening it to replace leave the same bytes, inode and times. So no rule can choose, and a longer copy of a short file looks the same again. Every joined file now says
 so, in the top bits of its marks, and a read names the range of the last file alone. The new file is also kept for twice the pause that came before it, which lets the gateway see what the logger does: after one join,
 an overwritten file reads as itself. Keeping every file until that is known would never delete a daily file. Never joining would have S3 refuse a slow logger's one file for good. An empty file, and a growing
-one that is not of rows, are not joined, and are unvouched. The tests are `a_file_that_is_slowly_overwritten_is_joined_once...`, `a_slow_log_is_kept_only_until...` and `a_deleted_file_that_is_made_again_empty...`.
+one that is not of rows, are not joined, and are unvouched. The tests are `a_file_that_is_slowly_overwritten_is_joined_once...`, `a_slow_log_is_kept_only_until...` and `a_deleted_file_that_is_made_again_empty...`. Each fails without it.
 
 **Its cost.** A joined file warns even if the logger did append. S3 serves it, with the doubt only in a header, since nothing could end a refusal. A file of state stays on the card in the clear while its logger goes on
 rewriting it. A joined file's marks have 39 random bits, and listing it goes through its parts. One older mark in 17 million looks joined.

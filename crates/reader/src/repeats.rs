@@ -96,7 +96,7 @@ impl Layout {
         {
             return Some(true);
         }
-        self.is_known_to_begin_with(&conflict.name, version, LAST_ROWS_BYTES, evidence).await
+        self.is_known_to_begin_with(&conflict.other_name, version, LAST_ROWS_BYTES, evidence).await
     }
 
     async fn is_known_to_begin_with(
