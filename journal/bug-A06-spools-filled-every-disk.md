@@ -19,3 +19,5 @@ sent again.
 
 **Still open.** A hostile archive can fill the room again after each time, and so slow the copying of large objects until it is
 removed. No alert names it.
+
+**Attacked.** By reading, and then in a test: the clearing of spools also took the spool of the very object that it made room for. See H02.

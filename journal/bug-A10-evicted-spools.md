@@ -15,3 +15,9 @@ resumed after bytes that were wrong, or not there, no archive may write to its s
 
 **Cost.** An archive that knows an object's id can still cost its gateway one more upload of it at each archive. To keep forwarded
 bytes wholly apart would have cost every honest failover those bytes.
+
+**Attacked.** The simulator's `archives_that_are_all_slow_to_send_each_get_a_large_object_once` had been seen to fail, and this fix was suspected. On other seeds it failed in 4 runs of 22.
+The traces led to older rules. A sender whose relay was called off, or whose request was withdrawn, had used up its one turn at the producer's spool, and began again from nothing.
+So did one that followed a producer that had stopped in mid-upload. And a sender that lost the spool between its proposal and its offer was left to send all the rest for nothing.
+A turn now lasts until the last byte, a stalled producer's spool is resumed, and the loser is told to stop.
+Test: `a_sender_that_broke_off_resumes_where_the_producers_spool_ends`.

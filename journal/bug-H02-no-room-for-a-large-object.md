@@ -17,6 +17,16 @@ nor have a position left out.
 **Cost.** An object that does not fit is still fetched once after each start. On the wire, a `Decline` may name a batch of zeros;
 no publisher reads that field.
 
-**Still open.** An archive that restarts while it lacks such an object is not caught up, and so judges no station until it has
-room. It does send `disk_full`, and so do the other archives (H25).
-And while no archive has room for a gateway's upload, its later readings wait behind that, with `not_replicating` standing.
+**Attacked.** An archive that was given room for such an object, but not twice that, never got it if the copy took long enough: its own spool made it "not fit" again,
+and was cleared away to make room for it. A size is now forgotten once a spool of that size opens
+(`an_object_that_once_did_not_fit_is_not_cleared_away_to_make_room_for_itself` found the spool gone). More had been left:
+
+- Later readings waited behind an upload that fitted nowhere. After three rejections that object now rests between tries, for a second at first and ten minutes at most,
+  and what follows it gets a range of its own, on a laptop too. `not_replicating` stands and gives the size, and `sync` ends the rest.
+  Test: `later_readings_go_past_uploads_that_no_archive_has_room_for`.
+- If one archive had room and no other, the readings behind the object were replicated until they filled the window, since none could land before it. Its range is now split there.
+  Test: `later_readings_go_past_an_upload_that_only_one_archive_has_room_for`.
+- An archive that restarted without room for one object judged no station. It is still `catching_up`, and vouches for nothing, but says `lacks_only_room` once it has all the rest,
+  and then judges. `an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_one_later` now also waits for `no_data`, and did so in vain.
+
+Each try of an object that fits nowhere costs a handshake. `status` has one more field.

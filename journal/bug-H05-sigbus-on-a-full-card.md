@@ -13,3 +13,6 @@ room.
 **Test.** `a_gateway_sends_its_backlog_from_a_card_of_small_blocks_that_it_has_filled`: `sync` was ended by a signal.
 
 **Cost.** No other program can open `index.db` while the node runs.
+
+**Attacked.** A laptop with a catalog and pins was put on such a card, filled to the last byte. `get`, `ls`, `sync` and `status` were run with nothing new, with a newer version at the archives,
+with the node running, and offline after a kill. None died or hung. Reads were right, or refused and named the full disk, and all was well once there was room.

@@ -22,3 +22,5 @@ that cannot be written into its reserve goes to a new file. `identity/envelopes`
 written to a new file that is renamed over it, and a lost slot's file is saved again (`cursors_whose_file_can_no_longer_be_written_move_to_a_new_one`).
 
 **Cost.** The index has a new kind of row, and `identity` may have files that were set aside.
+
+**Attacked.** The first and last block of every file in an archive's `data` were made unreadable at once, twice over, with a kill between. It started each time, signed for new data, and held everything again.

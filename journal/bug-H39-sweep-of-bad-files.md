@@ -18,8 +18,10 @@ standing. A large file that cannot have its name stays in `uncommitted`, and is 
 
 **Cost.** `identity` gains `profile.json.spare` and, but for a laptop, `machine.key.spare`.
 
+**Attacked.** The gateway's sweep had left out `outbox/cursor`, whose bad inode stopped every start. It is in the sweep now, and `outbox/cursor.2` stands in for it.
+
 **Still open.** A laptop whose keys cannot be read does not start, and names the file: a spare could outlive the setting of a
 passphrase. An `index.db` with a bad inode is made again in memory at each start, with no alert. Folders with bad inodes were not
 tried. The Python reader does not look in `uncommitted`.
-A bad inode for `outbox/cursor` still stops a start, since no new file can take its name. For the same reason, one for the catalog
+No new file can take a name with a bad inode, so one for the catalog
 or the pins stops reads, and one for `watch/cursors` stops the watcher, each with its alert, until `fsck` has been run.

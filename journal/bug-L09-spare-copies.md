@@ -16,4 +16,6 @@ role drops anything, so pins are not touched, and nor does a gateway that was to
 **Cost.** One `statvfs` for each group of saves. A gateway's segments end at 16 MiB, so that little is dropped at once. On a card
 with under 64 MiB free it keeps no copies, and so cannot mend an archive.
 
-**Still open.** A laptop's copies of its own objects share segments with its catalog, and still go only for a budget.
+**Attacked.** A gateway on a card of 110 MB saved 84 objects of up to 9 MB, and was killed at random 14 times while it dropped copies. No save was refused, all were read back, and `verify` passed.
+
+A laptop's copies of its own objects share segments with its catalog, and go only for a budget. That is no loss: a `put` that does not fit fails in front of its user, who still has the file.

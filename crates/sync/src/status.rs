@@ -21,6 +21,9 @@ pub struct Status {
     /// Why an archive or an analyst cannot tell whether all is well, though it may have no alert.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsure: Option<String>,
+    /// It has fetched all but some large objects that it has no room for, so it does hear of new data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_only_room: bool,
     pub roster: RosterStatus,
     pub objects: Objects,
     pub holders: Holders,

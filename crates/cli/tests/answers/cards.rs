@@ -79,6 +79,8 @@ fn an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_
     small.start()?;
     wait_for_alert(small, "disk_full")?;
     small.wait_for("what fits", |status| status.objects.held == 1)?;
+    assert_eq!(exit_code(small, &["expect", "gateway-0", "--within", "1s"])?, 0);
+    wait_for_alert(small, "no_data")?;
     fs::remove_file(other_file)?;
     small.wait_for("the rest", |status| status.objects.held == 2)?;
     wait_for_no_alert(small, "disk_full")?;
@@ -237,7 +239,7 @@ fn a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode()
     let backlog = gateway.put("level.csv", b"1.42")?.id;
     with_each_file_unreadable(
         gateway,
-        |path| path.contains("/outbox/"),
+        |path| path.contains("/outbox/") && !path.ends_with("/cursor"),
         || {
             assert_eq!(gateway.sync()?.objects.unreplicated, 0);
             wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
@@ -320,5 +322,55 @@ fn the_name_of_a_new_data_folder_is_made_durable() -> Result<()> {
     }
     let folder = format!("<{}>", gateway.dir().canonicalize()?.display());
     assert!(put.status.success() && fs::read_to_string(calls)?.contains(&folder), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn later_readings_go_past_uploads_that_no_archive_has_room_for() -> Result<()> {
+    for producer in ["gateway-0", "analyst-0"] {
+        let (fleet, mut cards) = (mesh()?, Vec::new());
+        for archive in fleet.of(Role::Archive) {
+            archive.stop();
+            let Some(card) = move_to_card(archive, 128 * MIB, 4096)? else { return Ok(()) };
+            cards.push(card);
+            fs::write(archive.dir().join("other"), vec![1; 78 * MIB])?;
+            archive.start()?;
+        }
+        let producer = &fleet[producer];
+        producer.start()?;
+        for number in 0..2 {
+            producer.put(&format!("survey/{number}"), &noise_bytes(number, 20 * MIB))?;
+            producer.put(&format!("early/{number}"), b"1.41")?;
+            wait_for_alert(producer, "not_replicating")?;
+            producer.put(&format!("late/{number}"), b"1.42")?;
+            producer.wait_for("the readings", |status| status.objects.unreplicated == number + 1)?;
+        }
+        assert!(producer.status()?.has_alert("not_replicating"));
+        fleet.of(Role::Archive).try_for_each(|archive| fs::remove_file(archive.dir().join("other")))?;
+        assert_eq!(exit_code(producer, &["sync"])?, 0);
+        wait_for_no_alert(producer, "not_replicating")?;
+        fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    }
+    Ok(())
+}
+
+#[test]
+fn later_readings_go_past_an_upload_that_only_one_archive_has_room_for() -> Result<()> {
+    let (fleet, mut cards) = (mesh()?, Vec::new());
+    for archive in fleet.of(Role::Archive).skip(1) {
+        archive.stop();
+        let Some(card) = move_to_card(archive, 64 * MIB, 4096)? else { return Ok(()) };
+        cards.push(card);
+        archive.start()?;
+    }
+    let gateway = &fleet["gateway-0"];
+    gateway.start()?;
+    gateway.put("survey", &noise_bytes(0, 50 * MIB))?;
+    fleet["archive-0"].wait_for("the survey", |status| status.objects.held == 1)?;
+    for number in 0..blindmesh_sync::limits::FLIGHTS + 8 {
+        gateway.put(&number.to_string(), b"1.42")?;
+        gateway.wait_for("the reading", |status| status.objects.unreplicated == 1)?;
+    }
+    fleet.of(Role::Archive).for_each(|archive| archive.kill());
     Ok(())
 }

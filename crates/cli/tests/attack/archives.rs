@@ -193,6 +193,20 @@ fn its_floods_take_bounded_memory_on_a_gateway() {
 }
 
 #[test]
+fn a_gateway_hangs_up_on_talk_that_only_spends_its_budget() {
+    let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
+    let lair = Lair::seize(&fleet);
+    stop_honest_archives(&fleet);
+    let names = Message::Unreachable(vec![lair.key.id(); 1_000]);
+    for (talk, times) in [(names, 32), (Message::Progress(0), 200_000)] {
+        let mut line = lair.catch(&fleet["gateway-0"]);
+        assert!(line.write(&frames(vec![talk; times])).and_then(|()| line.settle()).is_err());
+    }
+    start_honest_archives(&fleet);
+    assert_unharmed(&fleet);
+}
+
+#[test]
 fn its_floods_take_bounded_memory_on_an_analyst() {
     let fleet = mesh_with_absentees();
     let lair = Lair::seize(&fleet);

@@ -147,7 +147,9 @@ impl Monitor {
             // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
             let sightings = stations::sight(node);
             let is_any_falling_due = self.0.stations.lock().is_any_falling_due(&sightings, unix_now());
-            if is_any_falling_due && is_in_touch(&node.status()) {
+            // A sync would wait in vain for what there is no room for.
+            let can_sync = |status: Status| is_in_touch(&status) && !status.lacks_only_room;
+            if is_any_falling_due && can_sync(node.status()) {
                 // However that ends, the next line asks whether this node can still judge.
                 let _ = timeout(SYNC_TIMEOUT, node.sync()).await;
             }
@@ -224,7 +226,9 @@ impl Monitor {
 
 /// Whether this node would hear of a station's data. An archive counts itself among the live.
 fn is_in_touch(status: &Status) -> bool {
-    status.state == State::Ready && status.archives.iter().any(|it| it.live && it.name != status.name)
+    let is_current =
+        status.state == State::Ready || status.state == State::CatchingUp && status.lacks_only_room;
+    is_current && status.archives.iter().any(|it| it.live && it.name != status.name)
 }
 
 /// In seconds. Only this machine's clock is ever used, so a gateway's may be as wrong as it likes.

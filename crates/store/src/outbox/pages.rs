@@ -13,6 +13,8 @@ use super::staged::Temporary;
 use crate::{Disk, Error, File, Result};
 
 const PATH: &str = "outbox/cursor";
+/// A name with a bad inode can be neither opened nor replaced. Once this file is there, the other is out of date.
+const STAND_IN: &str = "outbox/cursor.2";
 pub const PAGE_BYTES: usize = 4096;
 
 pub struct Pages {
@@ -23,8 +25,9 @@ pub struct Pages {
 impl Pages {
     /// A page that cannot be read is taken for blank, and the file is moved off its sectors if there is room.
     pub fn open(disk: &Arc<dyn Disk>) -> Result<Self> {
-        let file = match disk.open(PATH).map_err(Error::from) {
-            Err(Error::Missing) => Some(disk.create(PATH)?),
+        let path = path_in_use(&**disk);
+        let file = match disk.open(path).map_err(Error::from) {
+            Err(Error::Missing) => Some(disk.create(path)?),
             Err(Error::Damaged) => None,
             file => Some(file?),
         };
@@ -33,14 +36,15 @@ impl Pages {
         let bytes = pages.map(|page| page.unwrap_or(vec![0; PAGE_BYTES])).concat();
         let file = match file {
             Some(file) if is_whole => file,
-            old => write_anew(disk, &bytes).or_else(|error| old.ok_or(error))?,
+            Some(old) => write_anew(disk, path, &bytes).unwrap_or(old),
+            None => write_anew(disk, path, &bytes).or_else(|_| write_anew(disk, STAND_IN, &bytes))?,
         };
         Ok(Self { file, bytes: Mutex::new(bytes) })
     }
 
     /// Whether [`open`](Self::open) would have to give up a page.
     pub fn is_unreadable(disk: &dyn Disk) -> bool {
-        match disk.open(PATH).map_err(Error::from) {
+        match disk.open(path_in_use(disk)).map_err(Error::from) {
             Ok(file) => (0..2).any(|index| read_page(&*file, index).is_none()),
             Err(error) => matches!(error, Error::Damaged),
         }
@@ -65,17 +69,22 @@ impl Pages {
     }
 }
 
+fn path_in_use(disk: &dyn Disk) -> &'static str {
+    let names = disk.list(super::DIR).unwrap_or_default();
+    if names.iter().any(|name| format!("{}/{name}", super::DIR) == STAND_IN) { STAND_IN } else { PATH }
+}
+
 fn read_page(file: &dyn File, index: usize) -> Option<Vec<u8>> {
     let mut page = file.read_at((index * PAGE_BYTES) as u64, PAGE_BYTES).ok()?.to_vec();
     page.resize(PAGE_BYTES, 0);
     Some(page)
 }
 
-fn write_anew(disk: &Arc<dyn Disk>, bytes: &[u8]) -> Result<Arc<dyn File>> {
+fn write_anew(disk: &Arc<dyn Disk>, path: &str, bytes: &[u8]) -> Result<Arc<dyn File>> {
     let draft = Temporary::new(disk.clone())?;
     let file = disk.create(draft.path())?;
     file.write_at(0, &[bytes])?;
     file.sync()?;
-    disk.rename(draft.path(), PATH)?;
+    disk.rename(draft.path(), path)?;
     Ok(file)
 }

@@ -27,6 +27,7 @@ impl Engine {
                 // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
                 if out.len() == start {
                     self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
+                    self.credit(conn, out.len() - start);
                 }
                 if let Some(peer) = peer {
                     self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + TRANSMIT_BYTES);

@@ -48,6 +48,38 @@ impl Arrivals for Idle {
     fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
 }
 
+/// A large parcel that has been arriving on one connection since `began`, and never ends.
+struct Endless {
+    conn: ConnId,
+    began: Now,
+    now: Now,
+    bytes_per_s: u64,
+}
+
+impl Arrivals for Endless {
+    fn moved_at(&self, _: ConnId) -> Now {
+        self.now
+    }
+
+    fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        u64::from(conn == self.conn) * self.bytes_per_s * (self.now - self.began).as_secs()
+    }
+
+    fn is_receiving(&self, conn: ConnId, lane: Lane) -> bool {
+        self.is_receiving_large(conn, lane)
+    }
+
+    fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
+        (conn, lane) == (self.conn, Lane::Bulk)
+    }
+
+    fn is_finishing_for(&self, _: MachineId) -> bool {
+        false
+    }
+
+    fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
+}
+
 /// An archive with an empty disk, and four peers that answer its pings.
 struct Scene {
     kit: Kit,
@@ -82,11 +114,15 @@ impl Scene {
 
     /// What was sent meanwhile, and to which peer.
     fn run_for(&mut self, time: Duration) -> Vec<(usize, Message)> {
+        self.run_with(time, NOTHING_ARRIVES)
+    }
+
+    fn run_with(&mut self, time: Duration, arrivals: &dyn Arrivals) -> Vec<(usize, Message)> {
         let (end, uplink, mut sent) = (self.kit.now + time, Uplink::default(), Vec::new());
         while self.kit.now < end {
             self.kit.advance(STEP);
             self.follower.keep_house(&mut self.kit.cx());
-            self.follower.tick(&mut self.kit.cx(), NOTHING_ARRIVES, &uplink);
+            self.follower.tick(&mut self.kit.cx(), arrivals, &uplink);
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
                     match message {
@@ -187,6 +223,23 @@ fn a_request_that_is_given_up_is_withdrawn_before_another_archive_is_asked() {
         Message::Withdraw(withdrawn) => (*peer, *withdrawn) == (silent, number),
         _ => *peer != silent,
     }));
+}
+
+#[test]
+fn another_archive_is_asked_beside_a_large_answer_that_never_ends() {
+    for (bytes_per_s, expected_s) in [(1, 15..20), (100_000, 270..290)] {
+        let mut scene = Scene::new();
+        (0..4).for_each(|peer| scene.claim(peer, 10));
+        let (slow, _) = scene.request();
+        let (conn, began) = (scene.peers[slow], scene.kit.now);
+        let asked_after_s = (0..400).find(|_| {
+            let arrivals = Endless { conn, began, now: scene.kit.now, bytes_per_s };
+            let sent = scene.run_with(4 * STEP, &arrivals);
+            assert!(!sent.iter().any(|(_, message)| matches!(message, Message::Withdraw(_))));
+            sent.iter().any(|(peer, message)| *peer != slow && matches!(message, Message::Want(_)))
+        });
+        assert!(asked_after_s.is_some_and(|s| expected_s.contains(&s)), "{asked_after_s:?}");
+    }
 }
 
 #[test]

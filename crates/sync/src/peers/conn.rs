@@ -8,6 +8,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::Penalties;
 use super::frames::FrameQueue;
+use super::tab::Tab;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
@@ -65,6 +66,7 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
 
     pub frames: FrameQueue,
+    pub tab: Tab,
 }
 
 impl Conn {
@@ -95,6 +97,7 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
+            tab: Tab::default(),
         }
     }
 
@@ -220,6 +223,10 @@ impl Conns {
         if let Some(conn) = self.open.get(&id) {
             self.penalties.add(conn.peer, now, PENALTY);
         }
+    }
+
+    pub fn on_roster_changed(&mut self) {
+        self.open.values_mut().for_each(|conn| conn.tab.on_roster_changed());
     }
 
     pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {

@@ -6,6 +6,7 @@ mod frames;
 mod hedge;
 mod lifecycle;
 mod sightings;
+mod tab;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;

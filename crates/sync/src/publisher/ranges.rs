@@ -202,13 +202,15 @@ impl SendRanges {
         self.ranges[index].closed.is_some() && self.ranges.len() < MOST_RANGES_TO_SPLIT
     }
 
-    /// Ends a closed range at `start`, and makes the rest of it a range of its own, which is cut as was planned.
+    /// Ends a range at `start`, and makes the rest of it a range of its own, which is cut as was planned.
     pub fn split(&mut self, cx: &mut Cx, index: usize, start: OutboxCursor) {
         let front = &mut self.ranges[index];
-        let Some(closure) = &mut front.closed else { return };
-        let (adoption, next_cut) = (front.adoption.concluded(), front.next_cut);
-        let rest = SendRange { landed: start, next_cut, closed: Some(closure.clone()), adoption };
-        (closure.end, front.next_cut) = (start.position, start.position);
+        let concluded = front.adoption.concluded();
+        let (adoption, next_cut) = (std::mem::replace(&mut front.adoption, concluded), front.next_cut);
+        let rest = SendRange { landed: start, next_cut, closed: front.closed.clone(), adoption };
+        // An open range is split only after its first batch.
+        let as_one_batch = Closure { end: 0, early_ends: vec![start.position], batch_bytes: 0 };
+        (front.closed.get_or_insert(as_one_batch).end, front.next_cut) = (start.position, start.position);
         self.ranges.insert(index + 1, rest);
         self.save(cx);
     }

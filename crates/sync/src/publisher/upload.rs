@@ -124,7 +124,7 @@ impl Upload<'_> {
         let is_taken = is_taken || self.is_kept_for_resume(index, lane);
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
-        if is_taken || !flight.is_new && !self.session.is_welcomed() {
+        if is_taken || flight.rests_until.is_some() || !flight.is_new && !self.session.is_welcomed() {
             return false;
         }
         let contents = flight.contents();

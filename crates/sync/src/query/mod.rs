@@ -168,6 +168,10 @@ impl Queries {
         Ok(())
     }
 
+    pub fn awaits_reply(&self, conn: ConnId, number: u64) -> bool {
+        self.open.get(&number).is_some_and(|open| open.conn == conn)
+    }
+
     pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) {
         let Some(open) = self.open.get(&number).filter(|open| open.conn == conn) else { return };
         *self.replies.entry(conn).or_default() += 1;

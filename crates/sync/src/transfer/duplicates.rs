@@ -5,7 +5,7 @@
 //!
 //! A relay takes over from whoever was sending, since somebody waits for it. Bytes are unchecked until the last, so a
 //! hostile archive can do that too, and then send rubbish or next to nothing. Two rules bound the delay. A sender is
-//! given the producer's spool only once, and after that one of its own, which nobody can take. And a copy keeps others
+//! given the producer's spool until it has ended or lost it once, and then one of its own, which nobody can take. And a copy keeps others
 //! out only while it keeps up [`LEAST_BYTES_PER_S`].
 
 use std::time::Duration;
@@ -24,7 +24,7 @@ use crate::refusal::Handled;
 use crate::wire::{Contents, Lane, Message};
 use crate::{ConnId, Now};
 
-const LEAST_BYTES_PER_S: f64 = 4_000.0;
+pub(crate) const LEAST_BYTES_PER_S: f64 = 4_000.0;
 /// What a copy is allowed for getting started.
 const HEAD_START: Duration = Duration::from_secs(10);
 
@@ -35,8 +35,9 @@ pub(super) struct Proposed {
     /// When it first did.
     since: Now,
     has_had_producers_spool: bool,
-    /// Whether it has begun to send. A relay is often called off before that, and the sender then answers our fetch.
-    pub has_begun: bool,
+    /// Whether it has sent the last byte. Until then a copy is often broken off, by a failover, a relay that is called
+    /// off or a request that is withdrawn, and to go on with it is no second turn.
+    pub has_ended: bool,
 }
 
 impl Transfer {
@@ -81,7 +82,7 @@ impl Transfer {
         if all_proposed.len() >= RESUME_HINTS && !all_proposed.contains_key(&id) {
             return Some(sender.id);
         }
-        let first = Proposed { batch, since: cx.now, has_had_producers_spool: false, has_begun: false };
+        let first = Proposed { batch, since: cx.now, has_had_producers_spool: false, has_ended: false };
         let proposed = all_proposed.entry(id).or_insert(first);
         proposed.batch = batch;
         if let Some(rival) = rival {
@@ -95,13 +96,15 @@ impl Transfer {
                 return None;
             }
         }
-        if proposed.has_had_producers_spool && (proposed.has_begun || rival.is_some())
+        if proposed.has_had_producers_spool && (proposed.has_ended || rival.is_some())
             || self.spooler.is_spoiled(id)
         {
             return Some(sender.id);
         }
         proposed.has_had_producers_spool = true;
         self.stop_copies(cx, id, |staged| staged.producer == batch.producer);
+        // A producer that has its receipts stops in mid-upload, and what it sent is worth resuming too.
+        self.claim_spool(cx, sender, batch.producer, id);
         Some(batch.producer)
     }
 
@@ -137,7 +140,12 @@ impl Transfer {
         let lane = staged.lane;
         let place = std::mem::replace(&mut staged.place, Place::Nowhere);
         self.staging.keep(Staged { place, ..*staged });
-        if let Some(proposed) = inbound.proposed.get(&id) {
+        self.call_off(cx, conn, lane, id);
+    }
+
+    /// Tells a sender that has proposed an object that the rest of it would be wasted.
+    pub(super) fn call_off(&self, cx: &mut Cx, conn: ConnId, lane: Lane, id: ObjectId) {
+        if let Some(proposed) = self.inbound.get(&conn).and_then(|it| it.proposed.get(&id)) {
             decline(cx, conn, lane, proposed.batch);
         }
     }

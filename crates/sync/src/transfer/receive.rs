@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{BatchId, Capsule, MachineId, ObjectId};
+use blindmesh_seal::{Capsule, MachineId, ObjectId};
 use blindmesh_store::{Error, Store};
 use bytes::Bytes;
 
@@ -16,7 +16,7 @@ use crate::cx::Cx;
 use crate::limits::FINISHING_PER_CONN;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Contents, Keyed, Lane, Message};
+use crate::wire::{Contents, Keyed, Lane, Message, UNNAMED_BATCH};
 use crate::{ConnId, Keep, Now, Refusal};
 
 /// A batch needs at most its capsule and a cover, and they come just before it.
@@ -154,11 +154,6 @@ impl Transfer {
                 None => cx.is_writer(producer).then_some(Place::Nowhere),
             },
             Contents::Large { id, size } => {
-                if let Some(proposed) =
-                    self.inbound.get_mut(&sender.conn).and_then(|it| it.proposed.get_mut(&id))
-                {
-                    proposed.has_begun = true;
-                }
                 // If someone else is writing the producer's spool, the sender gets one under its own name.
                 // That one may never finish. An offer that resumes names the owner that our `Resume` did.
                 if offset == 0
@@ -167,7 +162,7 @@ impl Transfer {
                 {
                     producer = sender.id;
                 }
-                self.place_large(cx, sender, producer, (id, size), offset)
+                self.place_large(cx, sender, lane, producer, (id, size), offset)
             }
         };
         let Some(place) = place else {
@@ -200,6 +195,7 @@ impl Transfer {
         &mut self,
         cx: &mut Cx,
         sender: Peer,
+        lane: Lane,
         producer: MachineId,
         (id, size): (ObjectId, u64),
         offset: u64,
@@ -207,6 +203,7 @@ impl Transfer {
         let is_hashing = self.staging.finishing.values().any(|&(_, hashing)| hashing == id);
         let is_barred = sender.id != producer && self.spooler.is_spoiled(id);
         if is_hashing || is_barred || !self.claim_spool(cx, sender, producer, id) {
+            self.call_off(cx, sender.conn, lane, id);
             return Some(Place::Nowhere);
         }
         self.staging.take_spool(id);
@@ -230,8 +227,7 @@ impl Transfer {
             Err(Error::Full) if !sender.is_archive() => {
                 self.turned_away = Some((size, cx.now));
                 // Its batch has yet to be named, but a publisher leaves at any `Decline`, and counts that as a setback.
-                let batch = BatchId::from_bytes([0; 32]);
-                cx.send(sender.conn, &Message::Decline { batch, takes_others: false });
+                cx.send(sender.conn, &Message::Decline { batch: UNNAMED_BATCH, takes_others: false });
                 Some(Place::Nowhere)
             }
             Err(error) => {
@@ -242,7 +238,13 @@ impl Transfer {
     }
 
     /// A spool has one writer. Its producer can take it from anyone; an archive, from one that has stalled.
-    fn claim_spool(&mut self, cx: &mut Cx, sender: Peer, producer: MachineId, id: ObjectId) -> bool {
+    pub(super) fn claim_spool(
+        &mut self,
+        cx: &mut Cx,
+        sender: Peer,
+        producer: MachineId,
+        id: ObjectId,
+    ) -> bool {
         for (rival, open) in cx.conns.archives().chain(cx.conns.of_peer(producer)) {
             let has_stalled =
                 cx.conns.is_unreliable(open, cx.now) || cx.now > open.heard_at + open.silence_timeout();

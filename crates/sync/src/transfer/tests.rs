@@ -366,3 +366,36 @@ fn what_an_archive_leaves_unfinished_ends_with_its_removal() {
     scene.transfer.keep_house(&mut scene.kit.cx());
     assert!(scene.kit.store.spools().is_empty());
 }
+
+#[test]
+fn an_object_that_once_did_not_fit_is_not_cleared_away_to_make_room_for_itself() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    let (source, reserve_bytes) =
+        (scene.kit.peer(ARCHIVES[1]), blindmesh_store::Options::default().reserve_bytes);
+    scene.kit.disk.set_capacity(Some(reserve_bytes + LARGE as u64 / 2));
+    scene.kit.store.note_unfit(&sample.batch);
+    scene.kit.disk.set_capacity(Some(reserve_bytes + 3 * LARGE as u64 / 2));
+    let (contents, cx) = (Contents::of(&sample.batch), &mut scene.kit.cx());
+    scene.transfer.on_offer(cx, source, Lane::Bulk, contents, ResumePoint::default()).unwrap();
+    scene.transfer.on_data(cx, source, Lane::Bulk, &sample.body[..LARGE - 1]).unwrap();
+    scene.transfer.keep_house(cx);
+    assert_eq!(scene.kit.store.spools().len(), 1);
+}
+
+#[test]
+fn a_sender_that_broke_off_resumes_where_the_producers_spool_ends() {
+    let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, LARGE));
+    let (source, contents) = (scene.kit.peer(ARCHIVES[1]), Contents::of(&sample.batch));
+    let (object, owner) = ((ObjectId::of(&sample.body), LARGE as u64), Some(scene.gateway.id));
+    scene.upload(&sample, 0, 1_000).unwrap();
+    scene.kit.advance(crate::limits::PARCEL_SILENCE);
+    for offset in [1_000, 2_000, 3_000] {
+        let cx = &mut scene.kit.cx();
+        scene.transfer.on_propose(cx, source, Lane::Bulk, sample.batch.reference(), object).unwrap();
+        assert_eq!(scene.kit.sent(source.conn), [Message::Resume { contents, offset, owner }]);
+        let cx = &mut scene.kit.cx();
+        scene.transfer.on_offer(cx, source, Lane::Bulk, contents, ResumePoint { offset, owner }).unwrap();
+        scene.transfer.on_data(cx, source, Lane::Bulk, &sample.body[offset as usize..][..1_000]).unwrap();
+        scene.transfer.on_abort(source.conn, Lane::Bulk).unwrap();
+    }
+}

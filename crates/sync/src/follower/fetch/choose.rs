@@ -91,6 +91,12 @@ impl Fetcher {
         let (now, is_capped) = (cx.now, view.suspects.is_capped(cx, producer));
         let Some(pending) = self.pending.get_mut(&producer) else { return Vec::new() };
         pending.fruitless.retain(|_, until| now < *until);
+        // Whatever else it was asked for would wait behind its overdue answer.
+        for open in self.open.values().filter(|it| it.is_overdue).filter_map(|it| cx.conns.get(it.conn)) {
+            if pending.claimers.contains(&open.peer) {
+                pending.fruitless.entry(open.peer).or_insert(now);
+            }
+        }
         pending.claimers.retain(|&archive| cx.conns.to_archive(archive).is_some());
         let usable = pending.claimers.iter().filter(|archive| !pending.fruitless.contains_key(archive));
         let usable = usable.filter_map(|&archive| {

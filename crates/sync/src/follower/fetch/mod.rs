@@ -127,7 +127,12 @@ impl Fetcher {
         unsettled.any(|(_, runs)| runs.iter().any(|run| run.positions().contains(&position)))
     }
 
+    /// A producer's requests that are still waited for.
     fn open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
+        self.all_open_for(producer).filter(|request| !request.is_overdue)
+    }
+
+    fn all_open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
         self.open.range((producer, 0)..=(producer, u64::MAX)).map(|(_, request)| request)
     }
 

@@ -2,6 +2,9 @@
 //!
 //! It waits in its source's queue, for as long as the source says that is. It is withdrawn if a prompt archive
 //! gets the batches meanwhile, or if the source sends next to nothing, so that no byte comes twice.
+//!
+//! A large object cannot be checked before its end, so its answer can be neither blamed nor believed. It is left
+//! to go on, and once it is *overdue* another archive is asked beside it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +17,7 @@ use super::{Fetcher, SHARES, Unserved, View};
 use crate::cx::Cx;
 use crate::follower::need::{Need, Ours};
 use crate::limits::{PENALTY, RELAY_GRACE, WANT_BYTES, WANT_TIMEOUT, WANTS};
+use crate::transfer::{LEAST_BYTES_PER_S, UNASKED_BYTES};
 use crate::wire::{Lane, Message, Want};
 use crate::{ConnId, Keep, Now};
 
@@ -36,6 +40,10 @@ pub(super) struct Request {
     /// It was put in a queue although a prompt archive claims its positions, since that one has the other side
     /// of a fork, or has just failed us.
     must_queue: bool,
+    /// How much the source's answers had brought when we asked.
+    bulk_bytes_before: u64,
+    /// It no longer keeps others from being asked.
+    pub is_overdue: bool,
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -82,6 +90,8 @@ impl Fetcher {
             asked_at: cx.now,
             expected_bytes: self.object_size.expect(&positions, max_bytes),
             must_queue: view.load.is_queuing(conn) && has_prompt_source(cx, view, producer, positions.start),
+            bulk_bytes_before: view.arrivals.bulk_bytes(conn),
+            is_overdue: false,
         };
         self.open.insert((producer, number), request);
 
@@ -176,6 +186,16 @@ impl Fetcher {
         }
     }
 
+    /// One for each producer, since on a thin line of our own, every further answer would be slower still.
+    pub(super) fn mark_overdue_requests(&mut self, cx: &Cx, view: &View) {
+        let due = self.open.iter().filter(|(_, it)| !it.is_overdue && has_used_its_time(cx, view, it));
+        for (key @ (producer, _), conn) in due.map(|(&key, it)| (key, it.conn)).collect::<Vec<_>>() {
+            if self.all_open_for(producer).all(|other| !other.is_overdue || other.conn == conn) {
+                self.open.entry(key).and_modify(|request| request.is_overdue = true);
+            }
+        }
+    }
+
     fn is_late(&self, cx: &Cx, view: &View, producer: MachineId, request: &Request) -> bool {
         let Some(open) = cx.conns.get(request.conn) else { return true };
         let asked_at = request.asked_at;
@@ -184,14 +204,7 @@ impl Fetcher {
             return cx.now > asked_at.max(open.heard_at) + WANT_TIMEOUT;
         }
         let served_at = self.sources.get(&request.conn).map_or(Now::ZERO, |source| source.served_at);
-        // An archive speaks of its queue again only once that has doubled. One that has failed its audits is
-        // not believed.
-        let said = if view.claims.is_discounted(open.peer) {
-            Duration::ZERO
-        } else {
-            view.load.wait_at(request.conn)
-        };
-        let wait = LONGEST_WAIT.min(2 * said);
+        let wait = excused_wait(view, request.conn, open.peer);
         let moved_at = asked_at.max(served_at).max(view.arrivals.moved_at(request.conn));
         let is_stuck = cx.now > moved_at + wait + open.silence_timeout();
         // It may be that nobody could be quicker, and then the next try must be allowed to end.
@@ -206,6 +219,28 @@ impl Fetcher {
         self.offers.remove(&conn);
         self.open.retain(|_, request| request.conn != conn);
     }
+}
+
+/// An archive speaks of its queue again only once that has doubled. One that has failed its audits is not believed.
+fn excused_wait(view: &View, conn: ConnId, archive: MachineId) -> Duration {
+    if view.claims.is_discounted(archive) {
+        Duration::ZERO
+    } else {
+        LONGEST_WAIT.min(2 * view.load.wait_at(conn))
+    }
+}
+
+/// Whether an archive's answer is a large object, and has taken longer than its bytes have earned.
+fn has_used_its_time(cx: &Cx, view: &View, request: &Request) -> bool {
+    let conn = request.conn;
+    let Some(open) = cx.conns.get(conn).filter(|open| open.is_archive()) else { return false };
+    // An archive is asked before it is sent more than this, and declines what is already coming.
+    let most_bytes = if cx.role == Role::Archive { UNASKED_BYTES } else { u64::MAX };
+    let bytes = (view.arrivals.bulk_bytes(conn) - request.bulk_bytes_before).min(most_bytes);
+    let earned = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_S);
+    cx.role != Role::Gateway
+        && view.arrivals.is_receiving_large(conn, Lane::Bulk)
+        && cx.now > request.asked_at + excused_wait(view, conn, open.peer) + WANT_TIMEOUT + earned
 }
 
 fn has_prompt_source(cx: &Cx, view: &View, producer: MachineId, position: u64) -> bool {

@@ -93,7 +93,7 @@ fn an_archive_that_was_called_fast_and_lets_the_gateway_down_loses_its_place_bey
     assert_eq!(gateway.first_choice_after_restart(), kit::id(liar));
 
     let conn = gateway.check_in(liar);
-    gateway.publisher.on_decline(&mut gateway.kit.cx(), conn, false);
+    gateway.publisher.on_decline(&mut gateway.kit.cx(), conn, crate::wire::UNNAMED_BATCH, false);
     gateway.hang_up(conn);
     let conn = gateway.check_in(thin);
     gateway.refer(conn, &[liar, fast]);
