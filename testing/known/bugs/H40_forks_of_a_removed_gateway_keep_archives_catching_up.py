@@ -1,12 +1,13 @@
-"""A gateway saves a name, gets a new card, and saves it again. It is stolen, and the thief signs rivals of the later
-batch, so that a new laptop has no place for the true one. The gateway is removed, with both batches trusted. The laptop
-takes whatever it declines of a removed machine for suspect, and gives the older version with no warning.
+"""A stolen gateway signs different rivals of its batches for two halves of the archives, which have just restarted. It
+is then removed, with its honest batches trusted. Every link is up and all digests agree, but some archives go back to
+catching up, and stay so, with no alert. That breaks "catching up never deadlocks".
 
-Right: the later version, or a warning.
+Right: all become ready.
 """
 
 import os
 import struct
+import time
 
 from blake3 import blake3
 from blindmesh_reader.batches import Batch
@@ -14,8 +15,8 @@ from blindmesh_reader.capsules import Capsule
 
 from ..keys import Key, copy_of, courier_entry, entries, varint
 from ..links import Firewall
-from ..mesh import Mesh, held, wipe
-from ..outcome import FAULT, is_honest, said, until, verdict
+from ..mesh import Mesh, alerts, held, out, syncs_until, wipe
+from ..outcome import FAULT, until, verdict, within
 
 LATER, RIVALS = 16, 31 if FAULT else 1
 
@@ -59,10 +60,10 @@ with Mesh() as mesh:
     for wall in walls:
         wall.allow(archives)
     admin.call("remove", "gauge", "--trust-batch", older.id.hex(), "--trust-batch", newer.id.hex(), "--yes")
-    mesh.settle()
-
-    # Whether the true batch is among the first 32 that a laptop hears of is a matter of chance.
-    runs = [ben.call("get", "gauge/level.csv", check=False) for ben in mesh.enrol("analyst", list("abc"))]
-    print(*map(said, runs), sep="\n")
-    wrong = [run for run in runs if not is_honest(run, b"newer")]
-    verdict(not wrong, f"{len(wrong)} of {len(runs)} new laptops give the older version in silence", is_race=True)
+    syncs_until(admin, lambda: all("gauge" in out(it) for it in archives), "the removal does not spread")
+    time.sleep(10)  # Until the halves have met again, each is ready.
+    states = lambda: [archive.status()["state"] for archive in archives]
+    is_ready = within(60, lambda: set(states()) == {"ready"})
+    verdict(
+        is_ready, f"a minute later they are {states()}, with the alerts {list(map(alerts, archives))}", is_race=True
+    )
