@@ -17,7 +17,7 @@ that came with the fix.
 **Cost.** A spool's name may end with its sender. On a disk that is nearly full, a copy from an honest archive may be stopped and
 sent again.
 
-**Still open.** A hostile archive can fill the room again after each time, and so slow the copying of large objects until it is
-removed. No alert names it.
+A hostile archive can fill its half of the room again after each time, which costs others time and nothing else. No alert can name it: nobody has signed for an upload
+that is under way, so an honest archive that forwarded one which its gateway then abandoned looks the same.
 
 **Attacked.** By reading, and then in a test: the clearing of spools also took the spool of the very object that it made room for. See H02.

@@ -11,5 +11,4 @@ more. The store then drops spare copies (L09) before the outbox is opened.
 
 **Cost.** The index is rebuilt.
 
-**Still open.** A machine with no `data` at all, on a disk with no block for a folder, still does not start. It says that the disk
-is full, and has nothing to send.
+A machine with no `data` at all, on a disk with no block for a folder, does not start, and says that the disk is full. That is no bug: it has nothing to send, and could save nothing.

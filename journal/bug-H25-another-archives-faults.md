@@ -11,4 +11,4 @@ Archives and laptops show them with `archive_` in front. Each archive speaks onl
 
 **Cost.** On the wire, `Room` has a second field. An alert in `status` may have `archives`.
 
-**Still open.** Two archives that both only dial out do not hear of each other's faults.
+Two archives that both only dial out have no connection, and do not hear of each other's faults. Every archive that listens does.

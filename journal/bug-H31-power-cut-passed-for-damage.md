@@ -13,4 +13,4 @@ damage. Neither needs a further fsync.
 
 **Cost.** None.
 
-**Still open.** A cut that tears the overwriting of one record still counts once as damage, since nothing tells that from rot.
+A cut that tears the overwriting of one record counts once as damage. The bytes on the disk are then those that rot would leave, and the record is being erased in any case.

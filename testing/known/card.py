@@ -65,6 +65,12 @@ class Card:
                 os.fsync(opened.fileno())
                 os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def spoil_inode(self, file):
+        """Nothing may be using the card."""
+        self._unmount()
+        _run("debugfs", "-w", "-R", f"clri /{Path(file).relative_to(self.path)}", self._image)
+        self._mount()
+
     def _mount(self):
         _run("mount", "-o", "loop,noinit_itable,noatime", self._image, self.path)
 

@@ -76,6 +76,7 @@ fn an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_
     gateway.put_replicated("survey", &noise_bytes(0, 20 * MIB))?;
     gateway.put_replicated("level.csv", b"1.42")?;
 
+    small.set_flags(["--notify", "command:true"]);
     small.start()?;
     wait_for_alert(small, "disk_full")?;
     small.wait_for("what fits", |status| status.objects.held == 1)?;

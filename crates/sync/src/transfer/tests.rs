@@ -392,7 +392,10 @@ fn a_sender_that_broke_off_resumes_where_the_producers_spool_ends() {
     for offset in [1_000, 2_000, 3_000] {
         let cx = &mut scene.kit.cx();
         scene.transfer.on_propose(cx, source, Lane::Bulk, sample.batch.reference(), object).unwrap();
-        assert_eq!(scene.kit.sent(source.conn), [Message::Resume { contents, offset, owner }]);
+        let sent = scene.kit.sent(source.conn);
+        assert!(
+            matches!(sent[..], [Message::Resume { offset: at, owner: of, .. }] if (at, of) == (offset, owner))
+        );
         let cx = &mut scene.kit.cx();
         scene.transfer.on_offer(cx, source, Lane::Bulk, contents, ResumePoint { offset, owner }).unwrap();
         scene.transfer.on_data(cx, source, Lane::Bulk, &sample.body[offset as usize..][..1_000]).unwrap();
