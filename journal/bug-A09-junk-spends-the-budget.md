@@ -4,8 +4,8 @@
 
 **Cause.** A gateway read whatever it was sent.
 
-**Fix.** Each connection has a tab (`peers/tab.rs`). Every frame goes on it, but for a reply that is awaited. What the publisher sends, and each welcome, takes some off.
-At 256 KiB the gateway hangs up, counts `too_much`, and puts that archive at the back of its line. Roster records have 10 MiB of their own, which starts again when the roster grows.
+**Fix.** Each connection has a tab (`peers/tab.rs`). Every frame goes on it, but for a reply that is awaited and a request for copies. What the publisher sends, and each welcome, takes some off.
+At 256 KiB the gateway hangs up, counts `too_much`, and puts that archive at the back of its line. Roster records, and the batches of an earlier disk, have 10 MiB of their own, which starts again when the roster grows.
 
 **Test.** `a_gateway_hangs_up_on_talk_that_only_spends_its_budget` found the connection still open. The script's liar now costs 283 kB, once.
 

@@ -29,4 +29,4 @@ and was cleared away to make room for it. A size is now forgotten once a spool o
 - An archive that restarted without room for one object judged no station. It is still `catching_up`, and vouches for nothing, but says `lacks_only_room` once it has all the rest,
   and then judges. `an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_one_later` now also waits for `no_data`, and did so in vain.
 
-Each try of an object that fits nowhere costs a handshake. `status` has one more field.
+The two new tests waited in vain for their readings. Each try of an object that fits nowhere costs a handshake. `status` has one more field.

@@ -7,7 +7,7 @@ use crate::{ConnId, Engine, Keep, Refusal};
 
 /// What a visit earns: the welcome, the other archives' answers, and where to resume.
 const VISIT_BYTES: usize = 16 << 10;
-const EARNED_PER_BYTE: usize = 2;
+const EARNED_PER_BYTE: usize = 4;
 
 impl Engine {
     /// The publisher has sent these bytes. Three receipts are larger than the question that asks for them.
@@ -33,9 +33,16 @@ impl Engine {
             Frame::Message(Message::Welcome { .. }) if bytes < VISIT_BYTES => tab.earn(VISIT_BYTES),
             // A restatement's past is asked for, and checked as it comes.
             Frame::Message(Message::Past(_)) => {}
-            Frame::Message(Message::Records { .. } | Message::Restatement(_) | Message::Removal(..)) => {
-                tab.add_records(bytes)
-            }
+            // An archive that mends itself may have to ask very often.
+            Frame::Message(Message::Want(_)) => {}
+            Frame::Message(
+                Message::Records { .. }
+                | Message::KnownRecords(_)
+                | Message::WantPast(_)
+                | Message::Restatement(_)
+                | Message::Removal(..)
+                | Message::Frontier(_),
+            ) => tab.add_records(bytes),
             _ => tab.add_talk(bytes),
         }
         if tab.is_overdrawn() {

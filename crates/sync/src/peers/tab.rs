@@ -6,7 +6,7 @@ use crate::limits::PENDING_RECORD_BYTES;
 
 /// How far its talk may run ahead of that. The receipts for a full window of batches fit.
 const TALK_BYTES: usize = 256 << 10;
-/// How much it may say of the roster, while that teaches the gateway nothing.
+/// How much it may say of the roster, or show of an earlier disk, while the roster does not grow. One such frame can be large.
 const RECORD_BYTES: usize = 2 * PENDING_RECORD_BYTES;
 
 /// What has come on a connection, and has not been earned.
