@@ -1,11 +1,14 @@
 //! What a metered link has cost this month, and what happens once that is too much.
 //!
 //! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
+//!
+//! The month is that of this machine's clock, until two archives agree on another. From then on it is theirs.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
+use blindmesh_seal::MachineId;
 use blindmesh_sync::LinkCosts;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,7 @@ use tokio::time::Instant;
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::net::Meter;
+use crate::options::START_OF_2020;
 use crate::{Fault, LinkStatus, replace_file};
 
 /// How often the calendar is looked at, and a save that failed is tried again.
@@ -38,6 +42,12 @@ pub struct Spending {
     /// How many bytes smaller compression made what was saved.
     #[serde(default)]
     pub spared: u64,
+    /// Whether the month is the archives', since this machine's clock was found to be wrong.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_archives: bool,
+    /// An archive that has named another month, and that month.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disputed: Option<(MachineId, String)>,
 }
 
 impl Spending {
@@ -48,10 +58,34 @@ impl Spending {
 
     /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
     fn add(&mut self, month: String, bytes: u64) {
-        if month != self.month && month.as_str() >= FIRST_MONTH {
+        if !self.by_archives && month != self.month && month.as_str() >= FIRST_MONTH {
             (self.month, self.spent, self.spared) = (month, 0, 0);
         }
         self.spent = self.spent.saturating_add(bytes);
+    }
+
+    /// Takes an archive's month, and says whether to ask another. One alone could renew the budget at every visit.
+    fn hear(&mut self, archive: MachineId, month: String) -> bool {
+        if month == self.month || month.as_str() < FIRST_MONTH {
+            return false;
+        }
+        if self.month.is_empty() {
+            (self.month, self.by_archives) = (month, true);
+            return false;
+        }
+        match self.disputed.take() {
+            Some((first, said)) if first != archive && said == month => {
+                if month > self.month {
+                    (self.spent, self.spared) = (0, 0);
+                }
+                (self.month, self.by_archives) = (month, true);
+                false
+            }
+            before => {
+                self.disputed = Some((archive, month));
+                self.disputed != before
+            }
+        }
     }
 }
 
@@ -109,6 +143,8 @@ impl Budget {
     /// Wakes when there is enough new spending to save, or to end the budget.
     pub async fn keep(self: Arc<Self>, driver: Arc<Driver>) {
         let meter = &driver.network().await.meter;
+        let mut times = driver.times();
+        times.mark_changed();
         loop {
             let total = meter.total();
             let step = match self.enforce(&driver) {
@@ -124,6 +160,12 @@ impl Budget {
                 tokio::select! {
                     () = meter.reaches(total.saturating_add(step)) => break,
                     () = driver.tick_after(CHECK_EVERY) => {}
+                    Ok(()) = times.changed() => {
+                        let time = *times.borrow_and_update();
+                        if time.is_some_and(|(archive, seconds)| self.hear_time(&driver, archive, seconds)) {
+                            break;
+                        }
+                    }
                 }
                 self.enforce(&driver);
                 if self.has_save_failed.swap(false, Relaxed) {
@@ -131,6 +173,20 @@ impl Budget {
                 }
             }
         }
+    }
+
+    /// Says whether that has changed anything.
+    fn hear_time(&self, driver: &Arc<Driver>, archive: MachineId, seconds_since_2020: u32) -> bool {
+        let since_1970 = Duration::from_secs(START_OF_2020 + u64::from(seconds_since_2020));
+        let before = self.spending();
+        if before.budget.is_none() {
+            return false;
+        }
+        if self.account.lock().spending.hear(archive, month_of(SystemTime::UNIX_EPOCH + since_1970)) {
+            driver.with_engine(|engine, now| engine.seek_second_opinion(now, archive));
+        }
+        let after = self.spending();
+        (before.month, before.disputed) != (after.month, after.disputed)
     }
 
     /// Counts what compression has spared the link on one object.
@@ -144,7 +200,9 @@ impl Budget {
     pub fn save(&self) {
         let mut saved = self.saved.lock();
         let spending = self.spending();
-        if (spending.spent, spending.budget, spending.spared) == (saved.spent, saved.budget, saved.spared) {
+        // A month in which nothing has happened is not worth a write.
+        let month = if spending.by_archives { &spending.month } else { &saved.month };
+        if (Spending { month: month.clone(), ..spending.clone() }) == *saved {
             return;
         }
         let json = serde_json::to_vec(&spending).map_err(std::io::Error::from);
@@ -183,6 +241,25 @@ mod tests {
         spending.add(month("1970-01-01T00:00:00Z"), 0);
         assert!(spending.is_exhausted());
         spending.add(month("2028-01-01T00:00:00Z"), 1);
-        assert_eq!(spending, Spending { month: "2028-01".into(), spent: 1, budget: Some(10), spared: 0 });
+        let expected =
+            Spending { month: "2028-01".into(), spent: 1, budget: Some(10), ..Spending::default() };
+        assert_eq!(spending, expected);
+    }
+
+    #[test]
+    fn only_two_archives_that_agree_on_a_later_month_renew_a_budget() {
+        let [liar, first, second] = [1, 2, 3].map(|byte| MachineId::from_bytes([byte; 32]));
+        let mut spending = Spending { budget: Some(10), spent: 10, ..Spending::default() };
+        for (archive, month) in [(liar, "2099-01"), (liar, "2099-02"), (liar, "2099-02"), (first, "2027-01")]
+        {
+            spending.hear(archive, month.into());
+        }
+        spending.hear(second, "2027-01".into());
+        spending.add("2026-03".into(), 0);
+        assert!(spending.is_exhausted());
+        assert_eq!([first, first].map(|archive| spending.hear(archive, "2027-02".into())), [true, false]);
+        assert!(spending.is_exhausted());
+        spending.hear(second, "2027-02".into());
+        assert!(!spending.is_exhausted());
     }
 }

@@ -165,6 +165,10 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.done_before(producer))
     }
 
+    fn has_signed_report(&self, producer: MachineId) -> bool {
+        self.driver.with_engine(|engine, _| engine.has_signed_report(producer))
+    }
+
     fn has_reported_loss(&self, producer: MachineId) -> bool {
         self.driver.with_engine(|engine, _| engine.has_reported_loss(producer))
     }

@@ -94,6 +94,8 @@ pub trait Logs: Member {
     fn done_before(&self, producer: MachineId) -> Option<u64>;
     /// Whether a producer has said that it has lost objects, and has not yet written them off.
     fn has_reported_loss(&self, producer: MachineId) -> bool;
+    /// Whether those two are the producer's own word, and not only an archive's.
+    fn has_signed_report(&self, producer: MachineId) -> bool;
 }
 
 /// The sealed keys that this machine keeps, and those that it sends to others.

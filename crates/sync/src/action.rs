@@ -77,6 +77,13 @@ pub enum Event {
     Stored,
     /// Reads of the store that were cold are worth trying again.
     Warmed,
+    /// An archive has told a publisher the time.
+    Time {
+        /// Which did.
+        archive: MachineId,
+        /// What it said.
+        seconds_since_2020: u32,
+    },
     /// The roster gained records.
     RosterChanged,
     /// A member connected.

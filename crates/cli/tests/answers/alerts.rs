@@ -257,3 +257,31 @@ fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> R
     assert!(String::from_utf8_lossy(&attempt(analyst, &["ls", "--objects"])?.stderr).contains("not counted"));
     Ok(())
 }
+
+#[test]
+fn a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    set_clock(gateway, "@1970-01-02 00:00:00");
+    gateway.set_flags(["--monthly-budget", "300kB"]);
+    gateway.start()?;
+    let mut photo = 0;
+    wait_until("the budget to be spent", || {
+        let status = gateway.status()?;
+        if status.objects.unreplicated == 0 {
+            photo += 1;
+            gateway.put(&format!("photo-{photo}"), &noise_bytes(photo, 100_000))?;
+        }
+        Ok(status.has_alert("budget_spent"))
+    })?;
+    gateway.put("waiting", b"1.42")?;
+    gateway.stop();
+
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        set_clock(archive, "+100d");
+        archive.start()?;
+    }
+    gateway.start()?;
+    gateway.wait_for("its backlog to leave", |status| status.objects.unreplicated == 0).map(drop)
+}

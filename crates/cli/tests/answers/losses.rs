@@ -270,3 +270,47 @@ fn listed(node: &Node) -> Result<BTreeSet<Id>> {
 fn lost(gateway: &Node) -> Result<u64> {
     Ok(gateway.json::<serde_json::Value>(&["status"])?["saved_lost"].as_u64().unwrap())
 }
+
+#[test]
+fn a_loss_at_a_gateway_that_only_couriers_serve_stops_reads_on_every_laptop() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Analyst, 1)?;
+    let (gateway, courier, get) = (&mesh["gateway-0"], &mesh["analyst-0"], ["get", "gateway-0/photo"]);
+    let [before, after, cured] = ["before", "after", "cured"].map(|name| mesh.root().join(name));
+    let [before, after, cured] = [&before, &after, &cured].map(|path| path.to_str().unwrap());
+    gateway.put_replicated("photo", b"older")?;
+    gateway.set_flags(OFFLINE);
+    assert_eq!(exit_code(gateway, &["export", before])?, 0);
+    gateway.put("photo", &noise_bytes(0, 50_000))?;
+    spoil(&outbox_log(gateway), 30_000, 1)?;
+    assert_eq!(exit_code(gateway, &["export", after])?, UNHEALTHY);
+
+    // The older file comes last, and must not hide the loss.
+    for file in [after, before] {
+        attempt(courier, &["import", file])?;
+        assert_eq!(exit_code(courier, &get)?, UNHEALTHY);
+    }
+    wait_until("a colleague to hear of it", || Ok(exit_code(&mesh["analyst-1"], &get)? == UNHEALTHY))?;
+
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["export", cured])?], [0, 0]);
+    attempt(courier, &["import", cured])?;
+    courier.start()?;
+    wait_for_no_alert(&mesh["archive-0"], "gateway_saved_lost")
+}
+
+#[test]
+fn a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced() -> Result<()> {
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    analyst.put("notes", b"doomed")?;
+    analyst.stop();
+    fs::remove_file(outbox_log(analyst))?;
+    assert_eq!(exit_code(analyst, &["sync"])?, 1);
+    mesh.of(Role::Archive).try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+
+    analyst.wipe()?;
+    analyst.sync()?;
+    mesh.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
+}

@@ -14,8 +14,8 @@ use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
-use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, Summary};
-use blindmesh_sync::{Answer, Keyed, Nonce, Query, Receipt, Reply};
+use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, RelayedReport, Report, Summary};
+use blindmesh_sync::{Answer, Fault, Faults, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
 
 use crate::*;
@@ -370,4 +370,26 @@ fn the_nearest_of_three_archives_does_not_decide_a_read_alone() {
         honest.iter().for_each(|archive| archive.resume());
     });
     assert_eq!(get.stdout, b"1.42", "{get:?}");
+}
+
+#[test]
+fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
+    let fleet = mesh_with_news(4);
+    let (analyst, lair) = (&fleet["analyst-0"], Lair::seize(&fleet));
+    analyst.start().unwrap();
+    let mut line = lair.catch(analyst);
+    let report = Some(Report { faults: Faults::from_iter([Fault::SavedLost]), ..Report::default() });
+    let (gateway, stamp_ms) = (key_of(&fleet["gateway-0"]).id(), 1 << 43);
+    let lie = RelayedReport { gateway, report, age_ms: None, stamp_ms, heard_by: None, signature: None };
+    line.say(Message::Reports(vec![lie])).unwrap();
+    analyst.wait_for("the lie", |status| status.has_alert("gateway_saved_lost")).unwrap();
+    drop((line, lair));
+
+    let get = || analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
+    let warned = get();
+    let warning = String::from_utf8_lossy(&warned.stderr);
+    assert!(warned.stdout == b"1.42" && warning.contains("said to be lost"), "{warned:?}");
+    assert!(analyst.command(["remove", "archive-0", "--yes"]).output().unwrap().status.success());
+    assert!(!analyst.status().unwrap().has_alert("gateway_saved_lost"));
+    assert!(!String::from_utf8_lossy(&get().stderr).contains("lost"));
 }

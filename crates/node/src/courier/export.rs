@@ -53,8 +53,12 @@ impl Courier {
         export.write_proofs().await?;
         export.write_frontiers().await?;
         export.write_outbox(cursor, enough_bytes).await?;
-        export.write(&Entry::End { objects: export.done.objects }).await?;
         let lost = self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
+        if lost > 0 {
+            // This export may be what has found them, and then the first letter's report is out of date.
+            export.write(&Entry::Letter(self.unless_embargoed(|engine, _| engine.letter()).await?)).await?;
+        }
+        export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(Exported { lost, ..export.done })
     }
 

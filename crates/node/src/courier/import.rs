@@ -60,7 +60,10 @@ impl Import {
         while let Some(found) = self.scanner.scan() {
             self.tally.note(&found);
             match found {
-                Found::Entry(Entry::Letter(letter)) => self.take_letter(letter).await?,
+                Found::Entry(Entry::Letter(letter)) => {
+                    self.take_letter(letter.clone()).await?;
+                    self.courier.driver.with_engine(|engine, now| engine.take_report(now, &letter));
+                }
                 Found::Entry(Entry::Piece { size, offset, bytes }) => {
                     self.take_piece(size, offset, bytes).await?
                 }

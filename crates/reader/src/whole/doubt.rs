@@ -82,6 +82,8 @@ pub enum Absence {
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
     Reported,
+    /// An archive says so, but their producer has not signed that.
+    Rumoured,
     /// Three archives had them, and none has now.
     Vanished,
     /// They are lost, and this machine's operator has said that it is known.
@@ -118,7 +120,11 @@ impl Doubt {
                 | Self::Flaw(..)
                 | Self::Conflict(_)
                 | Self::Absent(Absent {
-                    why: Absence::OnTheirWay | Absence::Abandoned | Absence::WrittenOff | Absence::NoCopy,
+                    why: Absence::OnTheirWay
+                        | Absence::Abandoned
+                        | Absence::Rumoured
+                        | Absence::WrittenOff
+                        | Absence::NoCopy,
                     ..
                 })
         )
@@ -147,6 +153,7 @@ impl Doubt {
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
+                | Absence::Rumoured
                 | Absence::Vanished
                 | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) => "behind",
@@ -380,6 +387,10 @@ impl Display for Absent {
             Absence::Lost | Absence::Reported => {
                 "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
                  version. To accept that and read them, run `blindmesh write-off` on your laptop."
+            }
+            Absence::Rumoured => {
+                "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \
+                 an old version. See `blindmesh status` on that machine."
             }
             Absence::Vanished => {
                 "lost: three archives had them, and no archive in reach has them now. Its files may be short, or an \

@@ -38,6 +38,8 @@ pub(crate) enum Fate {
     Abandoned,
     /// Its producer went on without it.
     Lost,
+    /// An archive says that it is lost, and has no signature of its producer to show for that.
+    Rumoured,
 }
 
 /// Each loss, by its producer and its first position.
@@ -142,6 +144,7 @@ impl Losses {
                 _ if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 Fate::Backlog => Absence::OnTheirWay,
                 Fate::Abandoned => Absence::Abandoned,
+                Fate::Rumoured => Absence::Rumoured,
                 Fate::Lost if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
                 Fate::Lost => Absence::Lost,
             };
@@ -155,6 +158,7 @@ impl Losses {
     /// A producer's runs, and their holes. It has reported that it has nothing left to send before `done_before`.
     fn log_of(&self, producer: MachineId, done_before: Option<u64>) -> (Vec<Run>, Vec<Hole>) {
         let has_reported = self.logs.has_reported_loss(producer);
+        let reported = if self.logs.has_signed_report(producer) { Fate::Lost } else { Fate::Rumoured };
         let runs = self.logs.trusted_runs(producer);
         let is_out = self.logs.roster().member(producer).is_none();
         let mut holes = holes_of_log(&runs, is_out, |run| {
@@ -165,21 +169,24 @@ impl Losses {
         // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
         for hole in &mut holes {
             let distance = done_before.and_then(|done| done.checked_sub(hole.positions.end));
-            if !is_out && distance.is_some_and(|distance| distance < ONE_OUTBOX) {
-                hole.fate = Fate::Lost;
+            if !is_out && hole.fate != Fate::Lost && distance.is_some_and(|distance| distance < ONE_OUTBOX) {
+                hole.fate = reported;
             }
         }
         // Until it sends something later, only its report tells of a loss at the end of its log. Its alert ends with a
         // `write-off` there, but it goes on saying how far it is done. The report of a machine that is out may be a
         // thief's, so it only warns.
         let mut lost_from = done_before.and_then(|done| end_short_of(&runs, done));
-        if has_reported && lost_from.is_none() && holes.iter().all(|hole| hole.fate != Fate::Lost) {
+        if has_reported
+            && lost_from.is_none()
+            && holes.iter().all(|hole| ![Fate::Lost, reported].contains(&hole.fate))
+        {
             lost_from = Some(runs.iter().map(|run| run.end).max().unwrap_or(0));
         }
         if let Some(end) = lost_from
             && (has_reported || !is_out)
         {
-            let fate = if is_out { Fate::Abandoned } else { Fate::Lost };
+            let fate = if is_out { Fate::Abandoned } else { reported };
             holes.push(Hole { positions: end..end + 1, fate, next_outbox: None });
         }
         holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));

@@ -21,7 +21,7 @@ pub use fault::{Fault, Faults};
 pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
 pub use reports::GatewayReport;
-pub(crate) use reports::Reports;
+pub(crate) use reports::{Reports, faults_said_of};
 
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;

@@ -82,29 +82,43 @@ impl Reporter {
         done_before: Option<u64>,
     ) -> Option<Report> {
         self.watch(now, outbox);
+        let report = self.describe(now, faults, outbox, waiting_from, done_before);
+        let told = self.told.get_or_insert(report);
+        let is_news =
+            self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
+        (self.has_saved_since_report, told.faults) = (false, faults);
+        let is_due =
+            is_news || !faults.is_empty() || report.backlog.is_some() || report.done_before.is_some();
+        if is_due {
+            *told = report;
+        }
+        is_due.then_some(report)
+    }
+
+    /// The same, whether or not it is news, and without counting it as told.
+    pub fn describe(
+        &self,
+        now: Now,
+        faults: Faults,
+        outbox: &Outbox,
+        waiting_from: Option<u64>,
+        done_before: Option<u64>,
+    ) -> Report {
         let backlog = waiting_from.map(|first| Backlog {
             first,
             objects: saturated(outbox.end() - outbox.cursor().position),
             size_kb: kb(outbox.pending_bytes()),
         });
-        let report = Report {
+        Report {
             faults,
-            saved_ago_s: self.last_save.map(|(_, at)| saturated((now - at).as_secs())),
+            saved_ago_s: self.last_save.map(|(_, at)| saturated(now.saturating_sub(at).as_secs())),
             spent_kb: kb(self.costs.spent),
             spared_kb: kb(self.costs.spared),
             backlog,
             budget_kb: self.costs.budget.map(kb),
             done_before,
-        };
-        let told = self.told.get_or_insert(report);
-        let is_news =
-            self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
-        (self.has_saved_since_report, told.faults) = (false, faults);
-        let is_due = is_news || !faults.is_empty() || backlog.is_some() || report.done_before.is_some();
-        if is_due {
-            *told = report;
+            signature: None,
         }
-        is_due.then_some(report)
     }
 }
 

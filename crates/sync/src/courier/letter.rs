@@ -11,7 +11,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Rejection;
-use crate::wire::blob;
+use crate::wire::{Report, blob};
 
 /// What a courier's file begins with.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -33,6 +33,9 @@ pub struct Letter {
     pub time: Option<u32>,
     #[n(6)]
     enclosure: Option<Box<Enclosure>>,
+    /// How its author is. That has a signature of its own, so that it can be passed on.
+    #[n(7)]
+    pub(crate) report: Option<Box<Report>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -52,7 +55,16 @@ impl Letter {
     pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
         let roster = Bytes::from(roster.to_bytes());
         let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
-        Self { mesh: signer.mesh(), author: signer.id(), waiting, roster, signature, time, enclosure: None }
+        Self {
+            mesh: signer.mesh(),
+            author: signer.id(),
+            waiting,
+            roster,
+            signature,
+            time,
+            enclosure: None,
+            report: None,
+        }
     }
 
     /// Adds generations that its roster lacks, and their envelopes.

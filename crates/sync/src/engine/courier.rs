@@ -17,7 +17,10 @@ impl Engine {
         let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
         let (waiting, roster) =
             (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out());
-        let letter = Letter::sign(&self.signer, waiting, &roster, time);
+        let mut letter = Letter::sign(&self.signer, waiting, &roster, time);
+        let faults = self.faults_to_report().unwrap_or_default();
+        letter.report =
+            self.side.with_publisher(|it| Some(Box::new(it.report_for_courier(cx!(self), faults))));
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.store.envelopes().unwrap_or_default();
@@ -46,6 +49,16 @@ impl Engine {
             self.side.with_publisher(|it| it.on_time(cx!(self), time));
         }
         Ok(())
+    }
+
+    /// Takes what a letter says of its author's losses.
+    pub fn take_report(&mut self, now: Now, letter: &Letter) {
+        self.begin_activity(now);
+        if let Some(report) =
+            letter.report.as_deref().filter(|_| self.role != Role::Gateway && letter.is_signed())
+        {
+            self.reports.on_carried(cx!(self), letter.author, *report, letter.waiting.start);
+        }
     }
 
     /// Takes one of this machine's batches from a courier's file. Its signature must have been checked.

@@ -13,6 +13,7 @@
 //! nothing, no one archive is to blame, so every timeout backs off.
 
 use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
 
 use super::Publisher;
 use super::calls::is_stopped;
@@ -98,6 +99,16 @@ impl Publisher {
         self.setbacks.note(why);
         cx.counters.archives_left += 1;
         session.give_up(cx);
+    }
+
+    /// Visits another archive, though this one has done nothing wrong.
+    pub fn move_on_from(&mut self, cx: &mut Cx, archive: MachineId) {
+        self.route.penalise(cx, archive);
+        if let Some(session) = self.session.as_mut().filter(|it| it.archive() == archive) {
+            session.hang_up_and_visit_again(cx);
+        } else {
+            self.route.visit_now(cx);
+        }
     }
 
     /// A gateway checks in now and then, and dials when it has no archive, or the one that it has is silent or slow.

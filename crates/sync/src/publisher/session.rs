@@ -137,6 +137,11 @@ impl Session {
         self.next_visit
     }
 
+    pub fn hang_up_and_visit_again(&mut self, cx: &mut Cx) {
+        self.next_visit = cx.now;
+        cx.close(self.conn, true);
+    }
+
     /// Says which visit this welcomes. `None` if there is none.
     pub fn on_welcome(&mut self, has_room: bool) -> Option<u64> {
         self.visits.pop_front().inspect(|_| self.has_room = Some(has_room))

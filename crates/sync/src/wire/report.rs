@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -26,6 +26,25 @@ pub struct Report {
     #[n(5)] pub budget_kb: Option<u32>,
     /// If its outbox has ever lost anything: the position before which it has nothing left to send.
     #[n(6)] pub done_before: Option<u64>,
+    /// Of its `faults` and `done_before`. Only a loss that is signed may stop a read.
+    #[n(7)] pub signature: Option<Signature>,
+}
+
+impl Report {
+    /// The same, with its author's signature.
+    pub fn signed(self, signer: &Signer) -> Self {
+        Self { signature: Some(signer.sign(Domain::Loss, &self.troubles())), ..self }
+    }
+
+    /// The same, less any signature that is not this author's.
+    pub(crate) fn checked(self, mesh: MeshId, author: MachineId) -> Self {
+        let is_good = |it: &Signature| it.verify(mesh, author, Domain::Loss, &self.troubles()).is_ok();
+        Self { signature: self.signature.filter(is_good), ..self }
+    }
+
+    fn troubles(&self) -> Vec<u8> {
+        minicbor::to_vec((self.faults, self.done_before)).expect("a Vec takes any write")
+    }
 }
 
 /// The objects in an outbox. They are given by position, so that a reader of the report can see them
@@ -60,4 +79,37 @@ pub struct RelayedReport {
     #[n(2)] pub age_ms: Option<u64>,
     /// Orders the gateway's visits. It is the time since 2020, by the fastest clock of an archive that it has visited.
     #[n(3)] pub stamp_ms: u64,
+    /// On whose word it rests, if it tells of trouble or came by courier.
+    #[n(4)] pub heard_by: Option<MachineId>,
+    /// That machine's, of the gateway, the stamp and the trouble.
+    #[n(5)] pub signature: Option<Signature>,
+}
+
+impl RelayedReport {
+    /// The same, on this machine's word.
+    pub(crate) fn vouched_for(self, signer: &Signer) -> Self {
+        let signature = Some(signer.sign(Domain::Heard, &self.signed_bytes()));
+        Self { heard_by: Some(signer.id()), signature, ..self }
+    }
+
+    /// The machine that has signed for it.
+    pub(crate) fn voucher(&self, mesh: MeshId) -> Option<MachineId> {
+        let (voucher, signature) = self.heard_by.zip(self.signature)?;
+        signature.verify(mesh, voucher, Domain::Heard, &self.signed_bytes()).is_ok().then_some(voucher)
+    }
+
+    /// Whether it would raise an alert, or cast doubt on a read.
+    pub(crate) fn tells_of_trouble(&self) -> bool {
+        self.report.is_some_and(|report| !report.faults.is_empty() || report.done_before.is_some())
+    }
+
+    /// Whether the gateway has signed it, once that has been [checked](Report::checked).
+    pub(crate) fn is_gateways_word(&self) -> bool {
+        self.report.is_some_and(|report| report.signature.is_some())
+    }
+
+    fn signed_bytes(&self) -> Vec<u8> {
+        let troubles = self.report.unwrap_or_default().troubles();
+        [&self.gateway.as_bytes()[..], &self.stamp_ms.to_le_bytes(), &troubles].concat()
+    }
 }

@@ -1,13 +1,16 @@
 //! The latest report of each gateway, as archives and analysts keep it.
 //!
 //! The archive that a gateway visits stamps what it hears, and tells its followers. The greater stamp wins, so all
-//! agree however late, or by whatever way, a report comes. Reports are hearsay, for operators: no promise rests on them.
+//! agree however late, or by whatever way, a report comes.
+//!
+//! Reports are hearsay, with two safeguards. Trouble is passed on only with the signature of the machine that heard of it,
+//! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -81,6 +84,11 @@ impl Heard {
         (self.visit.stamp_ms, self.faults(), self.visit.age_ms.is_some())
     }
 
+    /// Trouble that nobody has signed for would become our word, and outlast whoever made it up.
+    fn may_pass_on(&self) -> bool {
+        !self.visit.tells_of_trouble() || self.visit.signature.is_some() || self.visit.is_gateways_word()
+    }
+
     fn known_for_ms(&self, now: Now) -> u64 {
         now.saturating_sub(self.learned_at).as_millis().try_into().unwrap_or(u64::MAX)
     }
@@ -113,7 +121,8 @@ impl Visits {
     }
 
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
-        self.iter().map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit })
+        let passed_on = self.iter().filter(|heard| heard.may_pass_on());
+        passed_on.map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit })
     }
 }
 
@@ -121,15 +130,27 @@ impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
+            // Earlier versions did not note who had told them.
+            let is_ours = visit.tells_of_trouble() && visit.heard_by.is_none();
+            let visit = if is_ours { visit.vouched_for(cx.signer) } else { visit };
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
         (self.unrelayed, self.unsaved_since) = Default::default();
         self.on_roster_changed(cx);
     }
 
+    pub fn on_roster_changed(&mut self, cx: &Cx) {
+        for visits in self.gateways.values_mut() {
+            if visits.reported.take_if(|heard| !has_backing(cx.roster, &heard.visit)).is_some() {
+                self.unsaved_since.get_or_insert(cx.now);
+            }
+        }
+        self.take_stamps_back(cx);
+    }
+
     /// A laptop tells no archive of its stamps, so none would ever run on from one that a liar told it alone. It takes
     /// them back to its own clock, and the lie then ends with the first report after the liar's removal.
-    pub fn on_roster_changed(&mut self, cx: &Cx) {
+    fn take_stamps_back(&mut self, cx: &Cx) {
         if cx.role != Role::Analyst || (cx.config.clock)().is_none() {
             return;
         }
@@ -143,9 +164,43 @@ impl Reports {
     }
 
     /// A gateway has checked in with us, or an analyst has, and may have a loss to report.
-    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, mut report: Option<Report>) {
+    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, report: Option<Report>) {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
+        let visit = self.stamp(cx, gateway, report.map(|report| report.checked(cx.roster.mesh(), gateway)));
+        self.take(cx.now, if visit.tells_of_trouble() { visit.vouched_for(cx.signer) } else { visit });
+        self.unrelayed.insert(gateway);
+    }
+
+    /// A courier has brought the report of a gateway whose outbox began at `front`. It may be weeks old, so it counts only
+    /// for a loss or the end of one, and not if we know of a later loss.
+    pub fn on_carried(&mut self, cx: &mut Cx, gateway: MachineId, report: Report, front: u64) {
+        let report = report.checked(cx.roster.mesh(), gateway);
+        let known = self.gateways.get(&gateway).copied().unwrap_or_default();
+        let reach = report.done_before.unwrap_or(front.saturating_sub(1));
+        let is_stale = known.done_before().is_some_and(|done| reach < done && done - reach < ONE_OUTBOX);
+        let is_of_loss = report.done_before.is_some() || known.faults().contains(Fault::SavedLost);
+        if report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale {
+            let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
+            self.take(cx.now, visit.vouched_for(cx.signer));
+            self.save(cx);
+            let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
+            archives.into_iter().for_each(|conn| self.hand_over(cx, conn));
+        }
+    }
+
+    /// Tells an archive what couriers have brought here, since those gateways may never visit one.
+    pub fn hand_over(&self, cx: &mut Cx, conn: ConnId) {
+        // An archive of an earlier build would hang up.
+        if !cx.conns.get(conn).is_some_and(|open| open.can_pull) {
+            return;
+        }
+        let me = Some(cx.me());
+        let is_carried = |heard: Heard| heard.visit.heard_by == me && heard.visit.is_gateways_word();
+        send(cx, &[conn], self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
+    }
+
+    fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).copied().unwrap_or_default();
         if let Some(report) = &mut report {
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
@@ -154,16 +209,20 @@ impl Reports {
         let running_ms =
             known.latest().map_or(0, |it| it.visit.stamp_ms.saturating_add(it.known_for_ms(cx.now)));
         let stamp_ms = running_ms.max(clock_ms(cx)).saturating_add(1);
-        self.take(cx.now, RelayedReport { gateway, report, age_ms: Some(0), stamp_ms });
-        self.unrelayed.insert(gateway);
+        RelayedReport { gateway, report, age_ms: Some(0), stamp_ms, heard_by: None, signature: None }
     }
 
-    pub fn on_relayed(&mut self, cx: &Cx, relayed: Vec<RelayedReport>) {
+    /// A laptop may pass on only what a gateway has signed.
+    pub fn on_relayed(&mut self, cx: &Cx, from: MachineId, relayed: Vec<RelayedReport>) {
+        let is_from_archive = cx.roster.member(from).is_some_and(|member| member.role == Role::Archive);
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
-        for visit in relayed {
+        for visit in relayed.into_iter().take(PER_MESSAGE) {
             if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
-                self.take(cx.now, visit);
+                let visit = checked(cx.roster, from, visit);
+                if (is_from_archive || visit.is_gateways_word()) && has_backing(cx.roster, &visit) {
+                    self.take(cx.now, visit);
+                }
             }
         }
     }
@@ -225,6 +284,12 @@ impl Reports {
         self.gateways.get(&gateway)?.done_before()
     }
 
+    /// Whether what we know of a gateway's losses has its own signature.
+    pub fn is_signed(&self, gateway: MachineId) -> bool {
+        let heard = self.gateways.get(&gateway).and_then(|visits| visits.reported);
+        heard.is_some_and(|heard| heard.visit.is_gateways_word())
+    }
+
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
         let visits = self.gateways.get(&gateway)?;
         let latest = visits.latest()?;
@@ -245,10 +310,30 @@ impl Reports {
     }
 }
 
+/// The alerts that these reports leave standing for a machine.
+pub(crate) fn faults_said_of(machine: MachineId, relayed: &[RelayedReport]) -> Faults {
+    let latest = relayed.iter().filter(|visit| visit.gateway == machine).max_by_key(|visit| visit.stamp_ms);
+    latest.and_then(|visit| visit.report).unwrap_or_default().faults
+}
+
 fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Visits>) {
     let now = cx.now;
     let relayed: Vec<_> = gateways.flat_map(|visits| visits.relayed(now)).collect();
     relayed.chunks(PER_MESSAGE).for_each(|some| cx.send_all(conns, &Message::Reports(some.to_vec())));
+}
+
+/// Drops the signatures that are not good. Trouble that no known machine has signed for is its sender's word.
+fn checked(roster: &Roster, from: MachineId, mut visit: RelayedReport) -> RelayedReport {
+    visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
+    if visit.voucher(roster.mesh()).and_then(|voucher| roster.machine(voucher)).is_none() {
+        (visit.heard_by, visit.signature) = (visit.tells_of_trouble().then_some(from), None);
+    }
+    visit
+}
+
+/// A true loss must outlast the archive that heard of it. Nothing else does.
+fn has_backing(roster: &Roster, visit: &RelayedReport) -> bool {
+    visit.is_gateways_word() || visit.heard_by.is_none_or(|voucher| roster.member(voucher).is_some())
 }
 
 fn clock_ms(cx: &Cx) -> u64 {

@@ -1,5 +1,7 @@
+use blindmesh_roster::Trust;
+
 use super::*;
-use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id};
+use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, id, signer};
 
 fn ailing() -> Report {
     let faults = Faults::from_iter([Fault::WatchGone]);
@@ -44,7 +46,7 @@ impl Node {
     }
 
     fn hear(&mut self, relayed: Vec<RelayedReport>) {
-        self.reports.on_relayed(&self.kit.cx(), relayed);
+        self.reports.on_relayed(&self.kit.cx(), id(ARCHIVES[4]), relayed);
     }
 
     fn restart(&mut self) {
@@ -139,7 +141,14 @@ fn a_report_with_no_backlog_gives_up_no_position() {
 /// A lie that no honest stamp will ever pass, unless it runs on from this one.
 fn lie(report: Report) -> Vec<RelayedReport> {
     let (gateway, report) = (id(GATEWAYS[0]), Some(report));
-    vec![RelayedReport { gateway, report, age_ms: Some(0), stamp_ms: CLOCK_LIMIT_MS }]
+    vec![RelayedReport {
+        gateway,
+        report,
+        age_ms: Some(0),
+        stamp_ms: CLOCK_LIMIT_MS,
+        heard_by: None,
+        signature: None,
+    }]
 }
 
 fn after_a_loss() -> Report {
@@ -178,4 +187,55 @@ fn what_a_liar_told_only_one_archive_hides_no_loss_that_is_reported_again() {
     assert_eq!(misled.reports.done_before(id(GATEWAYS[0])), Some(7));
     misled.hear(visited.news());
     assert_eq!((visited.news().len(), misled.news().len()), (0, 0));
+}
+
+fn remove(node: &mut Node, archive: &str) {
+    let trust = Trust { machine: id(archive), tips: Vec::new() };
+    node.kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+    node.reports.on_roster_changed(&node.kit.cx());
+}
+
+#[test]
+fn trouble_that_an_archive_made_up_ends_with_its_removal_whether_or_not_it_signed_for_it() {
+    let liar = ARCHIVES[4];
+    let unsigned = lie(Report { done_before: Some(7), ..ailing() })[0];
+    let in_anothers_name =
+        RelayedReport { heard_by: Some(id(ARCHIVES[2])), ..unsigned.vouched_for(&signer(liar)) };
+    for lie in [unsigned, unsigned.vouched_for(&signer(liar)), in_anothers_name] {
+        let [mut misled, mut further] = [ARCHIVES[0], ARCHIVES[1]].map(Node::new);
+        misled.hear(vec![lie]);
+        let passed_on = misled.news();
+        further.reports.on_relayed(&further.kit.cx(), id(ARCHIVES[0]), passed_on.clone());
+        assert!(misled.is_ailing() && !misled.reports.is_signed(id(GATEWAYS[0])));
+        for node in [&mut misled, &mut further] {
+            node.restart();
+            remove(node, liar);
+            // From one that has yet to hear of the removal.
+            node.reports.on_relayed(&node.kit.cx(), id(ARCHIVES[3]), passed_on.clone());
+            assert_eq!((node.is_ailing(), node.reports.done_before(id(GATEWAYS[0]))), (false, None));
+        }
+    }
+}
+
+#[test]
+fn a_loss_that_its_gateway_signed_outlasts_the_archive_that_heard_of_it_and_cannot_be_altered() {
+    let [mut retired, mut analyst] = [ARCHIVES[4], ADMIN].map(Node::new);
+    let loss = after_a_loss().signed(&signer(GATEWAYS[0]));
+    retired.visit(Some(loss));
+    analyst.hear(retired.all());
+    remove(&mut analyst, ARCHIVES[4]);
+    assert!(analyst.reports.is_signed(id(GATEWAYS[0])));
+
+    let altered = lie(Report { done_before: Some(9), ..loss });
+    analyst.reports.on_relayed(&analyst.kit.cx(), id(ARCHIVES[0]), altered);
+    assert!(!analyst.reports.is_signed(id(GATEWAYS[0])));
+}
+
+#[test]
+fn a_laptop_can_pass_on_only_what_a_gateway_signed() {
+    for (report, is_taken) in [(ailing(), false), (ailing().signed(&signer(GATEWAYS[0])), true)] {
+        let mut archive = Node::new(ARCHIVES[0]);
+        archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), lie(report));
+        assert_eq!(archive.is_ailing(), is_taken);
+    }
 }

@@ -1,0 +1,13 @@
+# H28: a laptop's loss stays an alert for good
+
+**How it showed.** A laptop lost a save, and its disk was replaced. `gateway_saved_lost` stood on every archive, whatever anyone did.
+
+**Cause.** Archives kept a laptop's visit only if it had a report, and a laptop with nothing wrong makes none.
+
+**Fix.** They keep every visit, so a silent one ends the alert. That alone left a hole, which the simulator found with `--cards` (seeds 60503 and 61075). A laptop checks in once,
+and not now and then. If it does so at an archive that missed the alert, the end gets a lesser stamp than the beginning. So a laptop that is told of an alert
+of its own, which it does not have, now checks in again.
+
+**Test.** `a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced`, and `a_laptop_says_again_that_its_alert_has_ended` in the simulator.
+
+**Cost.** One more visit in that case.

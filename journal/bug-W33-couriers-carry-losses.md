@@ -1,0 +1,12 @@
+# W33: a loss at a courier's gateway reaches no reader
+
+**How it showed.** A gateway with no link lost its newest save. Readers got the version before, with no warning.
+
+**Cause.** Only a visit carried a report.
+
+**Fix.** The letter carries one, signed by its author. An export that knows of losses ends with another letter, since it may have only just found them. Whoever imports the file keeps
+the report if it tells of a loss or the end of one, and a laptop hands it to each archive that it meets. A file that is older than a known loss of the same outbox is not believed.
+
+**Test.** `a_loss_at_a_gateway_that_only_couriers_serve_stops_reads_on_every_laptop`.
+
+**Cost.** About 90 bytes in a letter. A laptop may now send `Reports`, but only what a gateway has signed.
