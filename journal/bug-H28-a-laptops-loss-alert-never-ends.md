@@ -6,7 +6,7 @@
 
 **Fix.** They keep every visit, so a silent one ends the alert. That alone left a hole, which the simulator found with `--cards` (seeds 60503 and 61075). A laptop checks in once,
 and not now and then. If it does so at an archive that missed the alert, the end gets a lesser stamp than the beginning. So a laptop that is told of an alert
-of its own, which it does not have, now checks in again.
+of its own, which it does not have, now checks in again. And if only another laptop still has the greater stamp, as after an archive's power cut (seed 2800), that one hands the report back to the archives.
 
 **Test.** `a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced`, and `a_laptop_says_again_that_its_alert_has_ended` in the simulator.
 

@@ -9,7 +9,7 @@ three checked receipts names its id, if its bytes were read and fail their check
 what is intact in it, at its old position. Couriers export that too, and bring its receipts. After a restart the store gives the proofs again. What it lacks is asked about before it is sent. A node that follows archives may list batches of its own that lack receipts, so its store is believed only for positions that had landed.
 
 A read error is now told from rot. The cutter waits three seconds for it to pass, and then goes on. What it hid is counted as *unread*, and never written down as lost, so the alert ends by itself when the file reads.
-An analyst reports that end too. If it then reads as other bytes, it is counted as rot. Nothing that was read ahead during an error is kept. A start waits up to five seconds for the cursor's file.
+An analyst reports that end too. If it then reads as other bytes, it is counted as rot. Nothing that was read ahead during an error is kept. A start waits up to five seconds for the cursor's file, and for as long as no file in `data/` can be read from the medium. After a minute of that it fails, and has changed nothing.
 
 The other ways in which the outbox loses bytes have these proofs:
 
@@ -32,5 +32,9 @@ With the separate cures of L03, L04 and L11 taken out, real gateways lost nothin
 **Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
-**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read.
-An analyst that restarts while it has the alert tells of its end only once. If that archive has missed the alert and its clock is behind, the others keep it until the analyst next connects or saves.
+**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read. That now takes lasting damage to both the cursor's pages, and then nothing on the card says how far it had come.
+
+**Attacked.** Six random runs on real processes and a card whose reads fail in spells, with kills, couriers and large bodies, from folders of the last two releases with backlogs. None lost an object. But a spell of seven seconds
+across a start made it give up its cursor, which was intact. Three runs ended with a false loss that stopped every read of the station, and one with a false conflict. Hence the wait above, which
+`a_start_gives_up_nothing_while_the_card_reads_nothing_at_all` tests. A lost cursor also set the count of losses back, so that an old `write-off` hid new ones: `an_old_write_off_hides_no_new_loss_after_the_cursor_is_lost`.
+Of 4,000 fresh seeds, half with `--cards`, two failed, both by H28.

@@ -5,8 +5,11 @@
 **Cause.** Both copies of the capsule lay in that sector, and the open log went on pointing at them.
 
 **Fix.** A spacer of 4 KiB now lies between the copies, so that one sector costs neither earlier nor later objects, even before anything has noticed it. A log in which anything is found rotten or unreadable, or whose
-write fails with an I/O error, takes no more saves.
+write fails with an I/O error, takes no more saves. Before each group of saves the capsule is read back from the medium, and written again if it is not intact.
 
 **Test.** `no_one_sector_has_both_copies_of_a_capsule`, `no_save_rests_on_a_capsule_that_was_found_damaged` and `a_bad_sector_at_the_end_of_a_log_refuses_one_save_at_most`. Without its part of the fix, each finds the later save missing or refused.
 
-**Cost.** 4 KiB on the card for each capsule in each log, and one more kind of record. Older logs are read as before.
+**Cost.** 4 KiB on the card for each capsule in each log, and one more kind of record. Older logs are read as before. One small read of the card for each group of saves.
+
+**Attacked.** The recorded check zeroed a longer stretch, with both copies, on a gateway with no link. Nothing read it, so later saves were confirmed and lost. Hence the reading back:
+`no_save_rests_on_a_capsule_that_is_damaged_though_nothing_has_read_it`.

@@ -9,3 +9,6 @@
 **Test.** `a_cut_that_was_begun_before_a_shift_is_thrown_away` finds another object at the front without the fix. The planted bug is `take-stale-cuts`.
 
 **Cost.** None.
+
+**Attacked.** A gateway booted from one image thirteen times, and was restarted just after a shift. The start looked for the proofs of what had landed before the shift at the new positions, and found none. So it sent those
+objects again, over the last boot's positions, which forked the log. The shift before is now saved too. `what_was_published_before_a_shift_does_not_come_back_to_be_shifted` also checks that nothing is set aside.

@@ -176,6 +176,10 @@ impl File for AlertingFile {
         self.file.read_if_cached(offset, len)
     }
 
+    fn forget_cached(&self, bytes: std::ops::Range<u64>) {
+        self.file.forget_cached(bytes);
+    }
+
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         self.watch.note("writing", &self.path, self.file.write_at(offset, parts))
     }

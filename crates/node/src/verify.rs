@@ -1,7 +1,7 @@
 //! Checking every byte that a node holds, now.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -56,6 +56,33 @@ pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fails if the medium gives errors for the files under a folder, and a byte of none.
+pub(crate) fn read_anything(folder: &Path) -> io::Result<()> {
+    let (mut folders, mut outcome) = (vec![folder.to_owned()], Ok(()));
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if path.is_dir() {
+                folders.push(path);
+                continue;
+            }
+            match read_from_medium(&path) {
+                Ok(0) => {}
+                Ok(_) => return Ok(()),
+                Err(error) => outcome = Err(error),
+            }
+        }
+    }
+    outcome
+}
+
+fn read_from_medium(path: &Path) -> io::Result<usize> {
+    let mut file = File::open(path)?;
+    // What is dirty stays in the cache, and would say nothing of the medium.
+    file.sync_data()?;
+    drop_cache(&file)?;
+    file.read(&mut [0])
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.

@@ -1,5 +1,6 @@
-"""A running gateway is put back from a snapshot that has its memory, and saves a name again. Its original had gathered
-some rows, and then saved that name. A read gives the original's older bytes, with exit 0 and no word.
+"""A running gateway is put back from a snapshot that has its memory, gathers rows a few times with no link, and then
+saves a name again. Its original had gathered many rows at once, and then saved that name.
+A read gives the original's older bytes, with exit 0 and no word.
 
 Right: the later bytes, or a warning. Two processes are given one chain here, as a snapshot would, by giving both the
 same random bytes for their first save only. (--control: they are not. )
@@ -43,7 +44,7 @@ with Mesh() as mesh:
         flag.unlink(missing_ok=True)
 
     come_to_the_snapshot()
-    for row in range(5):
+    for row in range(15):
         append(folder / "level.csv", rows(row, row))
     gauge.put("rating.txt", b"older")
     link.up = True
@@ -53,6 +54,10 @@ with Mesh() as mesh:
     shutil.copytree(image, gauge.dir / "data")
     (folder / "level.csv").unlink()
     come_to_the_snapshot()
+    for row in range(0, 6, 2):
+        append(folder / "level.csv", rows(row, row))
+        append(folder / "level.csv", rows(row + 1, row + 1))
+        gauge.call("export", mesh.root / f"stick-{row}")
     gauge.put("rating.txt", b"later")
     link.up = True
     gauge.call("sync")

@@ -79,3 +79,13 @@ fn cards_that_fail_their_reads_lose_nothing() {
         }
     }
 }
+
+/// Its end was stamped too early, or only another laptop still knew the stamp of its beginning.
+#[test]
+fn a_laptop_says_again_that_its_alert_has_ended() {
+    for seed in [105, 2800, 60503, 61075] {
+        if let Err(violation) = blindmesh_sim::run_cards(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --cards --replay {seed}");
+        }
+    }
+}

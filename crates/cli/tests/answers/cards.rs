@@ -322,3 +322,31 @@ fn the_name_of_a_new_data_folder_is_made_durable() -> Result<()> {
     assert!(put.status.success() && fs::read_to_string(calls)?.contains(&folder), "{put:?}");
     Ok(())
 }
+
+#[test]
+fn a_start_gives_up_nothing_while_the_card_reads_nothing_at_all() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put_replicated("level.csv", b"1.42")?;
+    gateway.set_flags(OFFLINE);
+    gateway.put("level.csv", b"1.57")?;
+
+    // More reads of the cursor fail than a start spends on one that is damaged, and all others fail with them.
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=read:error=EIO"]);
+    strace.args(["-e", "inject=pread64:error=EIO:when=1..200"]);
+    for file in files_under(&gateway.data_dir()) {
+        strace.arg("-P").arg(file);
+    }
+    let status = strace.args([BINARY, "--dir"]).arg(gateway.dir()).arg("status").output()?;
+    if String::from_utf8_lossy(&status.stderr).starts_with("strace:") {
+        blindmesh_links::skip_test("strace cannot trace here");
+        return Ok(());
+    }
+    gateway.set_flags([""; 0]);
+    gateway.sync()?;
+    gateway.put_replicated("level.csv", b"1.61")?;
+    let read = attempt(&fleet["analyst-0"], &["get", "gateway-0/level.csv"])?;
+    assert!(read.stdout == b"1.61" && read.stderr.is_empty(), "{read:?}");
+    Ok(())
+}

@@ -51,7 +51,7 @@ pub(super) fn note_batch(
 /// The first link that this batch, and one that overlaps it, give to different objects of one life. One process never
 /// does that, so a running process was copied. `unwritten` are part of the index by hash.
 ///
-/// Different objects at one *position* show nothing: an image may send the held rows that its original gathered.
+/// Different objects at one *position* show less: an image may send the held rows that its original gathered.
 pub(super) fn first_disputed_link(
     db: &Connection,
     arrival: &Arrival,
@@ -80,9 +80,35 @@ pub(super) fn first_disputed_link(
         }
         if first < shared.end {
             disputed.push(first);
+        } else if shared.is_empty() {
+            disputed.extend(first_link_of_no_held_row(db, (arrival, link), (other, their_link))?);
         }
     }
     Ok(disputed.into_iter().min())
+}
+
+/// Of two batches that give the same positions different links of one life, the one with the earlier links should have
+/// only rows there, which the other has gathered. If it has anything else, gives its link at the first shared position.
+fn first_link_of_no_held_row(
+    db: &Connection,
+    (arrival, link): (&Arrival, u32),
+    (other, their_link): (&Overlap, u32),
+) -> Result<Option<u32>> {
+    let from = arrival.batch.first.max(other.first);
+    let index = |first| u32::try_from(from - first).unwrap_or(u32::MAX);
+    let (ours, theirs) = (index(arrival.batch.first), index(other.first));
+    if link < their_link {
+        let mut labels =
+            arrival.objects.iter().skip(ours as usize).filter_map(|object| object.label.as_ref());
+        return Ok(labels.any(|label| label.part.is_none()).then_some(link + ours));
+    }
+    // No index leads from a batch to its objects, so this looks through its station's.
+    let mut select = db.prepare_cached(
+        "SELECT 1 FROM objects WHERE name >= ?1 AND name < rtrim(?1, '/') || '0'
+        AND batch = ?2 AND position >= ?3 AND file IS NULL",
+    )?;
+    let has_any = select.exists(params![arrival.station.name.prefix(), other.number, from])?;
+    Ok(has_any.then_some(their_link.saturating_add(theirs)))
 }
 
 pub(super) fn history(db: &Connection, last: &LastHistory, producer: MachineId) -> Result<Arc<History>> {

@@ -196,6 +196,15 @@ fn no_one_sector_has_both_copies_of_a_capsule() {
 }
 
 #[test]
+fn no_save_rests_on_a_capsule_that_is_damaged_though_nothing_has_read_it() {
+    let mut producer = Producer::new();
+    producer.save(&[20_000]).unwrap();
+    producer.zero(&producer.log_path(), 0..16_384);
+    let ids = producer.save(&[10]).unwrap();
+    assert_eq!(producer.restart(1).ids(), ids);
+}
+
+#[test]
 fn no_save_rests_on_a_capsule_that_was_found_damaged() {
     let mut producer = Producer::new();
     producer.outbox.expect_saves_under(Some(producer.chain.capsule().id())).unwrap();
@@ -340,4 +349,20 @@ fn a_body_that_was_deleted_with_proof_does_not_pass_for_rot_once_that_proof_is_g
     let producer = producer.restart(1);
     assert_eq!(Vec::from_iter(producer.send_strays().into_values()), ids);
     assert_eq!((producer.files(), producer.outbox.lost()), (vec![], 0));
+}
+
+#[test]
+fn an_old_write_off_hides_no_new_loss_after_the_cursor_is_lost() {
+    let mut producer = Producer::new();
+    producer.save_over_a_bad_sector();
+    producer.release(producer.outbox.end()).unwrap();
+    assert_eq!(producer.outbox.write_off().unwrap(), 1);
+    producer.zero("outbox/cursor", 0..8192);
+
+    let mut producer = producer.restart(1);
+    producer.save(&[10, 20_000, 10]).unwrap();
+    let (path, len) = producer.files().remove(0);
+    producer.zero(&path, len - 10_000..len - 9_000);
+    producer.outbox.forget_read_ahead();
+    assert_eq!((producer.ids().len(), producer.outbox.lost_not_written_off()), (2, 1));
 }

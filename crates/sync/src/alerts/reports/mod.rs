@@ -191,13 +191,21 @@ impl Reports {
 
     /// Tells an archive what couriers have brought here, since those gateways may never visit one.
     pub fn hand_over(&self, cx: &mut Cx, conn: ConnId) {
-        // An archive of an earlier build would hang up.
-        if !cx.conns.get(conn).is_some_and(|open| open.can_pull) {
-            return;
-        }
         let me = Some(cx.me());
         let is_carried = |heard: Heard| heard.visit.heard_by == me && heard.visit.is_gateways_word();
-        send(cx, &[conn], self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
+        send_up(cx, conn, self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
+    }
+
+    /// Has a laptop tell an archive of each signed alert that outranks all that it has just said of that gateway. Whoever
+    /// stamped it may have forgotten, and then no later stamp would run on from it.
+    pub fn correct(&self, cx: &mut Cx, conn: ConnId, relayed: &[RelayedReport]) {
+        let outranks = |ours: Heard| {
+            let theirs = relayed.iter().filter(|it| it.gateway == ours.visit.gateway).map(|it| it.stamp_ms);
+            theirs.max().is_some_and(|stamp_ms| stamp_ms < ours.visit.stamp_ms)
+        };
+        let standing = self.gateways.values().filter(|visits| !visits.faults().is_empty());
+        let is_news = |ours: Heard| ours.visit.is_gateways_word() && outranks(ours);
+        send_up(cx, conn, standing.filter(|visits| visits.reported.is_some_and(is_news)));
     }
 
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
@@ -314,6 +322,13 @@ impl Reports {
 pub(crate) fn faults_said_of(machine: MachineId, relayed: &[RelayedReport]) -> Faults {
     let latest = relayed.iter().filter(|visit| visit.gateway == machine).max_by_key(|visit| visit.stamp_ms);
     latest.and_then(|visit| visit.report).unwrap_or_default().faults
+}
+
+/// An archive of an earlier build would hang up on a laptop that sent it reports.
+fn send_up<'a>(cx: &mut Cx, conn: ConnId, gateways: impl Iterator<Item = &'a Visits>) {
+    if cx.conns.get(conn).is_some_and(|open| open.can_pull) {
+        send(cx, &[conn], gateways);
+    }
 }
 
 fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Visits>) {
