@@ -7,6 +7,6 @@
 **Fix.** An archive tells the time to a visitor that has a budget. A gateway that hears of another month than its own visits a second archive. If that agrees, the month is the archives' from then on, and a later one
 renews the budget. One archive alone cannot, or a liar would renew it at every visit. A gateway that knows no month at all takes the first that it hears, which renews nothing.
 
-**Test.** `a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends`, and `only_two_archives_that_agree_on_a_later_month_renew_a_budget`.
+**Test.** `a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends`, which waits in vain without the fix, and `only_two_archives_that_agree_on_a_later_month_renew_a_budget`.
 
 **Cost.** About ten bytes for such a visit. Once a month, a gateway with no clock changes its archive. `spending.json` and the link's status may have `by_archives` and `disputed`.

@@ -8,6 +8,6 @@
 and not now and then. If it does so at an archive that missed the alert, the end gets a lesser stamp than the beginning. So a laptop that is told of an alert
 of its own, which it does not have, now checks in again. And if only another laptop still has the greater stamp, as after an archive's power cut (seed 2800), that one hands the report back to the archives.
 
-**Test.** `a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced`, and `a_laptop_says_again_that_its_alert_has_ended` in the simulator.
+**Test.** `a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced`, and `a_laptop_says_again_that_its_alert_has_ended` in the simulator. Without the fixes the alert stays in both.
 
 **Cost.** One more visit in that case.

@@ -58,31 +58,34 @@ pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Fails if the medium gives errors for the files under a folder, and a byte of none.
+/// Fails if the medium gives errors for the files in a folder's folders, and a byte of none. The files at its top are
+/// left alone, since closing the index would drop this process's lock on it.
 pub(crate) fn read_anything(folder: &Path) -> io::Result<()> {
     let (mut folders, mut outcome) = (vec![folder.to_owned()], Ok(()));
-    while let Some(folder) = folders.pop() {
-        for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+    while let Some(next) = folders.pop() {
+        for path in fs::read_dir(&next).into_iter().flatten().flatten().map(|entry| entry.path()) {
             if path.is_dir() {
                 folders.push(path);
-                continue;
-            }
-            match read_from_medium(&path) {
-                Ok(0) => {}
-                Ok(_) => return Ok(()),
-                Err(error) => outcome = Err(error),
+            } else if next != folder {
+                match has_byte_on_medium(&path) {
+                    Ok(false) => {}
+                    Ok(true) => return Ok(()),
+                    Err(error) => outcome = Err(error),
+                }
             }
         }
     }
     outcome
 }
 
-fn read_from_medium(path: &Path) -> io::Result<usize> {
+/// Zeros do not count, since room that was only set aside reads as those.
+fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
     let mut file = File::open(path)?;
     // What is dirty stays in the cache, and would say nothing of the medium.
     file.sync_data()?;
     drop_cache(&file)?;
-    file.read(&mut [0])
+    let mut start = [0; 64];
+    file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.

@@ -108,6 +108,11 @@ impl RelayedReport {
         self.report.is_some_and(|report| report.signature.is_some())
     }
 
+    /// Its `done_before`, if the gateway has signed that.
+    pub(crate) fn signed_loss(&self) -> Option<u64> {
+        self.report.filter(|_| self.is_gateways_word())?.done_before
+    }
+
     fn signed_bytes(&self) -> Vec<u8> {
         let troubles = self.report.unwrap_or_default().troubles();
         [&self.gateway.as_bytes()[..], &self.stamp_ms.to_le_bytes(), &troubles].concat()

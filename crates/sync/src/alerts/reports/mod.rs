@@ -115,6 +115,11 @@ impl Visits {
         self.reported?.visit.report?.done_before
     }
 
+    fn has_loss_beyond(&self, position: u64) -> bool {
+        let is_signed = self.reported.is_some_and(|heard| heard.visit.is_gateways_word());
+        is_signed && self.done_before().is_some_and(|done| position < done && done - position < ONE_OUTBOX)
+    }
+
     fn saved_ago_s(&self, now: Now) -> Option<u64> {
         let heard = self.reported?;
         Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
@@ -178,7 +183,7 @@ impl Reports {
         let report = report.checked(cx.roster.mesh(), gateway);
         let known = self.gateways.get(&gateway).copied().unwrap_or_default();
         let reach = report.done_before.unwrap_or(front.saturating_sub(1));
-        let is_stale = known.done_before().is_some_and(|done| reach < done && done - reach < ONE_OUTBOX);
+        let is_stale = known.has_loss_beyond(reach);
         let is_of_loss = report.done_before.is_some() || known.faults().contains(Fault::SavedLost);
         if report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
@@ -222,16 +227,38 @@ impl Reports {
 
     /// A laptop may pass on only what a gateway has signed.
     pub fn on_relayed(&mut self, cx: &Cx, from: MachineId, relayed: Vec<RelayedReport>) {
-        let is_from_archive = cx.roster.member(from).is_some_and(|member| member.role == Role::Archive);
+        let is_from_archive = is_archive(cx.roster, from);
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         for visit in relayed.into_iter().take(PER_MESSAGE) {
             if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
                 let visit = checked(cx.roster, from, visit);
                 if (is_from_archive || visit.is_gateways_word()) && has_backing(cx.roster, &visit) {
-                    self.take(cx.now, visit);
+                    self.take_relayed(cx, from, visit);
                 }
             }
+        }
+    }
+
+    /// A laptop may not know the last stamp of a gateway whose loss it has carried. So an archive stamps that afresh,
+    /// and the laptop holds on to it until it hears it back.
+    fn take_relayed(&mut self, cx: &Cx, from: MachineId, visit: RelayedReport) {
+        let known = self.gateways.entry(visit.gateway).or_default();
+        let is_current_loss = visit.signed_loss().is_some_and(|done| !known.has_loss_beyond(done));
+        let is_carried_by = |laptop: MachineId, visit: &RelayedReport| {
+            visit.heard_by == Some(laptop) && visit.signed_loss().is_some() && !is_archive(cx.roster, laptop)
+        };
+        if known.reported.is_some_and(|ours| is_carried_by(cx.me(), &ours.visit)) {
+            if is_current_loss {
+                known.reported = None;
+                self.take(cx.now, visit);
+            }
+        } else if !is_carried_by(from, &visit) {
+            self.take(cx.now, visit);
+        } else if is_current_loss {
+            let stamped = RelayedReport { age_ms: None, ..self.stamp(cx, visit.gateway, visit.report) };
+            self.take(cx.now, stamped.vouched_for(cx.signer));
+            self.unrelayed.insert(visit.gateway);
         }
     }
 
@@ -349,6 +376,10 @@ fn checked(roster: &Roster, from: MachineId, mut visit: RelayedReport) -> Relaye
 /// A true loss must outlast the archive that heard of it. Nothing else does.
 fn has_backing(roster: &Roster, visit: &RelayedReport) -> bool {
     visit.is_gateways_word() || visit.heard_by.is_none_or(|voucher| roster.member(voucher).is_some())
+}
+
+fn is_archive(roster: &Roster, machine: MachineId) -> bool {
+    roster.member(machine).is_some_and(|member| member.role == Role::Archive)
 }
 
 fn clock_ms(cx: &Cx) -> u64 {

@@ -239,3 +239,19 @@ fn a_laptop_can_pass_on_only_what_a_gateway_signed() {
         assert_eq!(archive.is_ailing(), is_taken);
     }
 }
+
+#[test]
+fn a_carried_loss_outranks_a_report_whose_stamp_the_laptop_never_heard() {
+    let mut archive = Node::new(ARCHIVES[0]).with_clock(|| Some(500));
+    let (mut laptop, gateway) = (Node::new(ADMIN).with_clock(|| Some(100)), id(GATEWAYS[0]));
+    archive.visit(Some(Report::default()));
+    laptop.reports.on_carried(&mut laptop.kit.cx(), gateway, after_a_loss().signed(&signer(GATEWAYS[0])), 0);
+    laptop.hear(archive.all());
+    archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+    laptop.hear(archive.news());
+    assert_eq!([&archive, &laptop].map(|node| node.reports.done_before(gateway)), [Some(7); 2]);
+
+    archive.visit(Some(Report::default()));
+    laptop.hear(archive.news());
+    assert_eq!(laptop.reports.done_before(gateway), None);
+}
