@@ -35,6 +35,6 @@ A log with a sector that stays bad keeps the seal that its unread objects are un
 **Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read. That now takes lasting damage to both the cursor's pages, and then nothing on the card says how far it had come.
 
 **Attacked.** Six random runs on real processes and a card whose reads fail in spells, with kills, couriers and large bodies, from folders of the last two releases with backlogs. None lost an object. But a spell of seven seconds
-across a start made it give up its cursor, which was intact. Three runs ended with a false loss that stopped every read of the station, and one with a false conflict. Hence the wait above, which
+across a start made it give up its cursor, which was intact. Three runs ended with a false loss that stopped every read of the station, and one with a false conflict. Hence the wait above, with which those four runs, and three more, ended with nothing wrong. It is what
 `a_start_gives_up_nothing_while_the_card_reads_nothing_at_all` tests. A lost cursor also set the count of losses back, so that an old `write-off` hid new ones: `an_old_write_off_hides_no_new_loss_after_the_cursor_is_lost`.
-Of 4,000 fresh seeds, half with `--cards`, two failed, both by H28.
+Of 4,000 fresh seeds, half with `--cards`, two failed, both by H28. After that fix none of 2,500 more did.

@@ -54,7 +54,7 @@ pub struct Scanner {
 }
 
 enum Front {
-    Entry(Entry, usize),
+    Entry(Box<Entry>, usize),
     Incomplete,
     Damaged,
 }
@@ -91,7 +91,7 @@ impl Scanner {
                 Front::Entry(entry, length) => {
                     self.skip(length);
                     self.found_to = self.offset;
-                    return Some(Found::Entry(entry));
+                    return Some(Found::Entry(*entry));
                 }
                 Front::Incomplete if !self.is_ended => return None,
                 _ if self.buffer.is_empty() => return self.damage(),

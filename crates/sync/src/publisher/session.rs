@@ -124,6 +124,7 @@ impl Session {
         let held = if can_mend { cx.store.runs(Shelf::Held, cx.me()) } else { &[] };
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
+        let report = report.map(Box::new);
         cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
         cx.wake_by(cx.now);
     }
