@@ -11,3 +11,5 @@
 **Cost.** One more batch for each export that has no receipts yet. `data/files` gains `exported`.
 
 **Still open.** A backlog that needs a cover gets a new one from each process, so exports with no node running still fork after a laptop's removal. A log that has forked 32 times already is not mended.
+
+**Attacked.** With a laptop removed and no node running, the 33rd file was refused, and the archive raised `fork_refused`. That is the open part, and `testing/known` now plays it.
