@@ -1,7 +1,7 @@
 //! Checking every byte that a node holds, now.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -56,6 +56,36 @@ pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Fails if the medium gives errors for the files in a folder's folders, and a byte of none. The files at its top are
+/// left alone, since closing the index would drop this process's lock on it.
+pub(crate) fn read_anything(folder: &Path) -> io::Result<()> {
+    let (mut folders, mut outcome) = (vec![folder.to_owned()], Ok(()));
+    while let Some(next) = folders.pop() {
+        for path in fs::read_dir(&next).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if path.is_dir() {
+                folders.push(path);
+            } else if next != folder {
+                match has_byte_on_medium(&path) {
+                    Ok(false) => {}
+                    Ok(true) => return Ok(()),
+                    Err(error) => outcome = Err(error),
+                }
+            }
+        }
+    }
+    outcome
+}
+
+/// Zeros do not count, since room that was only set aside reads as those.
+fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
+    let mut file = File::open(path)?;
+    // What is dirty stays in the cache, and would say nothing of the medium.
+    file.sync_data()?;
+    drop_cache(&file)?;
+    let mut start = [0; 64];
+    file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.
