@@ -400,6 +400,7 @@ class Run:
             self.record.add("admin", who=who, what=what, **answer.facts)
             if answer.code == 0:
                 return answer
+            words = with_offered_stretches(words, answer.said)
             time.sleep(1)
 
     def theft(self, dice):
@@ -837,6 +838,15 @@ class Run:
                 self.record.add("verify", who=source.name, **source.call("verify", limit=120).facts, **facts)
                 source.dir = was
         self.record.add("phase", phase="done")
+
+
+def with_offered_stretches(words, refusal):
+    """Where `--trust-through` cannot prove a history, it lists stretches. The handbook says to name the honest ones."""
+    honest = re.findall(r"--trust-batch (\w+)\n.*\n(?!.*may have been saved after)", refusal)
+    if not honest or "--trust-through" not in words:
+        return words
+    at = words.index("--trust-through")
+    return (*words[:at], *(f"--trust-batch={id}" for id in honest), *words[at + 2 :])
 
 
 def any_file(dice, *paths):
