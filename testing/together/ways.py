@@ -12,7 +12,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from .machine import S3_PORT
-from .oracle import Answer
+from .oracle import SENDING, Answer
 from .story import PATIENCE_S, Failure
 
 DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
@@ -139,7 +139,9 @@ def _is_among_versions(mesh, client, name):
     except ClientError as error:
         if error.response["Error"]["Code"] != "ServiceUnavailable":
             raise
-        mesh.name(name).judge(Answer("S3's list of versions", None, str(error), is_refused=True))
+        # S3.md: a backlog, which costs a read of one name only a warning, stops every listing.
+        if not ("still on the way" in str(error) and SENDING in mesh.name(name).causes):
+            mesh.name(name).judge(Answer("S3's list of versions", None, str(error), is_refused=True))
         return True
 
 
