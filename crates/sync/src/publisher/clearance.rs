@@ -30,6 +30,8 @@ const FILE: &str = "last-run";
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 const LONGEST_DOUBT: Duration = Duration::from_secs(300);
 const DOUBTFUL_SYNCS: u64 = TURNS_AFTER_DIAL as u64 + 1;
+/// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
+const MOST_CUT_CALLS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Clearance {
@@ -37,10 +39,12 @@ pub(super) struct Clearance {
     /// The archives all of whose records we have had, since the start.
     heard: BTreeSet<MachineId>,
     dialled: Vec<Address>,
+    /// An entry for each call, since the last try that ran to its end.
+    called: Vec<Address>,
     answers: Answers,
     /// The archives that a laptop has dialled in vain, in this try.
     missed: BTreeSet<MachineId>,
-    /// Since when nothing but this has held up a page, in this try and in all.
+    /// Since when nothing but this has held up a page: a laptop's in this try, and a gateway's in all.
     trying_since: Option<Now>,
     held_since: Option<Now>,
     /// Whether all have been tried, and too few have answered. Then, when to try again.
@@ -133,14 +137,20 @@ impl Clearance {
         if self.is_granted || self.answers == Answers::Unasked {
             return;
         }
-        let (trying_since, held_since) =
-            (*self.trying_since.get_or_insert(cx.now), *self.held_since.get_or_insert(cx.now));
-        if self.answers != Answers::Over && !cx.is_due(trying_since + SILENCE + 6 * rtt) {
+        let held_since = *self.held_since.get_or_insert(cx.now);
+        if self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt) {
             return;
         }
         let mut is_waiting = false;
         for address in Vec::from_iter(self.unheard(cx).cloned()) {
+            let call_count = self.called.iter().filter(|&called| *called == address).count();
             if !self.dialled.contains(&address) {
+                if calls.began_at(&address).is_none() {
+                    if call_count == MOST_CUT_CALLS {
+                        continue;
+                    }
+                    self.called.push(address.clone());
+                }
                 calls.dial(cx, address.clone(), true);
                 self.dialled.push(address.clone());
             }
@@ -149,6 +159,7 @@ impl Clearance {
         if is_waiting || self.grant_if_enough(cx, sync) {
             return;
         }
+        self.called.clear();
         if !std::mem::replace(&mut self.is_stalled, true) {
             tracing::warn!(
                 "the last run did not end cleanly, so this gateway waits up to five minutes for more than half of the archives"

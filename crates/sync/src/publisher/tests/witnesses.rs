@@ -92,6 +92,25 @@ fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_
 }
 
 #[test]
+fn a_link_that_drops_before_a_hanging_dial_is_given_up_still_lets_a_page_out() {
+    let mut gateway = Gateway::new();
+    gateway.restart();
+    gateway.save(100);
+    let spell = |_: &u32| {
+        let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+        gateway.answer(conn, nonce, &ARCHIVES[..3]);
+        gateway.welcome(conn);
+        gateway.wait(2 * SECOND, Some(conn));
+        let has_left = !gateway.upload(conn).batches.is_empty();
+        gateway.hang_up(conn);
+        gateway.wait(10 * SECOND, None);
+        has_left
+    };
+    let first = (0..20).find(spell);
+    assert!(first.is_some_and(|spells| spells >= 8), "the page left in spell {first:?}");
+}
+
+#[test]
 fn a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there() {
     let mut gateway = Gateway::new();
     let conn = gateway.check_in(ARCHIVES[0]);
