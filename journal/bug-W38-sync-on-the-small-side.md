@@ -12,3 +12,6 @@ since it began. That is measured in whole seconds.
 recorded run that showed it was not replayed.
 
 **Cost.** None. It still exits 0, or three dead archives would fail every `sync` until they were removed.
+
+**Still open.** Those whole seconds hide a cut that came less than a second before the `sync` began. Six archives were split three and three, a write
+was replicated on one side at once, and `sync` on the other gave no warning.
