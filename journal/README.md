@@ -3,7 +3,7 @@
 One page for each decision that had rivals: the problem, the options with their numbers, what failed, and why
 we chose. Pages say so where an option was argued and not measured, and their figures are as of the day they
 were written. The designs that lost are in [experiments/](../experiments/README.md), and what was measured
-before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
+before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bugs) have a page each too.
 
 ## From a gateway to three archives
 
@@ -42,6 +42,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |
 | [Storage](storage.md) | Segments are the truth, and the index is a hint |
 | [The outbox's end](damaged-outbox-end.md) | Telling rot from a torn write, and other ways to lose what was confirmed |
+| [Every deletion](deletions.md) | Each place that unlinks, truncates or overwrites data or a key, and its proof |
 | [Cold store](cold-store.md) | Object storage under the store, where "not found" needs a witness |
 
 ## Keys and members
@@ -102,3 +103,161 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md).
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
+
+## The bugs
+
+One page for each bug that has been worked on since `313f794`: how it showed, its cause, the fix, its test, and what the fix cost. A page says so if a part is still open.
+The open ones are in [the known issues](../README.md#known-issues).
+
+### Data that is lost
+
+| | |
+|---|---|
+| [L01](bug-L01-read-errors-delete-the-backlog.md) | A moment of read errors deletes a gateway's backlog |
+| [L02](bug-L02-saves-under-a-dead-capsule.md) | One bad sector loses every later save |
+| [L03](bug-L03-receipts-for-held-rows.md) | Receipts for held rows lose later saves |
+| [L04](bug-L04-two-logs-with-one-number.md) | A kill in a log's first write deletes later saves |
+| [L05](bug-L05-deleting-an-open-file.md) | `--watch-delete` deletes a file that is open |
+| [L06](bug-L06-read-back-from-the-cache.md) | `--watch-delete` trusts the cache, and not the card |
+| [L07](bug-L07-remove-retires-the-only-holders.md) | `remove` retired the only holders of replicated objects |
+| [L08](bug-L08-generation-without-envelopes.md) | A generation that was minted offline spread without its envelopes |
+| [L09](bug-L09-spare-copies.md) | Spare copies kept new readings off a card |
+| [L10](bug-L10-end-of-a-file-never-saved.md) | A gateway that is often switched off never saves a file's end |
+| [L11](bug-L11-cut-across-a-shift.md) | A cut in flight across a shift loses a save |
+| [L12](bug-L12-backup-cut-the-bucket-short.md) | Checking a backup cut the live archive's segment short |
+| [L13](bug-L13-first-release-deletes-the-backlog.md) | The first release deletes the backlog once its profile is back |
+| [L14](bug-L14-receipt-on-a-garbage-rewrap.md) | Archives signed receipts for a backlog whose seal had been swapped for garbage |
+| [L15](bug-L15-mended-without-a-seal.md) | What a restarted gateway sent again stayed at one copy, and not even the phrase opened it |
+| [L16](bug-L16-edit-far-back.md) | An edit far back in a growing file is never saved |
+| [L17](bug-L17-garbage-rewrap-erases-the-seal.md) | A stolen laptop's garbage rewrap erased the only good seal |
+| [L18](bug-L18-four-suspects.md) | Four suspected losses |
+
+### Wrong answers
+
+| | |
+|---|---|
+| [W01](bug-W01-dropped-link-passes-for-caught-up.md) | A refilling archive called itself caught up after one pause |
+| [W02](bug-W02-archives-vouch-without-proof.md) | A restored archive vouched after hearing any one other |
+| [W03](bug-W03-rows-that-drop-out.md) | Rows that were replicated drop out of a file in silence |
+| [W04](bug-W04-deleted-file-goes-on.md) | `--watch-delete` hides the rows that it deleted |
+| [W05](bug-W05-read-gives-up-on-two-claims.md) | A read gave up on what only two archives claimed |
+| [W06](bug-W06-last-batch-hides-history.md) | A removed gateway's history turned suspect when its last batch was missing |
+| [W07](bug-W07-s3-says-what-get-says.md) | S3 gave 200 where `get` warns |
+| [W08](bug-W08-recover-read-lost-segment.md) | `recover read` exited 0 when a segment was gone |
+| [W09](bug-W09-page-checksums.md) | A flipped bit in the catalog gave an older version |
+| [W10](bug-W10-rebuild-after-the-check.md) | A catalog that was rebuilt in mid-listing ended it in silence |
+| [W11](bug-W11-written-off-sealed.md) | After `write-off`, `get` gave an older version in silence |
+| [W12](bug-W12-backlog-that-died-with-its-card.md) | A backlog that died with its card was said to be on its way |
+| [W13](bug-W13-cut-tar-stream.md) | `put --tar` takes a stream that broke off for whole |
+| [W14](bug-W14-put-of-a-changing-file.md) | `put` saves a splice of a file that changes under it |
+| [W15](bug-W15-get-piped-into-put.md) | `get \| sort \| put` saves an empty version |
+| [W16](bug-W16-pin-link-drops.md) | `pin` exited 0 when the link dropped |
+| [W17](bug-W17-pin-power-cut.md) | What `pin` had confirmed was gone after a power cut |
+| [W18](bug-W18-pin-renamed-file.md) | A pinned file that had been renamed could not be read offline |
+| [W19](bug-W19-pin-and-budget.md) | The disk budget deleted what a pin needs |
+| [W20](bug-W20-pin-contested-name.md) | A pin missed what came while a name was contested |
+| [W21](bug-W21-patterns.md) | Patterns left files out in silence |
+| [W22](bug-W22-open-file-changes.md) | A file that was open in Python changed version |
+| [W23](bug-W23-duckdb-same-time.md) | DuckDB kept an old version that had the same time |
+| [W24](bug-W24-read-by-id.md) | `get ID` did not warn of a retraction |
+| [W25](bug-W25-names-by-case.md) | `get -r` overwrote a name that differs only in case |
+| [W26](bug-W26-no-attributes.md) | Without extended attributes, `get -r` took one version for another |
+| [W27](bug-W27-odd-keys.md) | S3 listed odd keys wrongly |
+| [W28](bug-W28-no-archive-not-found.md) | A laptop that knew of no archive said "not found" |
+| [W29](bug-W29-shortened-segment.md) | `verify` called a shortened segment intact |
+| [W30](bug-W30-kill-in-a-save-warns-for-good.md) | A kill during a save makes a name warn for good |
+| [W31](bug-W31-crash-before-the-upgrade.md) | A crash before the upgrade makes a file warn for good |
+| [W32](bug-W32-conflict-that-never-ends.md) | A conflict in a watched file never ends |
+| [W33](bug-W33-couriers-carry-losses.md) | A loss at a courier's gateway reaches no reader |
+| [W34](bug-W34-snapshot-with-memory.md) | A gateway that is put back with its memory gives an older version |
+| [W35](bug-W35-rename-that-no-scan-saw.md) | A rename that no scan saw leaves other bytes the latest |
+| [W36](bug-W36-three-suspects.md) | Three suspects: a written-off fork, a declined batch, and `vouch` after `import` |
+| [W37](bug-W37-receipt-outlives-its-disk.md) | A receipt counted after its signer had lost its disk |
+| [W38](bug-W38-sync-on-the-small-side.md) | An archive's `sync` succeeded in silence on the small side of a split |
+
+### What a thief can do
+
+| | |
+|---|---|
+| [T01](bug-T01-keep-grants-to-a-removed-laptop.md) | `keep` sealed the new generation to a laptop that was removed while it asked |
+| [T02](bug-T02-forgotten-remover.md) | A gateway forgot a removal with its author |
+| [T03](bug-T03-records-overflow.md) | A gateway that lacked over 16 MiB of records was sent none |
+| [T04](bug-T04-expired-url.md) | An expired presigned URL worked for ever |
+| [T05](bug-T05-forgotten-at-a-start.md) | A gateway that had forgotten a removal published to the removed laptop |
+| [T06](bug-T06-dark-witnesses.md) | A removal took 361 syncs to arrive |
+| [T07](bug-T07-slow-rosters.md) | A stolen admin's valid records took cubic time to check |
+| [T08](bug-T08-restatement-thrown-away.md) | On a slow radio, a restatement behind junk never arrived |
+| [T09](bug-T09-different-floods.md) | Different floods on different archives outlasted six restatements |
+| [T10](bug-T10-forks-outlive-the-removal.md) | A removed gateway's forks kept out its trusted history, and kept digests apart |
+| [T11](bug-T11-retraction-of-a-shared-id.md) | Retracting a thief's file hid another station's |
+| [T12](bug-T12-returning-archive-serves-seals.md) | An archive that has missed a removal serves the removed laptop |
+| [T13](bug-T13-backdated-forgery.md) | `--trust-before` trusted a backdated forgery |
+| [T14](bug-T14-trust-through-with-a-laptops-keys.md) | `--trust-through` trusted a forgery that was made with a laptop's keys |
+| [T15](bug-T15-unpin-power-cut.md) | Unpinned files came back after a power cut |
+| [T16](bug-T16-clones-share-a-key-stream.md) | Two clones of a running machine used one key stream for different bytes |
+| [T17](bug-T17-void-before-its-first-sync.md) | A gateway whose admitter was removed before it had synced never heard of that |
+| [T18](bug-T18-garbage-capsule-is-due-for-ever.md) | A thief's garbage capsule kept the rewrap from ending |
+| [T21](bug-T21-endless-dials.md) | A stolen admin could use up every machine's open files |
+| [T22](bug-T22-old-seals-wait-for-a-second-laptop.md) | Old seals outlast `retire-after` while only one laptop, not an admin's, is opened |
+
+### What one hostile archive can do
+
+| | |
+|---|---|
+| [A01](bug-A01-one-archive-answers-for-the-dark.md) | One archive answered for those that were dark |
+| [A02](bug-A02-nearest-archive-decides.md) | The nearest archive alone decided a read |
+| [A03](bug-A03-padding-escapes-audits.md) | A padded have-list escaped every audit |
+| [A04](bug-A04-dripped-answer.md) | One byte a second stopped all repair of a gateway's objects |
+| [A06](bug-A06-spools-filled-every-disk.md) | One archive's unfinished uploads filled every other's disk |
+| [A07](bug-A07-moving-claims.md) | Claims that kept changing kept every node behind |
+| [A08](bug-A08-invented-reports.md) | An invented report stops reads, even after the liar's removal |
+| [A09](bug-A09-junk-spends-the-budget.md) | One archive spent a gateway's monthly budget |
+| [A10](bug-A10-evicted-spools.md) | Evicted spools kept an upload from ever ending |
+| [A11](bug-A11-hearsay-erases-claims.md) | Hearsay erased what dark archives had |
+| [A13](bug-A13-made-up-tip-stops-reads.md) | One made-up tip stopped every read of a station |
+
+### Standing still, and false alerts
+
+| | |
+|---|---|
+| [H01](bug-H01-slow-link.md) | `get` and `pin` always failed on a slow link |
+| [H02](bug-H02-no-room-for-a-large-object.md) | Archives with no room for a large object said that all was well |
+| [H03](bug-H03-nothing-is-wrong-without-evidence.md) | "Nothing is wrong" needed no evidence |
+| [H04](bug-H04-new-analyst-lacks-a-key.md) | A new analyst could read nothing, and no `sync` granted it the key |
+| [H05](bug-H05-sigbus-on-a-full-card.md) | Every command died of SIGBUS on a full card with small blocks |
+| [H06](bug-H06-one-bad-sector.md) | One unreadable sector stopped a node for good |
+| [H07](bug-H07-upgrade-on-a-full-card.md) | An upgraded gateway with a full card never started |
+| [H08](bug-H08-cold-store-on-a-full-disk.md) | `--cold-store` never started on a full disk |
+| [H09](bug-H09-one-bad-inode.md) | One bad inode stopped a node, and `recover read` |
+| [H10](bug-H10-bad-sector-in-catalog.md) | A bad sector in the catalog stopped all reads |
+| [H11](bug-H11-rebuild-ran-out-of-files.md) | A rebuild of the index ran out of files |
+| [H12](bug-H12-many-exports-fork-the-log.md) | Many exports stop every read of a station |
+| [H13](bug-H13-hung-folder.md) | A watched folder that hangs stops the gateway, with no alert |
+| [H14](bug-H14-budget-without-a-clock.md) | A gateway with no clock never gets its budget back |
+| [H15](bug-H15-frequent-waits-keep-a-gateway-from-connecting.md) | Frequent waits keep a gateway from connecting |
+| [H16](bug-H16-two-cut-uploads-wipe-each-other-out.md) | With short spells of link, two cut uploads wipe each other out |
+| [H17](bug-H17-declined-batch-keeps-archives-behind.md) | One declined batch kept restarted archives catching up |
+| [H18](bug-H18-a-gateway-that-is-wiped-at-each-boot.md) | A gateway that is wiped at each boot is refused for good |
+| [H19](bug-H19-bucket-on-a-thin-line.md) | Nothing large moved to the bucket on a thin line |
+| [H20](bug-H20-bucket-come-back.md) | `get` failed while archives fetched from their buckets |
+| [H21](bug-H21-slow-join.md) | An upload that took long to join never completed |
+| [H22](bug-H22-version-marker.md) | `ListObjectVersions` failed when a file grew between pages |
+| [H23](bug-H23-python-station-prefix.md) | A loss at gauge-10 stopped Python's `find` of gauge-1 |
+| [H24](bug-H24-unwritable-names.md) | `get -r` and `recover read` could never write some names |
+| [H25](bug-H25-another-archives-faults.md) | Another archive's full disk was never told |
+| [H26](bug-H26-alert-that-keeps-coming-back.md) | An alert that keeps coming back is never told |
+| [H27](bug-H27-card-below-the-folder.md) | A card inside the watched folder drops out unnoticed |
+| [H28](bug-H28-a-laptops-loss-alert-never-ends.md) | A laptop's loss stays an alert for good |
+| [H29](bug-H29-twins-put-history-below-three.md) | Twin batches put a whole history below three |
+| [H30](bug-H30-two-power-cuts-pass-for-rot.md) | Two power cuts pass for rot |
+| [H31](bug-H31-power-cut-passed-for-damage.md) | A power cut passed for damage to the index |
+| [H32](bug-H32-clock-put-right.md) | A clock that is put right makes every station overdue |
+| [H33](bug-H33-keep-own-says-all-is-lost.md) | A laptop with `--keep own` said that all was lost |
+| [H34](bug-H34-restart-forgets-a-liar.md) | A restart forgot that an archive had failed its audits, and one refused message held up all later ones |
+| [H35](bug-H35-three-dead-ends.md) | `recover join` from an old roster exited with 0, and left the laptop out |
+| [H37](bug-H37-heartbeats-behind-have-lists.md) | Heartbeats waited behind have-lists |
+| [H38](bug-H38-many-watched-files.md) | A gateway that watches 50,000 files passes its 32 MiB |
+| [H39](bug-H39-sweep-of-bad-files.md) | More files whose loss stopped a start |
+| [H40](bug-H40-forks-keep-archives-catching-up.md) | A removed gateway's forks kept restarted archives catching up |
+| [H41](bug-H41-declined-for-good.md) | What was declined of a removed gateway stayed on one archive |
+| [H42](bug-H42-pins-behind-at-a-start.md) | A laptop raised `pins_behind` before it had dialled anyone |

@@ -1,4 +1,4 @@
-# H34: a restart forgot that an archive had failed its audits
+# H34: a restart forgot that an archive had failed its audits, and one refused message held up all later ones
 
 **How it showed.** `audit_failed` ended at a restart of the archive that had raised it, and the liar counted again.
 
@@ -10,5 +10,8 @@ commands do not run long enough to lift one.
 **Test.** `an_archives_verdict_on_a_liar_outlasts_its_restart_and_ends_with_audits_that_pass` failed without the fix.
 
 **Cost.** One new file.
+
+**A refused message.** One that the target always refused held up all later ones. After a refusal that may be of that one message (a 4xx other than 429, or a command that fails), the next is now tried.
+The refused one is kept, and `notify_failed` stands, so it may arrive out of order. The test is `a_message_that_is_always_refused_holds_up_no_other`, in which without the fix the next message never comes.
 
 **Still open.** The other parts of H34, which the README lists.
