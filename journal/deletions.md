@@ -89,15 +89,17 @@ A recovery seal in the store is never overwritten, even if it has rotted.
 
 ## Files that the user names
 
-`get --out`, `get -r`, `recover read`, `export` and `admit --out` replace the file at the path that they are given, by a rename once the new one is whole. `get -r` appends to
+`get --output`, `get -r`, `recover read`, `export` and `admit --out` replace the file at the path that they are given, by a rename once the new one is whole. `get -r` appends to
 a copy that has grown, and cuts back only its own failed append. It deletes nothing, and names each copy that it replaces with other contents.
 
 ## Where there is no proof
 
+Only the first two were tried. The rest are from reading.
+
 - **`request` and `init` replace a machine's keys if `identity/profile.json` is missing.** They take that for a new folder, and other commands advise running them. A gateway's
-  backlog then belongs to a key that is gone, and a laptop loses the key that opens its envelopes.
+  backlog then belongs to a key that is gone, and a laptop loses the key that opens its envelopes. We saw `request` do it, on real folders.
 - **An archive's `data/` loses every reader seal if it is opened under a gateway's or a laptop's identity.** Only a producer's `data/` is marked with its owner. Under a gateway's identity its
-  segments count as spare copies too. The recovery seals and the rewraps stay.
+  segments count as spare copies too. The recovery seals and the rewraps stay. We saw `verify` and `ls` zero a seal in this way.
 - **Rot is believed after one read.** A disk that gives wrong bytes once, and no error, can cost an unsent object in the outbox, which `saved_lost` then counts, or this archive's copy of a key record.
 - **An erasure takes a rewrap on its signers' word,** since an archive cannot open one. If it is garbage, and no other laptop checks it in time, that data takes the recovery phrase.
 - **The bucket's copy is known only by its size** when the local one goes. The other archives' copies are what covers a bucket that keeps wrong bytes.
