@@ -112,6 +112,23 @@ fn no_laptop_reads_the_version_before_in_silence_when_one_has_lost_its_own_save(
 }
 
 #[test]
+fn a_request_keeps_the_keys_of_a_machine_that_has_lost_its_profile() -> Result<()> {
+    let mesh = mesh()?;
+    for (name, role, key) in
+        [("gateway-0", "gateway", "machine.key"), ("analyst-0", "analyst", "opening.key")]
+    {
+        let (node, identity) = (&mesh[name], mesh[name].dir().join("identity"));
+        node.stop();
+        let before = std::fs::read(identity.join(key))?;
+        std::fs::remove_file(identity.join("profile.json"))?;
+        let request = attempt(node, &["request", "--role", role, "--name", name])?;
+        assert!(request.status.success(), "{request:?}");
+        assert!(std::fs::read(identity.join(key))? == before, "{name} has a new {key}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_key_that_has_rotted_is_named_and_nothing_is_saved_under_it() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);

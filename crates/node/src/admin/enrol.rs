@@ -81,9 +81,7 @@ pub(super) fn first_request(folder: &Folder, name: &str) -> Result<Request> {
 fn make_request(folder: &Folder, mut profile: Profile) -> Result<Request> {
     let is_analyst = profile.role == Role::Analyst;
     let (key, opening_key) = match existing_profile(folder)? {
-        None => {
-            (MachineKey::generate(&mut OsEntropy), is_analyst.then(|| OpeningKey::generate(&mut OsEntropy)))
-        }
+        None => keys_without_profile(folder, is_analyst)?,
         Some(old) if old.role != profile.role || old.mesh.is_some() && old.name != profile.name => {
             return Err(has_identity(folder, old));
         }
@@ -99,6 +97,20 @@ fn make_request(folder: &Folder, mut profile: Profile) -> Result<Request> {
     }
     folder.save_profile(&profile)?;
     Ok(request)
+}
+
+/// Makes only those that are not there. The profile may have been lost, and what was saved under the keys needs them.
+fn keys_without_profile(folder: &Folder, is_analyst: bool) -> Result<(MachineKey, Option<OpeningKey>)> {
+    let has = |file| folder.read_identity(file).map(|bytes| bytes.is_some());
+    let key = if has(IdentityFile::MachineKey)? {
+        folder.machine_key()?
+    } else {
+        MachineKey::generate(&mut OsEntropy)
+    };
+    if is_analyst && has(IdentityFile::OpeningKey)? {
+        return Ok((key, Some(folder.opening_key()?)));
+    }
+    Ok((key, is_analyst.then(|| OpeningKey::generate(&mut OsEntropy))))
 }
 
 pub(super) fn sign_request(
