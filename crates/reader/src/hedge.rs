@@ -322,6 +322,8 @@ mod tests {
         assert_eq!(asked_at(&mut hedger, [SLOW, SLOW]).await, 1);
         assert_eq!(asked_at(&mut hedger, [100, FAST]).await, 2);
         assert_eq!(asked_at(&mut hedger, [SLOW, FAST]).await, 2);
+        // Now that the link has been seen to be fast, not even two that are slow pass for it.
+        assert_eq!(asked_at(&mut hedger, [SLOW, SLOW]).await, 3);
     }
 
     #[tokio::test(start_paused = true)]
