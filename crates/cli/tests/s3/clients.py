@@ -315,6 +315,22 @@ def an_upload_is_completed_though_its_client_has_given_up():
     assert [saved["id"] for saved in blindmesh("analyst-0", "ls")] == [version]
 
 
+def an_upload_is_either_aborted_or_saved():
+    gateway, key = client("gateway-0"), {"Bucket": BUCKET, "Key": "rows.csv"}
+    rows = "".join(f"{number},{random.random():.3f}\n" for number in range(200_000)).encode()
+    upload = key | {"UploadId": gateway.create_multipart_upload(**key)["UploadId"]}
+    parts = [{"PartNumber": 1, "ETag": gateway.upload_part(**upload, PartNumber=1, Body=rows)["ETag"]}]
+    with ThreadPoolExecutor() as pool:
+        completing = pool.submit(gateway.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts})
+        # This aims at the middle of the join. Whichever comes first, only one may succeed.
+        time.sleep(0.1)
+        aborting = pool.submit(gateway.abort_multipart_upload, **upload)
+    errors = [error.response["Error"]["Code"] for call in (completing, aborting) if (error := call.exception())]
+    assert errors == ["NoSuchUpload"], errors
+    settle()
+    assert len(blindmesh("analyst-0", "ls")) == (0 if completing.exception() else 1)
+
+
 ODD_KEYS = ["", " ", "-", ".", "..", "/", "//x", "./x", ".hidden", "../x", "a", "a b+c%20?#é", "a/", "a/ ", "a//b", "t\tn\n"]
 
 

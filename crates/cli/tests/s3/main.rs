@@ -75,6 +75,7 @@ tests! {
     no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
     a_list_of_versions_goes_on_after_a_file_that_has_grown: 1,
     an_upload_is_completed_though_its_client_has_given_up: 1,
+    an_upload_is_either_aborted_or_saved: 1,
     odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size: 0,
     no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder: 1,
     a_date_or_a_resumed_range_never_joins_two_versions: 1,

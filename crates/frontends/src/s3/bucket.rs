@@ -104,7 +104,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.uploads.abort(&request.input.upload_id, &request.input.key)?;
+        self.uploads.abort(&request.input.upload_id, &request.input.key).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 

@@ -74,10 +74,11 @@ impl Uploads {
         Ok(work(upload))
     }
 
-    pub fn abort(&self, id: &str, key: &str) -> S3Result<()> {
-        self.with(id, key, |_| ())?;
-        self.open.lock().remove(id);
-        Ok(())
+    /// Waits for a completion that is under way, which would otherwise save what the client was told had gone.
+    pub async fn abort(&self, id: &str, key: &str) -> S3Result<()> {
+        let turn = self.with(id, key, |upload| upload.turn.clone())?;
+        let _turn = turn.lock().await;
+        self.open.lock().remove(id).map(drop).ok_or(s3_error!(NoSuchUpload))
     }
 }
 
