@@ -16,3 +16,6 @@ up when only the liar had connected. It is now drawn up again at each step. All 
 
 `one_archive_that_drips_does_not_pass_for_a_slow_link` failed without the first change. `an_archive_that_connects_while_the_only_other_is_silent_is_asked` holds the second, and came with the call that it tests. The cost is that a slow link now and then carries one query twice:
 from three archives, 4 MB at 512 kbit/s takes 70 s and not 66, and 1 MB at 64 kbit/s takes 163 s and not 134. A liar can still cost about nine minutes for each query where no other archive can answer in its place, or where two more are silent.
+
+A later attack put one, and then two, of four archives on lines of 8 kB a second, in every combination. Each read of 3 MB ended within 1.5 s.
+The first test no longer failed if the link's known rate was ignored, so it has one more line, which does.

@@ -9,3 +9,5 @@
 **Test.** `a_catalog_that_the_disk_cannot_read_is_damaged`, which got another error without the fix.
 
 **Cost.** A read error that would have passed costs a rebuild.
+
+**Attacked.** The catalog's first sector and two sectors of the pins were made unreadable at once. `get` was right, and after `pin` the file was read with no link.

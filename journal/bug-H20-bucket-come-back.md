@@ -13,3 +13,5 @@
 **Attacked.** With its bucket down and the other archives stopped, a restarted archive said *behind*, and the read still failed with "no archive has a copy" after 50 s. The laptop dials an archive that cannot show a fresh roster again every few seconds.
 In each such moment it was offline, which ended the wait, and a read has only four long attempts. Now a query that nobody answers goes on while any archive has said *behind* in the last 10 s.
 `a_read_from_a_bucket_that_is_down_outlasts_any_number_of_short_breaks_in_its_connection` failed without that.
+
+Later, all three archives were killed and restarted three times during a read from slow buckets. The read ended with the right bytes.

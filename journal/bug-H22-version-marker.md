@@ -9,3 +9,5 @@
 **Test.** `a_list_of_versions_goes_on_after_a_file_that_has_grown`. Without the fix: "The markers name no version".
 
 **Cost.** None.
+
+**Attacked.** Between two pages the file grew, and was then renamed or replaced, or had the marker's part retracted. Each second page had all the rest.

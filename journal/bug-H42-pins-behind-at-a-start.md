@@ -9,3 +9,5 @@
 **Test.** `a_laptop_that_has_yet_to_reach_an_archive_does_not_say_that_it_could_not_fetch` saw the alert without the fix.
 
 **Cost.** A laptop that starts with no link can take until the keeper's next round, at most a minute, to raise the alert.
+
+**Attacked.** A laptop was started with `--keep all` while every archive was paused. The alert came after 60 s, and went when they resumed.

@@ -9,3 +9,5 @@
 **Test.** `unpinning_overwrites_the_file_that_it_deletes_and_a_start_finishes_that` found the bytes still there without the fix. `a_power_cut_undoes_neither_a_pin_nor_an_unpin` cuts the power.
 
 **Cost.** `unpin` takes as long as writing what it erases.
+
+**Attacked.** One pin of two was removed on a running laptop, and the power was cut. Its file did not open, and the other pin's did. Unpinning with no link also spared the other pin.

@@ -14,4 +14,6 @@
 was away. A backlog hides no station, so that listing now ignores it. The first test above has one more line for that, which was added after the refusal had been seen on a real node. A listing of the gateway's own files, or of the whole
 bucket, stays refused until the gateway returns, or is removed and written off, or the node has `--s3-despite unsent`.
 
+Later, six listings were tried beside a killed gateway's backlog. Only the three that give nothing but stations were answered, and they were right.
+
 **No bug.** `aws s3 sync --size-only` keeps a doubtful copy of the same size. It keeps an old copy of a sound file in just the same way, since it was told to look at nothing else, and no listing can know the copy's size.

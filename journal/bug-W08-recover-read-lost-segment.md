@@ -13,4 +13,6 @@
 **Attacked.** The newest segment was deleted, and the archive's folder opened once, by `verify`. The index then forgets the segment, and `recover read` gave the older version with exit 0. It now also looks for the batches that the index
 has noted as lost. `recover_read_says_that_the_newest_segment_is_gone_after_its_archive_has_opened_the_folder` failed without that.
 
+Later, the newest segment was cut short or deleted, and the archive run, killed and run again with no peer. Both gave exit 3.
+
 **No fix is possible** for a newest segment that is gone together with the index, or before the index knew of it. What is left is, byte for byte, the folder of an archive that was stopped just before that segment began.

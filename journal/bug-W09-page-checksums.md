@@ -13,3 +13,6 @@
 **Attacked.** A laptop of the release before, with pins, was stopped or killed, upgraded with no link, and read all that it had pinned. One hole was found by reading: if a node is killed after SQLite has copied its log into the database, and a bit of the log then flips,
 SQLite replays only the log's start, over newer pages. `replay.rs` now works out where SQLite will stop, and calls the database damaged if it has a page from beyond there. A log that a power cut has torn was never copied, and costs no rebuild.
 Without that, `a_flipped_bit_in_a_log_that_was_being_copied_does_not_mix_old_pages_with_new` opened the mixed catalog. The pins take the same check, which has no test of its own there. It costs one more read of the log after a kill.
+
+Later, a killed laptop had 123 single bits flipped in its two logs, and was read with no link. The catalog's changed no answer. The pins' cost the two versions that had come since the last `sync`: the read said that
+it gave the file as it was before, and the next `sync` fetched them again.

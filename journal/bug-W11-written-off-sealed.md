@@ -9,3 +9,5 @@
 **Test.** `a_version_that_was_listed_and_never_opened_is_warned_of_after_it_is_written_off`. Without the fix there was no warning.
 
 **Cost.** None.
+
+**Attacked.** After the `write-off`, the laptop was killed and its catalog deleted. `get` and `get -r` still warned, and S3 gave 409.

@@ -12,5 +12,7 @@ run's own disk had: an image that has the backlog sends it in batches of its own
 **Cost.** The warning says "at least 1 object", since the rest cannot be told from the image's. What the image saves below the dead card's last position is doubted too, until it is saved again beyond that.
 While a running clone has the later era, its original's backlog is called lost until it has arrived.
 
+**Attacked.** The image had 20 of the backlog's 50 files, and sent them. The loss was told after one more save, and still after 40 more.
+
 **Still open.** A gateway that is wiped or put back, and has saved nothing since, has signed nothing that shows it. Its backlog is "on the way" until its next save. `recover read` does not tell of the loss once the positions are filled.
 Seeds 500807 and 501960 of `testing/together` still fail, since in both the gateway saves nothing more. It would have to say that it has given the hole up, and sign that: an unsigned report is any archive's to invent. That was not built.

@@ -9,3 +9,5 @@
 **Test.** `a_pin_whose_link_drops_does_not_succeed` got exit 0 without the fix.
 
 **Cost.** With `--keep own`, a batch that no archive has makes `pin` exit 3, where it warned.
+
+**Attacked.** Every archive was killed in the middle of a running laptop's `pin`, and one came back empty. That `pin` and the next exited 3.

@@ -9,3 +9,5 @@
 **Test.** `a_power_cut_undoes_neither_a_pin_nor_an_unpin` could not read the file without the fix.
 
 **Cost.** A few fsyncs in each `pin`, and in each `sync` of a laptop that has pins.
+
+**Attacked.** A file arrived after the pin, and the power was cut after a `sync` and an `unpin` of another prefix. It could be read with no link.

@@ -9,3 +9,5 @@
 **Test.** `a_disk_budget_is_kept_and_spares_what_a_pin_needs` could not read the file without the fix.
 
 **Cost.** `data/files` gains `spared`. The lists of pinned stations can take a laptop over its budget. Moving them holds the engine's lock. Under `--keep all`, what is also pinned is on the disk twice.
+
+**Attacked.** The laptop also pinned a file of its own, and was killed after each of five saves of 8 MB under a budget of 20. Both pins were read with no link, even after the catalog was deleted.

@@ -9,3 +9,5 @@
 **Test.** `a_pin_keeps_what_came_while_its_stations_name_was_contested` counted one object of two without the fix.
 
 **Cost.** A pin walks again when a station under it is admitted or renamed.
+
+**Attacked.** The laptop ran throughout, and the other admin ran `keep`. After a `sync` and a kill, both files were read with no link.

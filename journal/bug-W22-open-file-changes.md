@@ -9,3 +9,5 @@
 **Test.** `test_an_open_file_stays_one_version_when_it_is_pickled` read the newer bytes without the fix, and `test_an_open_file_fails_once_a_retraction_in_it_is_undone` raised nothing.
 
 **Cost.** The Python package needs the program of the same version, which its wheel has.
+
+**Attacked.** A half-read file was pickled twice while it grew, and kept its version. After one of its parts was retracted, the pickled copy raised an error.

@@ -9,3 +9,5 @@
 **Test.** `test_duckdb_reads_a_new_version_that_has_the_time_of_the_old` got the old row without the fix.
 
 **Cost.** One entry in memory for each version that `modified()` has been asked about.
+
+**Attacked.** Six versions, whose times went back and forth among three seconds, were queried through a pattern. Each query gave the latest.

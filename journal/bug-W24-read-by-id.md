@@ -9,3 +9,5 @@
 **Test.** `a_read_by_id_of_what_is_pinned_warns_of_a_retraction_that_the_archives_know_of`. Without the fix there was no warning.
 
 **Cost.** A read by id waits for a roll call.
+
+**Attacked.** The laptop was paused during the retraction, on a link with 0.8 s to the round trip, and read at once on waking. It warned, and so did a read of a range by id.

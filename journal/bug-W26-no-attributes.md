@@ -9,3 +9,5 @@
 **Test.** `a_copy_on_a_disk_with_no_attributes_is_not_known_by_its_size_and_time_alone` left the wrong copy in place without the fix.
 
 **Cost.** 96 bytes for each such copy. Those that an earlier program wrote are fetched once more.
+
+**Attacked.** On a ramfs, the copy was overwritten in place with an older version, and given back its time. `get -r` replaced it.

@@ -10,4 +10,6 @@
 
 **Cost.** One more rule in FORMAT.md. No bytes change.
 
+**Attacked.** Three cards went on from one image with different rows. Each of the two warnings ended with its own retraction and no sooner, and `--undo` brought one back.
+
 **Still open.** Settling withdraws the other card's last part, though its rows are true. Conflicts of order in a watched file, as after a snapshot with memory, still take a retraction for each part. A record of its own for settling would do better, and was not built.
