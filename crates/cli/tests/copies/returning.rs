@@ -241,3 +241,50 @@ fn with_one_archive_left_an_admin_removes_the_dead_and_refills_new_ones() -> Res
     assert_eq!(mesh["analyst-0"].get("gateway-1/499")?, contents(499, OBJECT));
     Ok(())
 }
+
+/// Of six archives, only the three that are now dead have a file's latest version. The rest never heard of it.
+fn with_a_version_on_three_dead_archives() -> Result<Mesh> {
+    let mesh = Mesh::running(1, 6)?;
+    replicate(&mesh["gateway-1"], 0..1, 100)?;
+    mesh.converge()?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    let near = ["archive-0", "archive-1", "archive-2", "analyst-0", BUSY];
+    let far = ["archive-3", "archive-4", "archive-5", "gateway-1"];
+    mesh.separate(&near, &far);
+    replicate(&mesh["gateway-1"], 0..1, 200)?;
+    far.iter().for_each(|name| mesh[name].kill());
+    Ok(mesh)
+}
+
+#[test]
+fn one_of_three_dark_archives_is_not_removed_without_force() -> Result {
+    let mesh = with_a_version_on_three_dead_archives()?;
+    let refusal = mesh["analyst-0"].remove("archive-3", &["--sync-timeout=3s"]).unwrap_err();
+    assert!(refusal.to_string().contains("cannot be counted"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn reads_do_not_vouch_while_those_that_shared_with_a_removed_archive_are_dark() -> Result {
+    let mesh = with_a_version_on_three_dead_archives()?;
+    let analyst = &mesh["analyst-0"];
+    let is_vouched_for = || -> harness::Result<bool> {
+        let read = analyst.command(["get", "gateway-1/0"]).output().expect("the program runs");
+        let warning = String::from_utf8_lossy(&read.stderr);
+        Ok(read.status.success() && (warning.is_empty() || warning.contains("You still have all")))
+    };
+    for (removed, count) in [("archive-3", 1), ("archive-4", 2)] {
+        analyst.remove(removed, &["--force", "--sync-timeout=3s"])?;
+        for name in ["archive-0", "archive-1", "archive-2"] {
+            mesh[name].wait_for("the removal", |status| status.roster.removed == count)?;
+        }
+        assert!(!is_vouched_for()?, "after {removed}");
+    }
+    analyst.remove("archive-5", &["--force", "--sync-timeout=3s"])?;
+    wait_until("a sure read", is_vouched_for)?;
+    // All is settled now, so a dark archive costs no answer.
+    ["archive-0", "archive-1", "archive-2"].iter().try_for_each(|name| mesh[name].sync().map(drop))?;
+    mesh["archive-2"].kill();
+    assert!(is_vouched_for()?);
+    Ok(())
+}

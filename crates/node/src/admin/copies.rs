@@ -28,12 +28,16 @@ impl Admin {
             return Ok(archives);
         }
         let (mut unheard, heard) = self.hear_from(&archives, timeout).await;
+        // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
+        let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
+        let dark = if unheard.is_empty() { Vec::new() } else { self.hear_from(&staying, timeout).await.0 };
         if self.check_copies(&archives, timeout).await? == Counted::Yes {
             // A thief can admit any number that never answer, and they must not hold up its removal.
             let unaccounted = roster.unaccounted(self.id());
             let goes_with_its_admin =
                 |id| roster.admitted_by(id).is_some_and(|admin| leaving.contains(&admin));
             unheard.retain(|&id| !unaccounted.contains(&id) && !goes_with_its_admin(id));
+            gone += dark.iter().filter(|id| !unaccounted.contains(id)).count();
         } else {
             // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on.
             gone = roster.machines().filter(|it| it.role == Role::Archive).count() - roster.archives().len();

@@ -40,7 +40,7 @@ pub enum AdminError {
     )]
     TooFewCopies(u64),
     #[error(
-        "those archives cannot be reached, so their copies cannot be counted, and with any that were removed before they could have all three: reach them first, or add --force"
+        "those archives cannot be reached, so their copies cannot be counted, and with any that are dark or were removed before they could have all three: reach them first, or add --force"
     )]
     UncountedCopies,
     #[error("{} were removed, but not the rest: {why}", removed.join(", "))]
