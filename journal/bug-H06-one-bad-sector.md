@@ -24,3 +24,5 @@ written to a new file that is renamed over it, and a lost slot's file is saved a
 **Cost.** The index has a new kind of row, and `identity` may have files that were set aside.
 
 **Attacked.** The first and last block of every file in an archive's `data` were made unreadable at once, twice over, with a kill between. It started each time, signed for new data, and held everything again.
+
+**Attacked again.** The sector of the watcher's cursors went bad after `--watch-delete` had deleted a file. The next file of that name was saved, and the read warned of the earlier rows. When it went bad under a running gateway, which was then killed, the file read whole.

@@ -9,3 +9,6 @@
 **Test.** `an_alert_that_keeps_coming_back_is_told_once_and_so_is_its_end`, which fails without the fix. `an_alert_that_passes_in_a_moment_is_not_told` asserted this very bug, with gaps shorter than the wait. Its gaps are now longer than that.
 
 **Cost.** None.
+
+**Attacked.** On real processes, an alert that had been told ended and came back six times, each within the wait. No message came until it stayed away, and then one. A return that lasts
+less than the three seconds between looks can be missed.

@@ -9,3 +9,5 @@
 **Test.** `a_card_inside_the_folder_that_drops_out_is_an_alert_and_the_rest_is_still_saved`. Without the fix no alert comes.
 
 **Cost.** Two more `stat`s for each folder in each scan. A stick that is mounted there only for a visit raises the alert, which says how to end it.
+
+**Attacked.** A card two folders down went while the gateway was off, and its mount point too. The next start raised `watch_gone`, which ended when the card was back.

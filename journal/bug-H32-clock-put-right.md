@@ -11,3 +11,5 @@
 **Cost.** An archive that is suspended does not count that time as silence.
 
 **Still open.** A laptop does not do this, since its steady clock stops while it sleeps, and days of sleep look like a jump. It needs a clock that runs on, from each of three systems.
+
+**Attacked.** On an archive, jumps of 440 days on, 3,400 back and 2,960 on left the station sending. But one that is restarted before its clock is put right mends none of its last process's times, and calls the station overdue. The README lists that.

@@ -13,3 +13,5 @@ so the file is first renamed aside, and is put back if the lease has been broken
 
 **Attacked.** Thirty kills at random moments of a gateway that was deleting a slow log lost no row. A name of over 236 bytes could not be renamed aside, so its file stayed, with an alert for good. Such a file now goes
 into a folder instead (`a_file_with_the_longest_of_names_is_deleted...`). A logger that opens with `O_NONBLOCK` during the lease is told to try again.
+
+**Attacked again.** A file with a name of 255 bytes that a crash had left in that folder was put back, stayed while it was open, and read whole.

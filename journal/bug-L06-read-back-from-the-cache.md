@@ -9,3 +9,5 @@
 **Test.** `a_file_whose_part_the_card_has_stored_wrongly_is_saved_again_before_it_is_deleted` spoils the image under a mounted outbox. Without the fix the rows never arrive.
 
 **Cost.** After a deletion, the backlog is read from the card when it is sent.
+
+**Attacked.** A byte near the end of the outbox's log was flipped on the card, after a kill and a start, with no archive up. The file was deleted, the card mounted again, and every row arrived.

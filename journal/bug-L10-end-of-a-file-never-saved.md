@@ -11,3 +11,5 @@
 **Cost.** After a restart, a row that the logger has half written may be read before its end has come.
 
 That is no wrong answer: the logger's file had just those bytes, and the rest follows when the line ends. Nothing tells such a row from a file's true end.
+
+**Attacked.** Through five boots of two seconds, each ended by a kill, files with no line's end were added to or rewritten. A change was saved at the boot that first saw it or at the next, unless the logger had overwritten it by then.

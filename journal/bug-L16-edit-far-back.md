@@ -9,3 +9,5 @@
 **Test.** `an_edit_far_back_in_a_file_that_never_rests_is_saved`. Without the fix the read lacks the edit.
 
 **Cost.** Each long file that is growing is read once an hour, and once at each start. Until then a read still has the old row.
+
+**Attacked.** An edit in the middle of a file of 6 MB, made while the gateway was off, was saved as the file went on growing.

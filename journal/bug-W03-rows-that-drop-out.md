@@ -24,3 +24,5 @@ counts as one of rows, and a gateway that knows nothing of the last file leaves 
 **What cannot be told.** A file that is emptied in view, by a logger's own power cut, leaves the same bytes and times as one that the logger empties each midnight. One that is cut to its first few lines leaves the same as a
 new file with the same header. The logger's own replacement must read as the new file, and a warning would have S3 refuse such a logger for good. Files that were begun again before this change carry no sign of
 which it was. In each case `ls --versions` has the rows.
+
+**Attacked again.** The warning followed a cut file through two rotations, and the files after it had none. A file that was both cut and rotated while the gateway was off warned under its first name.

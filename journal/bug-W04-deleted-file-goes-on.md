@@ -22,3 +22,8 @@ one that is not of rows, are not joined, and are unvouched. The tests are `a_fil
 
 **Its cost.** A joined file warns even if the logger did append. S3 serves it, with the doubt only in a header, since nothing could end a refusal. A file of state stays on the card in the clear while its logger goes on
 rewriting it. A joined file's marks have 39 random bits, and listing it goes through its parts. One older mark in 17 million looks joined.
+
+**Attacked again.** With file times in 1970, in 2096, stepping back and stepping on, every row was read, with the join's warning. A step on only put off the deletion. Three files of one length and one time were not joined, and the read warned.
+With the first part of a joined file retracted, the range that the warning names moved with it.
+
+**Still open.** S3 serves a joined file with 200, where `get` warns. The README lists that.

@@ -9,3 +9,5 @@
 **Test.** `a_tar_stream_that_breaks_off_between_files_is_a_failure`, which without the fix sees exit 0. The test of a slow stream sent no end marker, and now sends one.
 
 **Cost.** A program that makes tar streams with no end marker now gets exit 1.
+
+**Attacked.** A stream with a file of zeros and a long name was cut at eleven places before its end marker. Each gave exit 1.

@@ -12,3 +12,5 @@ If it differs, the object is never ended, so it is not saved. A file that has on
 **Cost.** Each file is read twice, and hashed twice more.
 
 **Attacked.** A store through a memory map to a page that is already dirty changes no time, and its splice was saved. Every file is now read twice, whatever its times say, and the same test has that case.
+
+**Attacked again.** A file that was cut short as it was read was refused. One that another was renamed over was saved whole, as it had been.

@@ -15,3 +15,5 @@
 **What cannot be told.** For another disk there is no cure, because two histories leave the same evidence. In both, an image is taken, the card goes on to save other bytes under the name, and then
 the image is put back beside a copy of the file as it was. In one the logger had renamed the file away and back, so it is the last write. In the other the copy is from a backup, so it is not. The cursors, the file's bytes and time, and
 all that was published are [the same in both](histories.md#a-rename-that-no-scan-saw).
+
+**Attacked again.** After a multipart upload and a kill, the file that came back was the latest.
