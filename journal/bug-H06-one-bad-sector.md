@@ -37,3 +37,5 @@ because it cannot bring the two copies level. A log of the outbox that cannot be
 **Test.** `a_bad_sector_in_the_cursor_stops_nothing_even_on_a_full_disk`, for either page, while running and at a start. It fails without the fix. `a_gateway_whose_card_is_full_starts_and_sends_its_backlog`. `a_log_that_cannot_be_opened_stops_no_start_and_is_kept`.
 
 **Cost.** A start that finds such a page first waits five seconds, in case the error passes.
+
+**Attacked again.** The sector of the watcher's cursors went bad after `--watch-delete` had deleted a file. The next file of that name was saved, and the read warned of the earlier rows. When it went bad under a running gateway, which was then killed, the file read whole.

@@ -15,3 +15,5 @@ commands do not run long enough to lift one.
 The refused one is kept, and `notify_failed` stands, so it may arrive out of order. The test is `a_message_that_is_always_refused_holds_up_no_other`, in which without the fix the next message never comes.
 
 **Still open.** The other parts of H34, which the README lists.
+
+**Attacked.** A command that fails because its link is down looks like one that refuses a message. When it recovered in the middle of a round, an alert's return overtook its end, so the last word was "No longer so". The README lists that as H44.
