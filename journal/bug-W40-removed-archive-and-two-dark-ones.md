@@ -17,6 +17,10 @@ Removing the last of the dead ends it.
 until the dark are back or removed. That is so even if the removed ones had handed everything on, since the record does not say. With one dark, it lasts for a heartbeat's round trip and a fetch.
 No format or message changes.
 
-**Still open.** These follow from the code, and were not played. An archive keeps this doubt in memory, so it is lost if the archive restarts and then hears all but one: that matters when
-one holder is dark and both others were removed, or one removed and one wiped, and so many archives restart that fewer than three count as dark. A laptop that reaches no archive
-still removes two without `--force`; reads are guarded then as after `--force`.
+**Attacked.** On real processes, two of the three holders were removed with `--force`, and one archive in reach restarted. It heard all but the dark holder, took itself for whole, and reads
+vouched for the older version. An archive that doubts two removals now tells no other that it is whole, so one that restarts must hear them all, and its `sync` fails until then. The test is
+`a_restart_does_not_end_the_doubt_of_what_two_removed_archives_shared_with_a_dark_one`, which failed without that. A removal on an offline laptop, and a read straight after, misled nobody.
+
+**Still open.** If one holder is removed, the second comes back with an empty disk and the third stays dark, the emptied one becomes whole, and the others drop their doubt. `testing/known` shows it.
+The heartbeat would have to tell "whole" from "whole, but doubting a removal"; there was no time to try that. A laptop that reaches no archive still removes two without `--force`; reads are
+guarded then as after `--force`.

@@ -288,3 +288,24 @@ fn reads_do_not_vouch_while_those_that_shared_with_a_removed_archive_are_dark() 
     assert!(is_vouched_for()?);
     Ok(())
 }
+
+#[test]
+fn a_restart_does_not_end_the_doubt_of_what_two_removed_archives_shared_with_a_dark_one() -> Result {
+    let mesh = with_a_version_on_three_dead_archives()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.remove("archive-3", &["--force", "--sync-timeout=3s"])?;
+    analyst.remove("archive-4", &["--force", "--sync-timeout=3s"])?;
+    for name in ["archive-0", "archive-1", "archive-2"] {
+        mesh[name].wait_for("the removals", |status| status.roster.removed == 2)?;
+    }
+    for name in ["archive-0", "archive-1"] {
+        mesh[name].kill();
+        mesh[name].start()?;
+        let sync = mesh[name].command(["sync", "--timeout=5s"]).output().expect("the program runs");
+        assert!(!sync.status.success(), "{name} takes itself for whole");
+    }
+    let read = analyst.command(["get", "gateway-1/0"]).output().expect("the program runs");
+    let warning = String::from_utf8_lossy(&read.stderr);
+    assert!(!warning.is_empty() && !warning.contains("You still have all"), "{read:?}");
+    Ok(())
+}
