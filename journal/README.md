@@ -261,3 +261,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H40](bug-H40-forks-keep-archives-catching-up.md) | A removed gateway's forks kept restarted archives catching up |
 | [H41](bug-H41-declined-for-good.md) | What was declined of a removed gateway stayed on one archive |
 | [H42](bug-H42-pins-behind-at-a-start.md) | A laptop raised `pins_behind` before it had dialled anyone |
+| [H45](bug-H45-short-spells-keep-the-first-page-in.md) | Short spells of link and one hanging address kept a gateway's first page in |

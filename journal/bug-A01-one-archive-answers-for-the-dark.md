@@ -14,3 +14,6 @@ footing and a roster that we know. An archive that brings anything else is the l
 upgraded, one that is asked through another counts as dark.
 
 **Attacked.** By reading only: a replay, a reply about other producers, and a signed heartbeat passed off as a reply are all refused.
+
+**Attacked again.** On real processes, the liar fetched a live archive's true reply and passed it off as each dark one's. The reads warned, and the
+missing file gave exit 3.

@@ -19,3 +19,6 @@ gateway that never drained.
 
 **What is left.** A hostile archive can still do it with an admin's laptop that has not been removed yet. That laptop can have the seal erased
 anyway, and L17 shows why nothing can stop it.
+
+**Attacked again.** The garbage rewrap was signed by an analyst that was still a member, for the new generation. The object was read with the hostile
+archive off.

@@ -23,3 +23,6 @@ has one more trailing field.
 The batch has one copy until then, so a read that does without that archive misses it, as it would any write that is not replicated.
 Before the gateway has been heard again, no machine in reach of a laptop that was shut knows of the write. It takes the phrase because a
 gateway that kept the seals would open its past to a thief.
+
+**Attacked again.** One of three archives named a made-up run as one that it cannot open. Reads gave the right bytes at once, and called that archive
+dark.

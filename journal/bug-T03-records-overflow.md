@@ -9,3 +9,6 @@
 **Test.** `a_gateway_that_lacks_more_records_than_a_connection_can_queue_gets_them`. With `queue-all-records` planted, the search for sieges finds a page that opens to the thief.
 
 **Cost.** Other messages can overtake a group of more than 256 KiB.
+
+**Attacked.** The links to the honest archives were slowed to 500 kB/s, and cut every two seconds. The gateway stopped, raised `removal_awaited`, and leaked nothing. Left running with a sync each second,
+it caught up. With 25 syncs of two seconds and the usual interval it had not caught up two minutes later, and was still stopped.

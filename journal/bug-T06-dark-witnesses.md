@@ -10,3 +10,5 @@
 With `uncapped-waits` planted, the search for sieges finds a page that opens to the thief after 25 syncs.
 
 **Cost.** An address that is gone for good costs a few SYNs a day, where it cost twelve dials in two years.
+
+**Attacked.** With each sync a process of its own, and the archive away for 70 of them, the gateway heard at the first sync after its return.

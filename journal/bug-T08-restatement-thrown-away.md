@@ -10,3 +10,5 @@ gateway's disk too. A gateway that is stopped lets a call go on for as long as b
 **Test.** `a_restatement_arrives_in_short_runs_from_archives_that_are_said_to_be_out` and `a_record_arrives_that_takes_the_radio_longer_than_a_call`. With `push-restatements` planted, the search finds a response that never arrives.
 
 **Cost.** Three new messages, a byte in each `Hello`, and a round trip for each 128 KiB that is pulled. A gateway rewrites `restated-past` at each frame. One that is stopped gives a silent archive a minute.
+
+**Attacked.** With the radio at 200 kB/s and cut every six seconds, the restatement arrived, for 5.0 MB received.

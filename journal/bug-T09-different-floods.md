@@ -9,3 +9,6 @@
 **Test.** `a_full_roster_takes_a_restatement_that_had_seen_a_larger_flood`.
 
 **Cost.** None beyond T08's. Different floods still take several restatements, since each makes room for 16 MiB.
+
+**Attacked.** With four archives, two of which were killed half a second after each restatement, all agreed after the second, and the absent gateway
+caught up.

@@ -14,3 +14,5 @@ forked up to a bound, a node fetches only its trusted runs, from their tips back
 version's.
 
 Nodes still count different numbers of its suspect objects. That is the bound on forks at work, and no read by name depends on them.
+
+**Attacked.** Every archive was killed right after the removal. The digests still met, and a new archive and a new laptop had every trusted batch.

@@ -13,3 +13,6 @@ names an id that is derived from the producer and the object, and hides only tha
 
 **Cost.** `retract` reads a byte of the object. Offline it names the derived id, which earlier versions do not heed, and which a plan lists
 without a name. FORMAT.md and the Python reader have the rule.
+
+**Attacked.** The thief published the ciphertext, and its file was retracted, before the honest gateway had sent it. The honest name read as its
+latest version.

@@ -15,3 +15,5 @@ ahead.
 **Cost.** The flag needs two archives in reach, unless it trusts nothing. It also stops for honest data that arrived late, whose stamp was
 thinned out or lost in a crash, or that an earlier version took. One new query, and a file of up to 3 kB a producer on each archive, written
 every five minutes while data arrives.
+
+**Attacked.** The archives were killed and their indexes deleted, before and after the forgery. The command stopped, and removed nothing.
