@@ -9,3 +9,5 @@
 **Test.** `a_couriers_receipts_release_no_row_that_is_still_held` lands three objects without the fix, and one with it. `held_objects_that_the_cursor_has_passed_cannot_be_replaced`. The planted bug `release-held-rows` takes both cures out.
 
 **Cost.** Such rows are sent again once they are gathered.
+
+**Attacked.** The receipts were also imported with no node running, once before any new row and once after a kill. Every later save arrived.

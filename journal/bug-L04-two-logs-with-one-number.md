@@ -9,3 +9,5 @@
 **Test.** `a_log_whose_first_write_was_torn_shares_its_number_with_no_other` finds three logs without the fix. `two_logs_that_an_earlier_version_gave_one_number_lose_nothing`. The planted bug is `keep-twin-logs`.
 
 **Cost.** None.
+
+**Attacked.** The first write was also torn after 60, 5,000 and 9,000 bytes, on four gateways each. Every later save arrived.

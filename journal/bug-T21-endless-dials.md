@@ -15,3 +15,6 @@ bring back a log that looks rotten. `a_log_that_is_deleted_or_replaced_leaves_no
 
 **Still open.** Made-up archives that do answer each keep a connection until they are removed. Nothing bounds an admin's generations or machines but the roster's room.
 A power cut between deleting a log and overwriting it leaves its seals in the free blocks, and a card's own controller may keep any old block.
+
+**Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
+All 274 files read back, with no alert. Power cuts were not tried.

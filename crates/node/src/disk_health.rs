@@ -176,8 +176,8 @@ impl File for AlertingFile {
         self.file.read_if_cached(offset, len)
     }
 
-    fn forget_cached(&self, bytes: std::ops::Range<u64>) {
-        self.file.forget_cached(bytes);
+    fn forget_cached(&self) {
+        self.file.forget_cached();
     }
 
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {

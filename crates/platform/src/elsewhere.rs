@@ -19,11 +19,6 @@ pub fn drop_cache(_: &File) -> io::Result<()> {
     Ok(())
 }
 
-/// Nor for this.
-pub fn drop_cache_of(_: &File, _: std::ops::Range<u64>) -> io::Result<()> {
-    Ok(())
-}
-
 /// Nothing here says whether a file is in use, so there is never one.
 pub struct Lease(File);
 

@@ -27,13 +27,6 @@ pub fn drop_cache(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
-/// The same, for the pages that have these bytes.
-pub fn drop_cache_of(file: &File, bytes: std::ops::Range<u64>) -> io::Result<()> {
-    const PAGE_BYTES: u64 = 4096;
-    let (start, end) = (bytes.start - bytes.start % PAGE_BYTES, bytes.end.next_multiple_of(PAGE_BYTES));
-    Ok(rustix::fs::fadvise(file, start, std::num::NonZeroU64::new(end - start), Advice::DontNeed)?)
-}
-
 /// The kernel's word that nothing else has a file open or mapped, under any name and as any user.
 ///
 /// Whatever opens the file meanwhile waits until this is dropped.

@@ -41,6 +41,33 @@ fn rot_in_what_was_confirmed_just_before_a_kill_is_not_taken_for_a_torn_write() 
     Ok(())
 }
 
+/// The kernel may cache the capsule in one piece with the pages after it, and then keeps it unless all are dropped.
+#[test]
+fn no_save_rests_on_a_capsule_that_only_the_page_cache_still_has() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    let outbox = gateway.data_dir().join("outbox");
+    gateway.wipe()?;
+    let Some(_card) = own_disk(&outbox, 32 << 20) else { return Ok(()) };
+    gateway.set_flags(OFFLINE);
+    gateway.start()?;
+    gateway.put("earlier", &noise_bytes(0, 20_000))?;
+
+    let image = outbox.with_extension("ext4");
+    let (card, writer) = (fs::read(&image)?, fs::File::options().write(true).open(&image)?);
+    for page in fs::read(outbox_log(gateway))?.chunks(4096).take(4) {
+        writer.write_all_at(&[0; 4096], memchr::memmem::find(&card, page).expect("it was synced") as u64)?;
+    }
+    let later = gateway.put("later", b"1.42")?;
+    gateway.kill();
+    blindmesh_platform::files::drop_cache(&fs::File::open(outbox_log(gateway))?)?;
+
+    gateway.set_flags([""; 0]);
+    assert_eq!(exit_code(gateway, &["sync"])?, 1, "the earlier save was not lost");
+    assert!(listed(&mesh["archive-0"])?.contains(&later.id));
+    Ok(())
+}
+
 #[test]
 fn rot_in_the_last_save_before_a_power_cut_is_not_taken_for_a_torn_write() -> Result<()> {
     let mesh = mesh()?;

@@ -66,8 +66,9 @@ pub trait File: Send + Sync {
     fn read_if_cached(&self, _offset: u64, _len: usize) -> Option<Bytes> {
         None
     }
-    /// Has the next read of these bytes come from the medium, if it can.
-    fn forget_cached(&self, _bytes: std::ops::Range<u64>) {}
+    /// Has the next read come from the medium, if it can. It takes no range: Linux caches several pages as one
+    /// piece, and keeps a piece that a range covers only in part.
+    fn forget_cached(&self) {}
     /// Writes all the parts, one after another. After an error, any prefix may have been written.
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
     /// Gives an empty file this length, and the blocks for it, without writing them. Not every disk can.
