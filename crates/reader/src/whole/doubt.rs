@@ -385,7 +385,8 @@ impl Display for Absent {
         f.write_str(match why {
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
             Absence::Lost | Absence::Reported => {
-                "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
+                "lost, unless its disk reads them again: it damaged them, or failed to read them, before they were \
+                 sent. What it can read later will still come. Any of its older files may be short, or an old \
                  version. To accept that and read them, run `blindmesh write-off` on your laptop."
             }
             Absence::Rumoured => {
