@@ -9,3 +9,5 @@
 **Test.** `rows_that_it_saved_twice_after_a_crash_are_no_conflict_once_it_is_upgraded`, which runs the first release. Without the fix the read warns.
 
 **Cost.** Each read or listing of such a file fetches those parts again.
+
+**Attacked.** The warning came back once the logger rotated the file, since the parts were looked for under its new name. Each is now looked for under its own. The same test has that case, and fails without this.

@@ -60,7 +60,9 @@ impl Layout {
         // Only the parts of a file that grew have digests.
         self.stat.file?;
         if conflict.cause == Cause::Branch {
-            if let Some((offset, part)) = lone_unmarked(&self.stat.name, conflict.version, evidence).await {
+            if let Some((offset, part)) =
+                lone_unmarked(&conflict.other_name, conflict.version, evidence).await
+            {
                 // The first release saved rows again after a crash, and gave them no digest.
                 let size = part.stat.size;
                 let ours = evidence.hash_of(self.clone(), offset..offset.saturating_add(size)).await?;

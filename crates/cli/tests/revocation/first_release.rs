@@ -164,7 +164,19 @@ fn rows_that_it_saved_twice_after_a_crash_are_no_conflict_once_it_is_upgraded() 
     gateway.set_env("PROGRAM", env!("CARGO_BIN_EXE_blindmesh"));
     log("4\n")?;
 
-    let read = analyst.command(["get", "gateway-0/level.csv"]).output()?;
-    assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"1\n2\n3\n4\n"[..], ""));
+    let expect_plain = |name: &str| {
+        let read = analyst.command(["get", name]).output()?;
+        assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"1\n2\n3\n4\n"[..], ""));
+        Result::<()>::Ok(())
+    };
+    expect_plain("gateway-0/level.csv")?;
+
+    fs::rename(logger.path().join("level.csv"), logger.path().join("old.csv"))?;
+    gateway.start()?;
+    wait_until("the new name", || {
+        gateway.sync()?;
+        Ok(analyst.get("gateway-0/old.csv").is_ok())
+    })?;
+    expect_plain("gateway-0/old.csv")?;
     Ok(())
 }
