@@ -13,3 +13,7 @@ a later start. A scan counts it as a damaged stretch. A scrub that meets any oth
 exit code. `a_scrub_goes_on_past_a_file_whose_error_lasts` met the same error again.
 
 **Cost.** None.
+
+**Attacked.** An archive mended bad inodes of a key log, a segment and a large file. But `recover read` then missed the large file, which it
+looked for under its bad name. The scan now gives the path that it opened.
+`a_rescue_finds_a_large_file_that_was_mended_beside_its_bad_inode` got exit 3 before.

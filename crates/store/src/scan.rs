@@ -212,5 +212,7 @@ fn found(disk: &dyn Disk, log: &Log, Entry { place, batch, contents, .. }: Entry
         Err(Error::Missing | Error::Damaged) => FoundBodies::Absent,
         bodies => bodies?,
     };
+    // A large file need not have its own name, if that has a bad inode.
+    let path = if let FoundBodies::Large(file) = &bodies { file.path().to_owned() } else { path };
     Ok(Found { batch, bodies, path, offset })
 }

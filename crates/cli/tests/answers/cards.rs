@@ -162,6 +162,50 @@ fn verify_counts_what_a_shortened_segment_has_lost_until_that_is_fetched_again()
 }
 
 #[test]
+fn verify_counts_a_batch_whose_bodies_alone_were_cut_off() -> Result<()> {
+    let fleet = mesh()?;
+    let archive = &fleet["archive-0"];
+    fleet["gateway-0"].put_replicated("level.csv", &noise_bytes(0, 3000))?;
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    let segment = files_under(&archive.data_dir().join("segments")).remove(0);
+    fs::File::options().write(true).open(&segment)?.set_len(segment.metadata()?.len() - 1)?;
+    assert!(archive.status()?.has_alert("damaged"));
+    assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY);
+
+    fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    archive.wait_for("its repair", |status| status.objects.held == 1 && !status.has_alert("damaged"))?;
+    assert_eq!(exit_code(archive, &["verify"])?, 0);
+    Ok(())
+}
+
+/// Runs `recover read` on an archive's folder, into the fleet's `rescued`, and gives its exit code.
+fn rescue(fleet: &Fleet, archive: &Node) -> Result<Option<i32>> {
+    let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
+    rescue.arg(archive.dir()).arg("-o").arg(fleet.root().join("rescued"));
+    let mut rescue = rescue.stdin(Stdio::piped()).spawn()?;
+    rescue.stdin.take().expect("it is piped").write_all(fleet.recovery_phrase().as_bytes())?;
+    Ok(rescue.wait()?.code())
+}
+
+#[test]
+fn a_rescue_finds_a_large_file_that_was_mended_beside_its_bad_inode() -> Result<()> {
+    let fleet = mesh()?;
+    let (archive, photo) = (&fleet["archive-0"], noise_bytes(0, 2 * MIB));
+    let id = fleet["gateway-0"].put_replicated("photo", &photo)?.id;
+    archive.stop();
+    let file = files_under(&archive.data_dir().join("large")).remove(0);
+    let Some(card) = move_to_card(archive, 128 * MIB, 4096)? else { return Ok(()) };
+    card.spoil_inode(&file).expect("the disk is mounted");
+    archive.start()?;
+    wait_until("its repair", || Ok(exit_code(archive, &["verify"])? == 0 && archive.get_raw(id).is_ok()))?;
+    archive.stop();
+
+    assert_eq!(rescue(&fleet, archive)?, Some(0));
+    assert!(fs::read(fleet.root().join("rescued/gateway-0/photo"))? == photo);
+    Ok(())
+}
+
+#[test]
 fn a_bad_inode_costs_its_own_file_and_stops_neither_a_node_nor_a_rescue() -> Result<()> {
     let fleet = mesh()?;
     let (gateway, archive) = (&fleet["gateway-0"], &fleet["archive-0"]);
@@ -178,12 +222,8 @@ fn a_bad_inode_costs_its_own_file_and_stops_neither_a_node_nor_a_rescue() -> Res
         cards.push(card);
     }
 
-    let rescued = fleet.root().join("rescued");
-    let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
-    let mut rescue = rescue.arg(archive.dir()).arg("-o").arg(&rescued).stdin(Stdio::piped()).spawn()?;
-    rescue.stdin.take().expect("it is piped").write_all(fleet.recovery_phrase().as_bytes())?;
-    assert_eq!(rescue.wait()?.code(), Some(UNHEALTHY));
-    assert_eq!(fs::read(rescued.join("gateway-0/new.csv"))?, b"1.57");
+    assert_eq!(rescue(&fleet, archive)?, Some(UNHEALTHY));
+    assert_eq!(fs::read(fleet.root().join("rescued/gateway-0/new.csv"))?, b"1.57");
 
     archive.start()?;
     gateway.put_replicated("later.csv", b"1.61")?;

@@ -24,7 +24,9 @@ impl Store {
         if !was_dropped {
             tracing::warn!(%segment, "a file of stored objects is missing or cut short; an archive fetches them again from the others");
             for row in self.rows_in(segment)? {
-                self.ledger.index.set(Tag::Lost.key_of(&row.batch), &row.batch);
+                if row.is_on(self.owed_shelf()) || row.filed.bodies.is_damaged() {
+                    self.ledger.index.set(Tag::Lost.key_of(&row.batch), &row.batch);
+                }
             }
         }
         self.forget_segment(segment)
@@ -46,9 +48,14 @@ impl Store {
         Ok(lost)
     }
 
+    /// An archive has signed for the bodies too, and a cut can take those and leave their batch listed.
+    fn owed_shelf(&self) -> Shelf {
+        if self.options.keep_reader_seals { Shelf::Held } else { Shelf::Listed }
+    }
+
     /// Twins in other batches will do.
     fn is_back(&self, batch: &BatchRef) -> bool {
-        let runs = self.runs(Shelf::Listed, batch.producer);
+        let runs = self.runs(self.owed_shelf(), batch.producer);
         let reach = |to: u64, run: &Run| if run.start <= to { to.max(run.end) } else { to };
         runs.iter().fold(batch.first, reach) >= batch.end()
     }
