@@ -16,3 +16,5 @@ sampled, but is asked for, and fails if it is not served.
 unanswered. While the gateway wrote every ten seconds, no one position stayed unserved for long, and no sample could be drawn. On real
 processes it counted as a copy through 81 audits. Now such a run takes part in the draw, and the archive is asked to show its tip. Test:
 `a_claim_that_stays_ahead_of_what_we_have_is_audited_by_its_tip`, which fails without that. The same liar is now discounted within ten seconds.
+
+**Attacked again.** A liar that claimed the true positions, under a new made-up tip at each ping, failed its audits on both honest archives.

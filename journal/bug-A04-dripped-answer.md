@@ -13,3 +13,8 @@ If that one proposes the object that is already coming at 4 kB/s, it is declined
 **Cost.** An object that comes slower than 4 kB/s may be fetched twice.
 
 A laptop that keeps everything is not asked before it is sent an object, so there every byte earns time, and not only the first MiB. No repair rests on a laptop.
+
+**Attacked.** One liar that dripped, and hung up after 25 s to begin again, did not stop a repair. Two that drip do.
+
+**Still open.** A second hostile archive takes the one request that goes on beside the overdue one, and nothing more of that gateway is
+fetched. To lift the bound would split an honest thin line among all the archives, and no fix was tried.

@@ -12,3 +12,6 @@ At 256 KiB the gateway hangs up, counts `too_much`, and puts that archive at the
 **Cost.** None.
 
 **Still open.** An archive can ask a gateway for its spare copies again and again, as if to mend itself. It can also spend the tab again on each connection, and that for records is larger than a small budget.
+
+**Attacked.** An honest gateway with eight archives sent 20,000 small files and one of 20 MiB, heard of 150 new members, was wiped, and then
+met eight wiped archives. After the wipes, neither its status nor its log showed a hang-up for too much talk.

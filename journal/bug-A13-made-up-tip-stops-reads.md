@@ -11,3 +11,6 @@ those whose batch it had.
 **Test.** `a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read` got exit 3 without the fix.
 
 **Cost.** None.
+
+**Attacked.** A liar claimed the true positions under a new made-up tip at each ping. After the other archives had audited it, a laptop with
+no node read the latest version, and named it as dark.

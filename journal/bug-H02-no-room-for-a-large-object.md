@@ -30,3 +30,6 @@ and was cleared away to make room for it. A size is now forgotten once a spool o
   and then judges. `an_archive_with_no_room_for_one_object_says_so_takes_the_rest_and_takes_that_one_later` now also waits for `no_data`, and did so in vain.
 
 The two new tests waited in vain for their readings. Each try of an object that fits nowhere costs a handshake. `status` has one more field.
+
+**Attacked again.** With no archive, and then with one, having room for a large object, readings went past it. The gateway was then killed
+four times, put back from an image, or served by a courier. Each time all was read back, and the archives agreed, once they had room.

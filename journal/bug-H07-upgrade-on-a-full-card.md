@@ -12,3 +12,6 @@ more. The store then drops spare copies (L09) before the outbox is opened.
 **Cost.** The index is rebuilt.
 
 A machine with no `data` at all, on a disk with no block for a folder, does not start, and says that the disk is full. That is no bug: it has nothing to send, and could save nothing.
+
+**Attacked.** A gateway of 313f794 was killed with a backlog and a watched file, its card was filled to the last block, and it was killed
+again after its first start with no link. All arrived, with the rows that were written meanwhile.

@@ -11,3 +11,8 @@ the roster, which is enough for the settings and the first stub.
 **Test.** `a_bucket_cures_a_disk_that_is_full_to_its_last_block`: the archive did not start.
 
 **Cost.** Such an archive has no reserve until it next saves its roster.
+
+**Attacked.** An archive that was killed in its first uploads from a full disk moved every file after its next start.
+
+**Still open.** If another program takes the room that was given up, before any file has moved, no stub can be written and nothing moves.
+Somebody has to free a little room.

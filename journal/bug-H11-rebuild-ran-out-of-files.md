@@ -10,3 +10,5 @@ store was open.
 **Test.** `a_rebuild_after_many_starts_keeps_few_files_open` had more than 128 open at once.
 
 **Cost.** None.
+
+**Attacked.** After 170 starts and with a damaged index, a gateway whose hard limit was 256 files rebuilt it, and sent its backlog.

@@ -12,3 +12,5 @@ Archives and laptops show them with `archive_` in front. Each archive speaks onl
 **Cost.** On the wire, `Room` has a second field. An alert in `status` may have `archives`.
 
 Two archives that both only dial out have no connection, and do not hear of each other's faults. Every archive that listens does.
+
+**Attacked.** The alert came back after a kill of either archive, and ended when the full one started with room.

@@ -16,3 +16,8 @@ not replayed.
 
 **Limits.** A heartbeat has to come behind the list that it vouches for. If one round of changes takes over 10 s on the line, archives still
 pass for dark.
+
+**Attacked.** Twenty gateways wrote as fast as they could, and a laptop followed through a proxy at 12 kB a second.
+
+**Still open.** That laptop raised `holders_dark` after about 25 s, with all four archives healthy. Its read was right. What the heartbeats
+waited behind was not found out.

@@ -25,3 +25,6 @@ passphrase. An `index.db` with a bad inode is made again in memory at each start
 tried. The Python reader does not look in `uncommitted`.
 No new file can take a name with a bad inode, so one for the catalog
 or the pins stops reads, and one for `watch/cursors` stops the watcher, each with its alert, until `fsck` has been run.
+
+**Attacked again.** With a bad inode for `outbox/cursor` and a backlog, a gateway was killed, and later had `e2fsck` remove that name.
+Nothing was lost, and no read warned.

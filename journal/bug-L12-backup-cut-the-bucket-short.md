@@ -13,3 +13,6 @@ is compared with its start, and then only the stub is written, with the longer l
 `an_older_copy_of_the_disk_never_cuts_the_buckets_segment_short` lost the second batch.
 
 **Cost.** One more request for each file that moves.
+
+**Attacked.** The older backup was itself run, with the same bucket, and caught up. No object in the bucket lost a byte, and `recover read`
+gave every file from either folder.

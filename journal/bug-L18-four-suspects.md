@@ -19,3 +19,6 @@ The machine's folder is now synced before `data/` gets its first mark. The cure,
 `get_keeps_the_old_file_if_the_disk_cannot_keep_the_new`, `get` succeeded though every fsync was made to fail.
 
 **Cost.** One fsync for each file that `get` writes.
+
+**Attacked.** The first block of an archive's key log could not be read while its index was rebuilt and `verify` ran, and the archive was
+then killed. Once the block read again, that archive alone gave every file.

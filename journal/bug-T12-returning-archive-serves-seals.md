@@ -16,3 +16,6 @@ roster and nothing less, was undone: the four tests of `copies/signers.rs` faile
 **Still open.** An archive that can reach no other still serves the laptop, which is what the script in `testing/known` shows. It has the
 same evidence whether the others are dead or have removed that laptop. To refuse in one case is to refuse in the other, and then the last
 of three could not be read until an admin had removed the dead. Nor would that stop a thief who cuts off an archive that is running.
+
+**Attacked.** The archive came back behind a slow link while the others were paused for 8 s. The removed laptop, which reached only that
+one, read nothing.

@@ -33,3 +33,6 @@ Both tests failed before. `an_archive_that_finds_rot_does_not_vouch_until_it_has
 **Limits.** Rot that has not been found, and a snapshot of a running archive's memory, leave no evidence on that archive, so no fix is
 possible there. A reader that hears the others still gets the right answer. An archive does not wait for the batches of a producer that is
 beyond its cap, or of a member that is beyond its bound on forks: it declines those, and would wait for ever.
+
+**Attacked again.** Two restored archives were stopped, killed and started again while the third was paused. Each read of the older version
+had its warning, and the newer came once the third went on.

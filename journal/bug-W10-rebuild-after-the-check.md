@@ -11,3 +11,6 @@ if batches stay sealed.
 **Test.** `a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence` got no names and exit 0 from the earlier program.
 
 **Cost.** The one read that meets such a rebuild exits 3 if any station's batches stay sealed, even with `--stale` unless it is offline.
+
+**Attacked.** With a running node, a rotten row for the name that was asked for, and a slow link, `get` gave the newer version, and `ls` all
+names and both versions.

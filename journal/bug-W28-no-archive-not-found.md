@@ -10,3 +10,6 @@ with exit 0.
 **Test.** `a_laptop_that_knows_of_no_archive_does_not_say_not_found` got exit 1 from the earlier program.
 
 **Cost.** In a mesh that has two analysts and no archive yet, `ls` needs `--stale`.
+
+**Attacked.** `get`, `get -r`, `ls` and `pin` all exit 3, with a running node or without. A founder that is put back from a backup made
+before it had admitted anyone still says that no station has that name, with exit 1: its folder is the same as that of a new mesh.

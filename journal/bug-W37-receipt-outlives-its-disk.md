@@ -17,3 +17,6 @@ at the second session's two receipts.
 whole test lasts about as long. It waited out a timeout at each of five visits. Now, once three archives have had every batch that is under
 way, it moves on as soon as it has the receipt of the one that it is with, and takes 24 s. Test:
 `once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without_waiting`, which failed before.
+
+**Attacked again.** The gateway was also killed and started again between the first receipt and the loss of that disk. The write was not
+called replicated.
