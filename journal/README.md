@@ -131,6 +131,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L16](bug-L16-edit-far-back.md) | An edit far back in a growing file is never saved |
 | [L17](bug-L17-garbage-rewrap-erases-the-seal.md) | A stolen laptop's garbage rewrap erased the only good seal |
 | [L18](bug-L18-four-suspects.md) | Four suspected losses |
+| [L19](bug-L19-request-replaces-the-keys.md) | `request` replaces the keys of a machine that has lost only its profile |
 
 ### Wrong answers
 
@@ -174,6 +175,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W36](bug-W36-three-suspects.md) | Three suspects: a written-off fork, a declined batch, and `vouch` after `import` |
 | [W37](bug-W37-receipt-outlives-its-disk.md) | A receipt counted after its signer had lost its disk |
 | [W38](bug-W38-sync-on-the-small-side.md) | An archive's `sync` succeeded in silence on the small side of a split |
+| [W40](bug-W40-removed-archive-and-two-dark-ones.md) | A removed archive and two dark ones hide a write |
+| [W42](bug-W42-aborted-upload-is-saved.md) | An S3 upload that had been aborted was saved, over a later one |
 
 ### What a thief can do
 

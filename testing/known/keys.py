@@ -2,14 +2,10 @@
 
 import json
 import os
-import shutil
 import struct
-import zlib
 
 import cbor2
 from blake3 import blake3
-from blindmesh_reader import conventions
-from blindmesh_reader.folder import Folder
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 
@@ -37,16 +33,6 @@ def records_of(node):
 def plant(node, records):
     """Puts records in a stolen folder. Its program passes them on when it next connects."""
     (node.dir / "identity/roster").write_bytes(b"".join(struct.pack("<I", len(it)) + it for it in records))
-
-
-def copy_of(node, name, whole=False):
-    """A second folder with the same keys and roster."""
-    copy = node.mesh.node(name)
-    if whole:
-        shutil.copytree(node.dir, copy.dir, ignore=shutil.ignore_patterns("*sock*"))
-    else:
-        shutil.copytree(node.dir / "identity", copy.dir / "identity")
-    return copy
 
 
 class Key:
@@ -82,10 +68,6 @@ class Key:
         return parents
 
 
-def removal(*machines):
-    return [2, [[machine, []] for machine in sorted(machines)]]
-
-
 def varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
@@ -94,40 +76,3 @@ def affinity(gateway, archive):
     """By their ids. A gateway dials first the archive for which this is least."""
     mixed = (int.from_bytes(gateway[:8], "big") ^ int.from_bytes(archive[:8], "big")) * 0x9E3779B97F4A7C15 % 2**64
     return (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93 % 2**64
-
-
-def entries(node, kind_of_log):
-    """The kind and payload of each entry in the logs under data/keys or data/segments."""
-    return [(kind, payload) for kind, payload, _ in Folder(node.dir, lambda *_: None)._entries(kind_of_log)]
-
-
-def generations_in(blobs, laptop):
-    """The generations' secrets that a laptop's own key gets out of the envelopes anywhere in these bytes."""
-    key, found = Key(laptop), {}
-    own = conventions.OpeningKey((laptop.dir / "identity/opening.key").read_bytes())
-    for blob in blobs:
-        at = 32
-        while (at := blob.find(b"\0" + key.id, at + 1)) > 0:
-            generation, payload = bytes(blob[at - 32 : at]), bytes(blob[at + 33 : at + 33 + 1168])
-            try:
-                found[generation] = conventions.OpeningKey(
-                    own.open(key.digest("envelope", generation + key.id), payload)
-                )
-            except conventions.Refused:
-                pass
-    return found
-
-
-def courier_entry(kind, *fields):
-    payload = cbor2.dumps([kind, list(fields)])
-    header = b"bmcarry\1" + struct.pack("<II", len(payload), zlib.crc32(payload))
-    return header + struct.pack("<I", zlib.crc32(header)) + payload
-
-
-def courier_entries(data):
-    found, at = [], 0
-    while at < len(data):
-        (length,) = struct.unpack_from("<I", data, at + 8)
-        found.append(cbor2.loads(data[at + 20 : at + 20 + length]))
-        at += 20 + length
-    return found

@@ -10,11 +10,6 @@ FAULT = "--control" not in sys.argv
 PATIENCE_S = 300
 
 
-def variant(flag):
-    """Whether this other form of the bug is wanted. The runner plays a script once more for each flag named so."""
-    return flag in sys.argv
-
-
 def verdict(is_right, why, is_race=False):
     """A bug that `is_race` may fail to show, so a right answer does not prove that it is fixed."""
     _end("BUG" if not is_right else "MISSED" if is_race else "RIGHT", why if not is_right else "all is well")
