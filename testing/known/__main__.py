@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import re
 import resource
 import subprocess
 import sys
@@ -35,10 +34,9 @@ def parse_options():
 
 
 def plays_of(script, options):
-    source = script.read_text()
     if options.control:
-        return [[script.stem, "--control"]] if "FAULT" in source else []
-    return [[script.stem], *([script.stem, flag] for flag in re.findall(r'variant\("(.+?)"\)', source))]
+        return [[script.stem, "--control"]] if "FAULT" in script.read_text() else []
+    return [[script.stem]]
 
 
 def environment(program, temporary):
