@@ -177,6 +177,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W38](bug-W38-sync-on-the-small-side.md) | An archive's `sync` succeeded in silence on the small side of a split |
 | [W40](bug-W40-removed-archive-and-two-dark-ones.md) | A removed archive and two dark ones hide a write |
 | [W42](bug-W42-aborted-upload-is-saved.md) | An S3 upload that had been aborted was saved, over a later one |
+| [W43](bug-W43-found-again-behind-the-cursor.md) | A batch that is found again never reaches the catalog |
 
 ### What a thief can do
 

@@ -12,3 +12,5 @@
 
 **Still open.** The copy may fill all the positions that the original used with rows, and save the name in a later batch, all with no link. No batch that overlaps then has anything but rows.
 A whole cure would keep each life's unpublished links in the catalog. The script now plays that case.
+
+**The script for what is left proves little.** It did not show the bug in any of its last six runs. It is marked as a race, and so skips. It needs a steadier form.
