@@ -28,3 +28,6 @@ or the pins stops reads, and one for `watch/cursors` stops the watcher, each wit
 
 **Attacked again.** With a bad inode for `outbox/cursor` and a backlog, a gateway was killed, and later had `e2fsck` remove that name.
 Nothing was lost, and no read warned.
+
+**The watcher's cursors.** They begin again as `watch/cursors.2`, and the highest number is the one that counts, so a name that can be read again never brings old cursors back. The files are saved once more, which costs radio.
+`a_gateway_goes_on_saving_when_its_cursors_have_a_bad_inode` saved nothing without this.

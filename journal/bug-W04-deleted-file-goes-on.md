@@ -26,4 +26,13 @@ rewriting it. A joined file's marks have 39 random bits, and listing it goes thr
 **Attacked again.** With file times in 1970, in 2096, stepping back and stepping on, every row was read, with the join's warning. A step on only put off the deletion. Three files of one length and one time were not joined, and the read warned.
 With the first part of a joined file retracted, the range that the warning names moved with it.
 
-**Still open.** S3 serves a joined file with 200, where `get` warns. The README lists that.
+**Third fix.** The marks now carry the doubt only while there is one (`watch/joins.rs`), and S3 refuses whenever `get` warns. A join is sure if the logger has added a row under that name, before the deletion or after it.
+It is sure too if the name has a date, and a file of 4 kB or more is followed by less than half as much, beginning with a row of the same kind. A row does not end the doubt if the new file may begin as the old did, or the logger
+has been seen to overwrite that name. The logger's next replacement ends any doubt, and so does [`settle`](bug-W32-conflict-that-never-ends.md).
+
+**Its tests.** `a_log_that_was_seen_to_grow_reads_whole_with_no_warning_after_it_was_deleted` was warned without it, and `a_file_that_was_deleted_in_a_loggers_pause...` was served by S3. `a_join_is_in_doubt_unless_something_shows...` has ten histories.
+
+**What it costs.** S3 refuses a joined file while it is in doubt. For a logger that writes one row and then pauses, that lasts until its next row. A deleted file's cursor keeps which fields of a row have letters.
+
+**What cannot be told.** A logger that has only ever appended under a name, and replaces that file for the first time just after its deletion, makes the very calls on the very bytes that one which appends would, but for `O_TRUNC` on a
+file that is not there. So does one that replaces a day's long file with a few later rows. Both read as the whole, since the one that appends must.

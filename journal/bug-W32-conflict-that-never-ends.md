@@ -6,10 +6,14 @@
 
 **Fix.** In part. A retracted part settles all that its own disk had saved of that file, and the warning now says which id to retract. So one command ends it, as for a file that was begun again, and `--undo` brings it back.
 
-**Test.** `retracting_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card` was warned of the part before without the fix.
+**Test.** `retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card` was warned of the part before without the fix.
 
 **Cost.** One more rule in FORMAT.md. No bytes change.
 
 **Attacked.** Three cards went on from one image with different rows. Each of the two warnings ended with its own retraction and no sooner, and `--undo` brought one back.
 
-**Still open.** Settling withdraws the other card's last part, though its rows are true. Conflicts of order in a watched file, as after a snapshot with memory, still take a retraction for each part. A record of its own for settling would do better, and was not built.
+**Second fix.** `settle ID` records that an admin has looked at a version. No warning names it from then on, nor any part that leads up to it, and it stays listed and reads with no warning. It serves for every kind of conflict, and for a join.
+The record is a retraction of an id that is derived from the version's, so it is undone, lapses and is restated as those are, and older programs pass over it. Marks now prove the order of a file's own parts where a copied process
+had left that unproved, so one command for each copy is enough. The test above now settles too, and checks that the other card's rows read plainly; without the fix there is no such command.
+
+**Its cost.** One command, and two rules in FORMAT.md. A laptop that is not upgraded goes on warning. `remove` lists an admin's settlements among its retractions, by their ids alone.

@@ -19,7 +19,8 @@ pub enum Flaw {
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
     LapsedRestoration(ObjectId),
     /// Its gateway deleted the bytes before this offset, so nobody knows whether the logger added to them or replaced them.
-    Joined(u64),
+    /// The id is this version's.
+    Joined(u64, ObjectId),
     /// Its producer had more of it, which has not arrived.
     Unfinished,
     /// This later version has not all arrived, so the one before it was read.
@@ -47,7 +48,7 @@ impl Flaw {
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) => "lapsed",
             Self::LaterNotKept => "behind",
-            Self::Joined(_) => "joined",
+            Self::Joined(..) => "joined",
             Self::Hidden => "hidden",
             Self::OnePart(_) => "part",
         }
@@ -79,10 +80,11 @@ impl Flaw {
                 "{name} has retracted data that was brought back by an admin who has since been removed, so it is hidden again. \
                  An admin can show it with `blindmesh retract --undo {id}`, or keep it hidden with `blindmesh retract {id}`."
             ),
-            Self::Joined(offset) => write!(
+            Self::Joined(offset, id) => write!(
                 f,
                 "{name} is joined from several files: its gateway deleted it, and the logger made it again. That is the \
-                 whole file if the logger appends. If it replaces the file, read only the last: `get {name} --range {offset}-`."
+                 whole file if the logger appends. If it replaces the file, read only the last: `get {name} --range {offset}-`. \
+                 This warning ends when the logger shows which it does, or when an admin accepts the whole with `settle {id}`."
             ),
             Self::Unfinished => {
                 write!(

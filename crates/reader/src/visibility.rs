@@ -85,6 +85,11 @@ impl<'a> Visibility<'a> {
             && ids_of(id, producer, part).any(|id| self.roster.is_retracted(&id))
     }
 
+    /// Whether an admin has looked at this version, and wants no more warnings that name it.
+    pub fn is_settled(&self, id: ObjectId) -> bool {
+        self.roster.retracted().next().is_some() && self.roster.is_retracted(&id.as_settled())
+    }
+
     /// Whether any record has retracted this one object, whether or not that still holds.
     pub fn was_ever_retracted(&self, object: &Object) -> bool {
         ids_of(object.key.id, object.producer(), None).any(|id| self.roster.was_ever_retracted(&id))

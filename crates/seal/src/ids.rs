@@ -145,6 +145,11 @@ impl ObjectId {
         Self(hasher.update(producer.as_bytes()).update(&file.to_le_bytes()).finalize().into())
     }
 
+    /// What a retraction names to end the warnings about this version, and hide nothing.
+    pub fn as_settled(self) -> Self {
+        Self(blake3::derive_key("blindmesh/5 settled", self.as_bytes()))
+    }
+
     /// What a retraction names to hide this object only where one producer lists it. A thief can list another's ciphertext.
     pub fn as_listed_by(self, producer: MachineId) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("blindmesh/4 listing");

@@ -35,17 +35,17 @@ class History:
             if count > 1:
                 self._after[life], self._split_at[life] = [], 0
 
-    def conflicts(self, latest, versions, settled, begins_with):
+    def conflicts(self, latest, versions, withdrawn, settled, begins_with):
         """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes.
 
-        `settled` are the retracted parts of its file.
+        `withdrawn` are the retracted parts of its file, and `settled` the versions that an admin has settled.
         """
         if not latest.era:
             return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
-        past = self._past([it.dot for it in [latest, *same]], True)
-        own = self._past([it.dot for it in [latest, *settled] if it.dot], False)
+        past = self._past([it.dot for it in [latest, *same, *settled]], True)
+        own = self._past([it.dot for it in [latest, *withdrawn, *settled] if it.dot], False)
 
         def conflicts(other):
             if not other.dot:

@@ -74,7 +74,7 @@ class Dataset:
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
-        self._undecided = self.roster.undecided()
+        self._undecided, self._retracted = self.roster.undecided(), set(self.roster.retracted())
         batches, places = self._read_batches()
         chains = self._open_capsules()
         self._opened = defaultdict(int)
@@ -119,12 +119,30 @@ class Dataset:
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
-        if latest.label.part and _has_marks(latest) and latest.label.part.after >> 40 == 0xFFFFFF:
+        if _is_joined(latest) and not self._is_join_settled(latest):
             doubts.append("is joined from several files, and its logger may have meant the last to replace the others")
         parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
         if any(o.ids() & self._undecided for o in [*passed_over, latest, *parts]):
             doubts.append("has data that a removed admin had retracted or brought back, which no longer counts")
         return latest, doubts
+
+    def _is_settled(self, version):
+        return derive("blindmesh/5 settled", version.id) in self._retracted
+
+    def _is_join_settled(self, last):
+        parts = [o for o in self._parts[last.producer, last.label.part.file] if _is_joined(o)]
+        joins = (at.offset for o in parts if ((at := o.label.part).before ^ at.after) >> 39)
+        join = max((offset for offset in joins if offset <= last.label.part.offset), default=0)
+        return any(self._is_settled(o) and join <= o.label.part.offset <= last.end() for o in parts)
+
+    def _leading_up_to(self, last):
+        """Yields the parts whose rows this one goes on from."""
+        if last.label.part and _has_marks(last):
+            joints = {(last.label.part.offset, last.label.part.before)}
+            for part in sorted(self._parts[last.producer, last.label.part.file], key=Object.end, reverse=True):
+                if (at := part.label.part).offset < part.end() and (part.end(), at.after) in joints:
+                    joints.add((at.offset, at.before))
+                    yield part
 
     def _gap_end(self, last):
         """The least offset to which marks lead back from this object."""
@@ -154,9 +172,13 @@ class Dataset:
 
         versions = self._versions[latest.producer, latest.label.name]
         parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
-        settled = [part for part in parts if part.hidden and part.label.name == latest.label.name]
-        own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
-        return [*own, *self._of_other_gateways(latest), *(other for other in self._cut_off(latest) if not begins_with(other))]
+        withdrawn = [part for part in parts if part.hidden and part.label.name == latest.label.name]
+        settled = list(filter(self._is_settled, versions))
+        earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
+        own = self._histories[latest.producer].conflicts(latest, versions, withdrawn, settled, begins_with)
+        cut_off = (other for other in self._cut_off(latest) if not begins_with(other))
+        found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
+        return [other for other in found if not self._is_settled(other)]
 
     def _cut_off(self, last):
         """The last part of each earlier file of its name that no gateway saw the logger replace."""
@@ -252,7 +274,7 @@ class Dataset:
         return batches, places
 
     def _read_objects(self, chains, batches, places):
-        found, trusted, retracted = {}, self._trusted(batches), set(self.roster.retracted())
+        found, trusted = {}, self._trusted(batches)
         # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
@@ -263,7 +285,7 @@ class Dataset:
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or batch.id in trusted:
                     known.suspect = False
-                if self._with_hidden or (batch.id in trusted and not retracted & known.ids()):
+                if self._with_hidden or (batch.id in trusted and not self._retracted & known.ids()):
                     known.hidden = False
         return list(found.values())
 
@@ -300,6 +322,10 @@ class Dataset:
 
 def _has_marks(part):
     return part.label.part.after is not None
+
+
+def _is_joined(last):
+    return bool(last.label.part and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
 
 
 def _is_unfinished(last):

@@ -82,6 +82,8 @@ pub enum Command {
     Vouch(admin::trust::Vouch),
     /// Hide a wrong object from reads by name, or undo that
     Retract(admin::retract::Retract),
+    /// End the warning of a conflict or a join that you have looked into, and hide nothing
+    Settle(admin::settle::Settle),
     /// With the recovery phrase: read an archive's folder, get back in, or restate the roster
     Recover(admin::recover::Recover),
     /// Write a file for a courier: the roster, what is not yet replicated, and receipts for others
@@ -149,6 +151,7 @@ impl Command {
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
+            Self::Settle(args) => args.run(context),
             Self::Recover(args) => args.run(context),
             Self::Export(args) => args.run(context),
             Self::Import(args) => args.run(context),
@@ -174,6 +177,7 @@ macro_rules! with_every_call {
             admin::recover::Keys,
             admin::recover::Restate,
             admin::retract::Retract,
+            admin::settle::Settle,
             admin::remove::Readmit,
             admin::remove::Remove,
             admin::trust::Vouch,

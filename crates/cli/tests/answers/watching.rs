@@ -358,8 +358,71 @@ fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_
     }
     station.analyst().add_flags(["--s3=0"]);
     station.analyst().start()?;
-    let served = with_s3(station.analyst(), "got = s3.get_object(**file); print(got, got['Body'].read())")?;
-    assert!(served.contains("'joined'") && served.contains(r"'1\n22\n333\n'"), "{served}");
+    assert_eq!(served(station.analyst())?, "DoubtfulFile");
+
+    assert_eq!(exit_code(station.analyst(), &["settle", &station.versions("level.csv")?[0].id])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n22\n333\n"));
+    assert_eq!(served(station.analyst())?, "1\n22\n333");
+    Ok(())
+}
+
+/// The text of `level.csv` as S3 gives it, or the code with which it refuses.
+fn served(node: &Node) -> Result<String> {
+    const GET: &str = "try: print(s3.get_object(**file)['Body'].read().decode())
+except s3.exceptions.ClientError as refusal: print(refusal.response['Error']['Code'])";
+    Ok(with_s3(node, GET)?.trim_end().to_owned())
+}
+
+#[test]
+fn a_log_that_was_seen_to_grow_reads_whole_with_no_warning_after_it_was_deleted() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.gateway().stop();
+    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
+    wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
+    station.log("level.csv", "3\n")?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n2\n3\n")?, Read::plainly("1\n2\n3\n"));
+    station.analyst().add_flags(["--s3=0"]);
+    station.analyst().start()?;
+    assert_eq!(served(station.analyst())?, "1\n2\n3");
+    Ok(())
+}
+
+#[test]
+fn a_log_that_its_logger_empties_while_the_gateway_restarts_reads_as_the_new_file() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["time,level\n1,1\n", "2,1\n"].iter().try_for_each(|rows| station.log("level.csv", rows))?;
+    for (is_stopped, text) in [(true, "time,level\n3,1\n"), (false, "time,level\n4\n")] {
+        if is_stopped {
+            station.gateway().stop();
+        }
+        station.gateway().kill();
+        fs::write(station.logger.join("level.csv"), text)?;
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", text)?, Read::plainly(text));
+    }
+    station.gateway().stop();
+    assert!(!station.gateway().data_dir().join("watch/boot").exists(), "a reboot would pass for a power cut");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_goes_on_saving_when_its_cursors_have_a_bad_inode() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    station.log("level.csv", "1\n")?;
+    station.gateway().stop();
+    fs::remove_file(station.gateway().dir().join("run/socket")).ok();
+    let Some(card) = move_to_card(station.gateway(), 128 * MIB, 4096)? else { return Ok(()) };
+    card.spoil_inode(&station.gateway().data_dir().join("watch/cursors")).expect("the disk is mounted");
+    for text in ["1\n2\n", "1\n2\n3\n"] {
+        fs::write(station.logger.join("level.csv"), text)?;
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", text)?, Read::plainly(text));
+        station.gateway().stop();
+    }
     Ok(())
 }
 
@@ -562,7 +625,8 @@ fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_
 }
 
 #[test]
-fn retracting_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card() -> Result<()> {
+fn retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card()
+-> Result<()> {
     let station = Station::new()?;
     let log_each = |rows: &[&str]| {
         rows.iter().try_for_each(|row| {
@@ -581,9 +645,13 @@ fn retracting_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_o
     assert_eq!(station.read("level.csv")?, in_conflict);
 
     let other = station.versions("level.csv")?.remove(1).id;
-    assert_eq!(exit_code(station.analyst(), &["retract", &other])?, 0);
-    assert_eq!(station.read("level.csv")?, Read::plainly("1\n5\n6\n"));
-    assert_eq!(exit_code(station.analyst(), &["retract", "--undo", &other])?, 0);
-    assert_eq!(station.read("level.csv")?, in_conflict);
+    for command in ["retract", "settle"] {
+        assert_eq!(exit_code(station.analyst(), &[command, &other])?, 0);
+        assert_eq!(station.read("level.csv")?, Read::plainly("1\n5\n6\n"));
+        let theirs = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &other])?;
+        assert_eq!((&*theirs.stdout, theirs.stderr.is_empty()), (&b"1\n2\n3\n4\n"[..], command == "settle"));
+        assert_eq!(exit_code(station.analyst(), &[command, "--undo", &other])?, 0);
+        assert_eq!(station.read("level.csv")?, in_conflict);
+    }
     Ok(())
 }

@@ -21,8 +21,8 @@ const BACKLOG_POLL: Duration = Duration::from_millis(250);
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
 /// The kinds of doubt for which a request can be refused, and so those that an operator can choose to accept.
-pub const REFUSED_DOUBTS: [&str; 8] =
-    ["behind", "conflict", "lapsed", "lost", "retracted", "suspect", "unfinished", "unsent"];
+pub const REFUSED_DOUBTS: [&str; 9] =
+    ["behind", "conflict", "joined", "lapsed", "lost", "retracted", "suspect", "unfinished", "unsent"];
 
 /// Those that a node accepts if it was told to answer with what is at hand.
 pub(super) const STALE_DOUBTS: [&str; 3] = ["behind", "lost", "unsent"];
@@ -46,8 +46,6 @@ fn is_grave(doubt: &Doubt) -> bool {
     match doubt {
         // The size counts a gap, and a read that touches it fails.
         Doubt::Flaw(_, Flaw::Gap(_) | Flaw::SuspectParts) => false,
-        // It lacks no row, and nothing could end a refusal.
-        Doubt::Flaw(_, Flaw::Joined(_)) => false,
         // A listing looks into why, and a read finds nothing.
         Doubt::Flaw(_, Flaw::Hidden) => false,
         Doubt::Dark(_) => doubt.may_hide_replicated(),

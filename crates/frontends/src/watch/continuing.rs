@@ -2,7 +2,7 @@
 //!
 //! A name reads as its latest file, so the rows of the one before drop out of it. That is right if the logger
 //! replaced the file. If the watcher deleted it, the logger may have meant to append, so the new file *continues*
-//! it, readers are told of the join, and the new file is kept until the logger shows what it does. And if
+//! it, and is kept until the logger shows what it does. [The join](super::joins) may be in doubt until then. And if
 //! nobody saw what happened, it may have been a power cut or another card. The new file is then *unvouched*, and
 //! a reader that finds rows missing from it says so. Whatever a gateway forgets can thus only add a warning.
 
@@ -16,6 +16,7 @@ use minicbor::{Decode, Encode};
 use super::cursors::{Cursor, Origin};
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
+use super::joins::Join;
 
 /// A thief could check guesses at fewer bytes than this, so no hash of so few outlives their file.
 pub const UNGUESSABLE_BYTES: u64 = 4096;
@@ -36,6 +37,8 @@ pub struct Earlier {
     /// Whether some of them may still be only in the outbox.
     #[n(3)]
     pub may_be_unsent: bool,
+    #[cbor(n(4), default)]
+    pub join: Join,
 }
 
 /// What the logger has been seen to do under a name.
@@ -85,21 +88,32 @@ impl Cursor {
     }
 
     /// The cursor of the next file of its name, if that is to continue this one.
-    pub fn continued_by(&self, next: &Self) -> Option<Self> {
+    pub fn continued_by(&self, next: &Self, name: &str, file: &File) -> io::Result<Option<Self>> {
         // With no hash of a short file, only its time hints that this is a copy of it.
         let may_be_copy = next.stamp.len == self.stamp.len && !next.stamp.was_written_since(self.stamp);
         if !self.is_deleted || self.origin == Origin::Lost || self.habit == Habit::Rewrites || may_be_copy {
-            return None;
+            return Ok(None);
         }
         let earlier = Earlier {
             len: self.earlier.len.saturating_add(self.saved.len),
             mark: self.mark,
             is_unmarked: self.earlier.is_unmarked_up_to(self.saved.len, self.origin),
             may_be_unsent: self.unsent_until.is_some(),
+            join: self.join_with(name, file, next.stamp.len)?,
         };
-        let &Self { mark, unsent_from, unsent_until, .. } = self;
+        let &Self { mark, unsent_from, unsent_until, has_overwritten, .. } = self;
         let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };
-        Some(Self { earlier, mark, unsent_from, unsent_until, habit: Habit::Appends, pauses, ..next.clone() })
+        let habit = Habit::Appends;
+        Ok(Some(Self {
+            earlier,
+            mark,
+            unsent_from,
+            unsent_until,
+            habit,
+            pauses,
+            has_overwritten,
+            ..next.clone()
+        }))
     }
 
     /// Those of a file that is made in its place.
@@ -131,6 +145,12 @@ impl Cursor {
         })
     }
 
+    /// Whether its logger has emptied it, though no scan may have seen that.
+    pub fn is_emptied_to(&self, file: &File, stamp: Stamp) -> io::Result<bool> {
+        let opening = self.opening.filter(|_| !self.is_deleted);
+        opening.map_or(Ok(false), |it| it.is_emptied_in(file, stamp, self.stamp))
+    }
+
     /// That of the file which replaces it.
     pub fn next_habit(&self, may_be_cut: bool) -> Habit {
         match self.habit {
@@ -142,7 +162,7 @@ impl Cursor {
 
     /// Drops what would let a thief check guesses at a short file that is gone.
     pub fn forget_short_contents(&mut self) {
-        self.held = None;
+        (self.held, self.opening) = (None, None);
         if self.saved.len < UNGUESSABLE_BYTES {
             self.saved = self.saved.blanked();
         }

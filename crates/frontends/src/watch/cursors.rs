@@ -8,12 +8,13 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use blindmesh_platform::files::{FileExt, open_private, sync_dir};
+use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
 use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
 use super::continuing::{Earlier, Habit, Pauses};
+use super::emptying::Opening;
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 use super::gathering::Held;
@@ -77,6 +78,15 @@ pub struct Cursor {
     pub is_renamed: bool,
     #[cbor(n(15), default)]
     pub pauses: Pauses,
+    /// Whether the logger has been seen to write this file over the last of its name.
+    #[cbor(n(16), default)]
+    pub has_overwritten: bool,
+    /// What its rows look like, once it has a `head`.
+    #[n(17)]
+    pub row_shape: Option<u16>,
+    /// Unless its last part could not be synced, or it is not of rows.
+    #[n(18)]
+    pub opening: Option<Opening>,
 }
 
 /// How the start of a file was saved.
@@ -116,6 +126,9 @@ impl Cursor {
             head: None,
             is_renamed: false,
             pauses: Pauses::Unknown,
+            has_overwritten: false,
+            row_shape: None,
+            opening: None,
         }
     }
 
@@ -170,8 +183,7 @@ impl Cursors {
     /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
     pub fn load(dir: &Path, sync: Fsync) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let path = dir.join(FILE);
-        let file = open_private(&path)?;
+        let (path, file) = open_newest(dir)?;
         for folder in dir.ancestors().take(2) {
             sync_dir(folder)?;
         }
@@ -307,9 +319,36 @@ impl Cursors {
     }
 }
 
+/// A name with a bad inode can be neither opened nor replaced, so the cursors then begin again under the next.
+fn open_newest(dir: &Path) -> io::Result<(PathBuf, File)> {
+    let mut number = newest_in(dir)?;
+    let file = match open_private(&path_of(dir, number)) {
+        Err(error) if is_bad_inode(&error) => {
+            number = number.saturating_add(1);
+            open_private(&path_of(dir, number))
+        }
+        opened => opened,
+    }?;
+    // One that can be read again has hashes of files that may be gone.
+    (1..number).for_each(|old| _ = fs::remove_file(path_of(dir, old)));
+    Ok((path_of(dir, number), file))
+}
+
+fn newest_in(dir: &Path) -> io::Result<u8> {
+    fs::read_dir(dir)?.try_fold(1, |newest, entry| {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_prefix(FILE)?.strip_prefix('.')?.parse().ok());
+        Ok(newest.max(number.unwrap_or(1)))
+    })
+}
+
+fn path_of(dir: &Path, number: u8) -> PathBuf {
+    if number == 1 { dir.join(FILE) } else { dir.join(format!("{FILE}.{number}")) }
+}
+
 /// The names in the cursors in `dir`, which a watcher may be using.
 pub fn names_in(dir: &Path) -> HashSet<NameHash> {
-    let Ok(file) = File::open(dir.join(FILE)) else { return HashSet::new() };
+    let Ok(file) = File::open(path_of(dir, newest_in(dir).unwrap_or(1))) else { return HashSet::new() };
     let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
     let name_in = |slot| match read_slot(&file, slot) {
         Ok(Some(Slot::Cursor(_, cursor))) => cursor.name,

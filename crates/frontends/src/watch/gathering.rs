@@ -16,7 +16,6 @@ use std::ops::Range;
 use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
 
-use super::continuing::Habit;
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
 use super::fingerprint::Fingerprint;
 use super::piece::Piece;
@@ -67,12 +66,12 @@ impl Cursor {
         let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
-        self.mark = piece.after;
+        (self.mark, self.opening) = (piece.after, piece.opening);
         self.unsent_from =
             if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
-        if piece.from.len > 0 && piece.ends_a_row {
-            self.habit = Habit::Appends;
+        if piece.adds_a_row() {
+            self.note_appended();
         }
         self.is_announced = self.name == Some(name);
         (self.saved, self.unsent_until) = (piece.to, Some(position + 1));

@@ -8,6 +8,7 @@
 
 mod continuing;
 mod cursors;
+mod emptying;
 mod files;
 mod fingerprint;
 mod found;
@@ -15,6 +16,7 @@ mod found;
 #[doc(hidden)]
 pub mod fuzz;
 mod gathering;
+mod joins;
 mod losses;
 mod matching;
 mod outlet;
@@ -232,7 +234,7 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
             match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
                 Ok(()) => finish(node, gather(node, &mut tracker)),
                 Err(RecvTimeoutError::Timeout) => break,
-                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Disconnected) => return tracker.stop(),
             }
         }
     }

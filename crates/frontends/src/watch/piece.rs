@@ -9,6 +9,7 @@ use blindmesh_seal::{Mark, Marks, Part};
 
 use super::continuing::Earlier;
 use super::cursors::Origin;
+use super::emptying::Opening;
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
 
@@ -33,6 +34,7 @@ pub struct Piece {
     pub(super) more_follows: bool,
     /// Whether it has bytes, and does not stop inside a line of a file of lines.
     pub(super) ends_a_row: bool,
+    pub(super) opening: Option<Opening>,
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -47,6 +49,11 @@ impl Piece {
     /// How many bytes it has.
     pub fn size(&self) -> u64 {
         self.to.len - self.from.len
+    }
+
+    /// Whether it shows that the logger adds to its file.
+    pub(super) fn adds_a_row(&self) -> bool {
+        self.from.len > 0 && self.ends_a_row
     }
 
     /// How many bytes of deleted files a reader finds before those of its own file.

@@ -124,6 +124,17 @@ impl Logger {
         self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_unvouched()
     }
 
+    /// Whether a reader would say that this name is joined from files that may not be meant as one.
+    fn is_in_doubt(&self, name: &str) -> bool {
+        self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_joined()
+    }
+
+    fn reboot(&mut self, boot: u8) {
+        let surroundings = Surroundings { boot: vec![boot], ..Surroundings::default() };
+        let state = self.dir.path().join("state");
+        self.tracker = Tracker::open(&state, self.options.clone(), self.outbox, surroundings).unwrap();
+    }
+
     fn pause_until_deleted(&mut self, name: &str) {
         self.round();
         self.now += HOUR;
@@ -392,7 +403,8 @@ fn a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it() {
         if !is_watched {
             logger.restart();
         }
-        fs::write(logger.path("a.csv"), next).unwrap();
+        fs::write(logger.path("a.tmp"), next).unwrap();
+        logger.rename("a.tmp", "a.csv");
         logger.round();
         assert_eq!(logger.is_unvouched("a.csv"), is_unvouched);
     }
@@ -773,7 +785,8 @@ fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
     }
     assert_eq!(logger.read("a.csv"), "1\n2\n3\n4\n");
     let joins = logger.saved.iter().filter(|saved| saved.1.follows_a_join()).map(|saved| saved.1.offset);
-    assert_eq!(Vec::from_iter(joins), [2, 6]);
+    assert_eq!(Vec::from_iter(joins), [2], "no join is in doubt once the logger has been seen to append");
+    assert!(!logger.is_in_doubt("a.csv"));
 }
 
 #[test]
@@ -818,4 +831,51 @@ fn a_file_with_the_longest_of_names_is_deleted_and_is_put_back_if_that_was_cut_o
     logger.pause_until_deleted(&name);
     logger.round();
     assert_eq!((&*logger.read(&name), fs::read_dir(logger.path("")).unwrap().count()), ("1\n", 0));
+}
+
+#[test]
+fn a_join_is_in_doubt_unless_something_shows_that_the_logger_appends() {
+    let (long, longer, few) = (rows("a", 500), rows("a", 501), rows("b", 10));
+    let cases: [(_, &[&str], &[&str], _); 10] = [
+        ("grew-before.csv", &["1\n", "1\n2\n"], &["3\n"], false),
+        ("grows-after.csv", &["1\n"], &["2\n", "2\n3\n"], false),
+        ("2027-01-05.csv", &[&long], &[&few], false),
+        ("2027-01-05.csv", &[&long], &["FAILED\n"], true),
+        ("2027-01-05.csv", &[&long], &[&rows("b", 500)], true),
+        ("undated.csv", &[&long], &[&few], true),
+        ("state.txt", &["OK\n"], &["FAILED\n"], true),
+        ("may-be-a-longer-copy.csv", &["1\n", "1\n2\n"], &["1\n2\n3\n", "1\n2\n3\n4\n"], true),
+        ("begins-as-before.csv", &[&long, &longer], &[&rows("a", 400)], true),
+        ("was-overwritten.csv", &["0\n", "1\n", "1\n2\n"], &["3\n", "3\n4\n"], true),
+    ];
+    for (name, before, after, is_in_doubt) in cases {
+        let mut logger = Logger::with(|options| options.delete = true);
+        for (index, text) in before.iter().chain(after).enumerate() {
+            if index == before.len() {
+                logger.pause_until_deleted(name);
+            }
+            logger.write_at(name, text, UNIX_EPOCH + Duration::from_secs(index as u64));
+            logger.round();
+        }
+        assert!(logger.read(name) == [*before.last().unwrap(), after.last().unwrap()].concat(), "{name}");
+        assert_eq!(logger.is_in_doubt(name), is_in_doubt, "{name}");
+    }
+}
+
+#[test]
+fn a_log_that_is_emptied_at_each_boot_is_doubted_only_once_and_only_after_a_power_cut() {
+    for is_stopped in [true, false] {
+        let mut logger = Logger::new();
+        for boot in 0..4 {
+            fs::write(logger.path("a.csv"), format!("time,level\n{boot},1\n")).unwrap();
+            logger.reboot(boot);
+            logger.round();
+            assert_eq!(logger.is_unvouched("a.csv"), boot == 0 || boot == 1 && !is_stopped);
+            logger.append("a.csv", "9,9\n");
+            logger.round();
+            if is_stopped {
+                logger.tracker.stop();
+            }
+        }
+    }
 }

@@ -79,6 +79,24 @@ impl Admin {
         Ok(objects)
     }
 
+    /// Ends the warnings that name these versions, or with `undo` brings them back. Nothing is hidden.
+    pub async fn settle(&self, versions: &[ObjectId], undo: bool) -> Result<()> {
+        let (roster, reader) = (self.authority.roster()?, self.reader.get()?.demanding(Demand::AtHand));
+        for &version in versions {
+            // A mistyped id would otherwise succeed, and settle nothing.
+            drop(reader.open(&Target::Id(version)).await?);
+        }
+        let named = Vec::from_iter(versions.iter().map(|id| id.as_settled()));
+        self.sign(
+            roster,
+            |roster, signer| {
+                if undo { roster.restore(signer, &named) } else { roster.retract(signer, &named) }
+            },
+        )
+        .await?;
+        Ok(())
+    }
+
     /// Decides against all the lapsed retractions and restorations of a former admin. No read changes, but for its warning.
     pub async fn dismiss(&self, former_admin: &str) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;

@@ -98,12 +98,12 @@ impl Part {
         self.marks.is_some() && self.file & Self::UNVOUCHED == Self::UNVOUCHED
     }
 
-    /// Whether its file is several of the logger's, of which the gateway deleted all but the last.
+    /// Whether its file is several of the logger's, of which the gateway deleted all but the last, and may not be meant as one.
     pub fn is_joined(&self) -> bool {
         self.marks.is_some_and(|marks| Marks::is_joined(marks.after))
     }
 
-    /// Whether it is the first part of one of those, other than the first of them.
+    /// Whether it is the first part after a join that is in doubt.
     pub fn follows_a_join(&self) -> bool {
         self.is_joined() && self.marks.is_some_and(|it| (it.before ^ it.after) & (JOINED | TURN) != 0)
     }
@@ -112,9 +112,9 @@ impl Part {
 /// A random number that stands for all of a file's bytes up to some offset, and says nothing of what they are.
 pub type Mark = u64;
 
-/// These bits are all set in the marks of a file from its first join on.
+/// These bits are all set in the marks of a file while a join is in doubt.
 const JOINED: Mark = 0xff_ffff << 40;
-/// This one changes at each join after that.
+/// This one changes at each further join that is.
 const TURN: Mark = 1 << 39;
 
 /// What ties a part to the bytes before it, so that two histories of one file can never be mixed.
@@ -132,7 +132,7 @@ pub struct Marks {
 }
 
 impl Marks {
-    /// A mark for more of a file. `at_join` is that of the deleted files which it goes on from, if there are any.
+    /// A mark for more of a file. `at_join` is that of the file up to its last join that is in doubt, if it has one.
     pub fn new_mark(random: u64, at_join: Option<Mark>) -> Mark {
         match at_join {
             Some(mark) => JOINED | !mark & TURN | random & (TURN - 1),

@@ -7,6 +7,7 @@ pub mod recover;
 pub mod remove;
 pub mod retract;
 mod salvage;
+pub mod settle;
 pub mod trust;
 
 use std::cmp::Reverse;

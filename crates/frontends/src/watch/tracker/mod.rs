@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::{Entropy, Marks, OsEntropy};
+use blindmesh_seal::{Entropy, OsEntropy};
 
 use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
+use super::emptying::{self, Opening};
 use super::files;
 use super::found::Found;
 use super::matching::{Matcher, Scan, random};
@@ -36,11 +37,18 @@ pub struct Surroundings {
     pub sync: Fsync,
     /// The node's own keys and data, which must never be watched.
     pub own_folders: Vec<PathBuf>,
+    /// What differs at each boot. Empty if that is not known.
+    pub boot: Vec<u8>,
 }
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self { entropy: Box::new(OsEntropy), sync: Box::new(File::sync_data), own_folders: Vec::new() }
+        Self {
+            entropy: Box::new(OsEntropy),
+            sync: Box::new(File::sync_data),
+            own_folders: Vec::new(),
+            boot: emptying::boot_id(),
+        }
     }
 }
 
@@ -61,6 +69,8 @@ pub struct Tracker {
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
+    /// Until it is on the disk, which waits for all files to have been looked at since any power cut.
+    boot: Option<Vec<u8>>,
     trouble: Trouble,
 }
 
@@ -70,7 +80,7 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        Surroundings { entropy, sync, own_folders }: Surroundings,
+        Surroundings { entropy, sync, own_folders, boot }: Surroundings,
     ) -> io::Result<Self> {
         let mut cursors = Cursors::load(state, sync)?;
         upgrade::take_over(state, &mut cursors)?;
@@ -79,7 +89,7 @@ impl Tracker {
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete);
+        let matcher = Matcher::new(!options.delete, emptying::has_lost_power(state, &boot));
         Ok(Self {
             options,
             state: state.to_owned(),
@@ -93,6 +103,7 @@ impl Tracker {
             has_backlog,
             has_displaced,
             rows_saved_at: None,
+            boot: Some(boot),
             trouble,
         })
     }
@@ -105,7 +116,22 @@ impl Tracker {
         self.trouble.attempt(CURSORS, heeded);
         self.look(now);
         let pieces = self.new_pieces();
-        if self.commit() { pieces } else { Vec::new() }
+        if !self.commit() {
+            return Vec::new();
+        }
+        if let Some(boot) = self.boot.take_if(|_| !self.matcher.has_lost_power()) {
+            // Without this, a power cut is only taken for a clean stop.
+            let _ = emptying::note_running(&self.state, &boot);
+        }
+        pieces
+    }
+
+    /// Records that the watcher was stopped, and did not lose its power.
+    pub(super) fn stop(&self) {
+        if self.boot.is_none() {
+            // Without this, a clean stop is only taken for a power cut.
+            let _ = emptying::note_stopped(&self.state);
+        }
     }
 
     /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
@@ -172,6 +198,7 @@ impl Tracker {
                 written_ns: rows.written_ns,
                 more_follows: false,
                 ends_a_row: false,
+                opening: cursor.opening,
             });
         }
         (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
@@ -278,9 +305,8 @@ impl Tracker {
         for (name, found) in &self.found {
             let piece = self.new_piece(name, found);
             let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
-            if self.cursors.get(piece.number).is_none_or(|cursor| cursor.saved != piece.to) {
-                let at_join = (piece.earlier.len > 0).then_some(piece.earlier.mark);
-                piece.after = Marks::new_mark(random(&mut *self.entropy), at_join);
+            if let Some(cursor) = self.cursors.get(piece.number).filter(|cursor| cursor.saved != piece.to) {
+                piece.after = cursor.new_mark(random(&mut *self.entropy), piece.adds_a_row());
             }
             self.has_backlog |= found.stamp.len.saturating_sub(piece.from.len) > MAX_PART_BYTES;
             pieces.push(piece);
@@ -308,9 +334,11 @@ impl Tracker {
         }
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
-        if end > from.len {
-            let _ = file.sync_data();
-        }
+        let opening = if end > from.len {
+            file.sync_data().ok().filter(|()| found.has_lines).and_then(|()| Opening::of(&file, end))
+        } else {
+            cursor.opening
+        };
         let ends_a_row =
             end > from.len && (!found.has_lines || files::end_of_lines(&file, end - 1, end)?.is_some());
         let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
@@ -329,6 +357,7 @@ impl Tracker {
             written_ns,
             more_follows,
             ends_a_row,
+            opening,
         }))
     }
 
