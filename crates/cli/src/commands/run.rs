@@ -7,9 +7,7 @@ use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch;
 #[cfg(feature = "full")]
 use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
-#[cfg(feature = "full")]
-use blindmesh_node::Role;
-use blindmesh_node::{Folder, NetOptions, Node, Options};
+use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::process;
 
@@ -83,6 +81,9 @@ impl Args {
 
         let listening = listening.map(tracing::field::display);
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
+        if node.role() == Role::Gateway {
+            process::shed_code();
+        }
         process::announce_ready();
         tokio::select! {
             () = local::accept(socket, node.clone(), monitor) => {}

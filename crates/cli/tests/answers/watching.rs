@@ -655,3 +655,27 @@ fn retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_wit
     }
     Ok(())
 }
+
+/// A release's code leaves a gateway more than 12 of its 32 MiB. A test build has more code, so that is left out here.
+#[test]
+fn fifty_thousand_watched_files_fit_a_gateway() -> Result<()> {
+    const FILES: u64 = 50_000;
+    let (fleet, folder) = (mesh()?, tempfile::tempdir_in("/dev/shm")?);
+    let gateway = &fleet["gateway-0"];
+    let own_kib = || -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", gateway.pid().expect("it runs")))?;
+        let number = status.split("RssAnon:").nth(1).and_then(|rest| rest.split_whitespace().next());
+        Ok(number.and_then(|it| it.parse().ok()).expect("the kernel gives it"))
+    };
+    watch(gateway, folder.path(), &OFFLINE)?;
+    let at_rest = own_kib()?;
+    gateway.stop();
+    (0..FILES).try_for_each(|number| fs::write(folder.path().join(format!("{number}.csv")), "1,1.42\n"))?;
+    watch(gateway, folder.path(), &OFFLINE)?;
+    for saved in (1000..=FILES).step_by(1000) {
+        gateway.wait_for("more files to be saved", |status| status.objects.unreplicated >= saved)?;
+        let added = own_kib()?.saturating_sub(at_rest);
+        assert!(added <= 12 << 10, "{saved} files take {added} KiB");
+    }
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, DirEntry, File};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -29,7 +30,7 @@ const MAX_NAME_BYTES: usize = 255;
 const MAX_LINE_BYTES: u64 = 64 << 10;
 
 /// Differs whenever a file may have changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Stamp {
     #[n(0)]
     pub inode: u64,
@@ -50,6 +51,16 @@ impl Stamp {
         Ok(Self { inode: id.inode, len, changed, written: Some(written) })
     }
 
+    /// Differs when the stamp does, for as long as this process runs.
+    pub fn digest(self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(self)
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "it is only a hint")]
+    pub fn short_inode(self) -> u32 {
+        self.inode as u32
+    }
+
     /// The modification time, in nanoseconds since 1970.
     pub fn written_ns(self) -> Option<u64> {
         let (seconds, nanoseconds) = self.written?;
@@ -68,11 +79,11 @@ impl Stamp {
     }
 }
 
-/// Every file to save, by name.
+/// Shows each file to save to `visit`, by name. Returns the folders on which something is mounted.
 ///
 /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
-pub fn list(root: &Path, trouble: &mut Trouble) -> Listing {
-    let mut listing = Listing { folders: vec![String::new()], ..Listing::default() };
+pub fn list(root: &Path, trouble: &mut Trouble, visit: &mut dyn FnMut(&str, Stamp)) -> Vec<String> {
+    let mut listing = Listing { visit, mounts: Vec::new(), folders: vec![String::new()] };
     while let Some(folder) = listing.folders.pop() {
         let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
         for entry in entries.into_iter().flatten() {
@@ -89,19 +100,17 @@ pub fn list(root: &Path, trouble: &mut Trouble) -> Listing {
             }
         }
     }
-    listing
+    listing.mounts
 }
 
-#[derive(Default)]
-pub struct Listing {
-    pub files: Vec<(String, Stamp)>,
-    /// The folders on which something is mounted.
-    pub mounts: Vec<String>,
+struct Listing<'a> {
+    visit: &'a mut dyn FnMut(&str, Stamp),
+    mounts: Vec<String>,
     /// Those still to be read, each ending in a slash.
     folders: Vec<String>,
 }
 
-impl Listing {
+impl Listing<'_> {
     fn add(&mut self, name: &str, entry: &DirEntry) -> io::Result<()> {
         let kind = entry.file_type()?;
         Label::check_name(name).map_err(io::Error::other)?;
@@ -134,7 +143,7 @@ impl Listing {
     }
 
     fn add_file(&mut self, name: &str, path: &Path) -> io::Result<()> {
-        self.files.push((name.to_owned(), Stamp::at(path)?));
+        (self.visit)(name, Stamp::at(path)?);
         Ok(())
     }
 }

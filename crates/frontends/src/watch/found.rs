@@ -4,6 +4,7 @@
 //! are, and a store through a memory map may not move them at all. So bytes are compared again once the file
 //! has been still for a moment, again when it is finished, and then less and less often.
 
+use std::num::NonZero;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::files::{self, Stamp};
@@ -39,11 +40,56 @@ pub struct Found {
     unsaved_since: Option<Instant>,
     /// How many scans have found that to be too long.
     overdue_scans: u32,
+    /// Whether this scan found that it has nothing to save but a line that has not ended.
+    pub awaits_ending: bool,
     /// If the last part under its name had no bytes: that part's file, and when it was saved.
     announced: Option<(u64, Instant)>,
 }
 
+/// What is kept of a file while its cursor rests.
+#[derive(Clone, Copy)]
+pub struct Stillness {
+    stamp_digest: u64,
+    since: Instant,
+    /// As in [`Found`], in nanoseconds.
+    compared_at: Option<NonZero<u64>>,
+    is_unchecked: bool,
+    /// Whether something is to be done with it once it is finished.
+    awaits_finish: bool,
+}
+
+impl Stillness {
+    /// The file as the last scan would have left it, if it has not changed.
+    pub fn recall(&self, name: &str, stamp: Stamp, now: Instant, finished_after: Duration) -> Option<Found> {
+        let compared_at = self.compared_at.map(|ns| Duration::from_nanos(ns.get()));
+        (self.stamp_digest == stamp.digest()).then(|| Found {
+            since: self.since,
+            still_for: now - self.since,
+            compared_at,
+            last_compared: compared_at.map(|after| self.since + after),
+            unsaved_since: self.awaits_finish.then_some(self.since),
+            ..Found::new(name, stamp, None, now, finished_after)
+        })
+    }
+
+    /// Whether there is still nothing to do for a file that has been recalled.
+    pub fn lasts(&self, found: &Found) -> bool {
+        !(found.is_due(self.is_unchecked) || self.awaits_finish && found.is_finished())
+    }
+}
+
 impl Found {
+    /// `None` unless there is nothing to do for it until it changes, is finished, or is to be compared.
+    pub fn stillness(&self, is_unchecked: bool, awaits_finish: bool) -> Option<Stillness> {
+        let compared_at = self.compared_at.map(|at| at.as_nanos().max(1));
+        let compared_at = compared_at.and_then(|ns| NonZero::new(ns.try_into().ok()?));
+        let (stamp_digest, since) = (self.stamp.digest(), self.since);
+        let stillness = Stillness { stamp_digest, since, compared_at, is_unchecked, awaits_finish };
+        // One that keeps changing with nothing saved must come to be overdue.
+        let has_waited_longer = self.unsaved_since.is_some_and(|unsaved| unsaved < since);
+        (self.holds_still() && !has_waited_longer && stillness.lasts(self)).then_some(stillness)
+    }
+
     /// A file as this scan finds it, given how the last one did.
     pub fn new(
         name: &str,
@@ -72,6 +118,7 @@ impl Found {
             now,
             unsaved_since: unsaved_since.or(Some(now)),
             overdue_scans,
+            awaits_ending: false,
             announced: before.and_then(|before| before.announced),
         }
     }

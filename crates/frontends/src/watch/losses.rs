@@ -19,7 +19,7 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     let is_ahead = |cursor: &Cursor| {
         cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
     };
-    if cursors.update_where(is_ahead, Cursor::start_over) > 0 {
+    if cursors.update_unsent(u64::MAX, is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
     if outbox.lost < cursors.losses() {
@@ -34,15 +34,13 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
 /// seen to have lost nothing more.
 pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     if outbox.lost > cursors.losses() {
-        cursors.update_where(|cursor| cursor.unsent_until.is_some(), Cursor::start_over);
+        cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over);
     }
     // The count falls when what could not be read can be again, and the next loss must still be noticed.
     if outbox.lost != cursors.losses() {
         cursors.set_losses(outbox.lost)?;
     }
-    let is_replicated = |cursor: &Cursor| cursor.unsent_until.is_some_and(|end| end <= outbox.released);
-    cursors.update_where(is_replicated, |cursor| {
-        (cursor.unsent_until, cursor.earlier.may_be_unsent) = (None, false)
-    });
+    let note_replicated = |it: &mut Cursor| (it.unsent_until, it.earlier.may_be_unsent) = (None, false);
+    cursors.update_unsent(outbox.released, |_| true, note_replicated);
     Ok(())
 }

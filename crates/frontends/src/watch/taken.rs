@@ -10,6 +10,7 @@ use std::{fs, io};
 use blindmesh_node::{Node, blocking};
 use blindmesh_platform::files::{open_private, sync_dir};
 
+use super::cursors::resting::{Key, key_of};
 use super::cursors::{self, Cursors, NameHash, hash_name};
 use super::files::{self, Stamp};
 use super::{last_folder, state_dir};
@@ -21,7 +22,7 @@ const NOTES: &str = "taken";
 pub struct WatchedNames {
     folder: PathBuf,
     state: PathBuf,
-    names: HashSet<NameHash>,
+    names: HashSet<Key>,
 }
 
 impl WatchedNames {
@@ -39,7 +40,7 @@ impl WatchedNames {
 
     /// Call it just before other bytes are saved under a name.
     pub async fn note_taken(&self, name: &str) -> io::Result<()> {
-        if self.names.is_empty() || !self.names.contains(&hash_name(name)) {
+        if self.names.is_empty() || !self.names.contains(&key_of(hash_name(name))) {
             return Ok(());
         }
         let (path, state, note) =
@@ -63,6 +64,7 @@ pub(super) fn heed(state: &Path, cursors: &mut Cursors) -> io::Result<()> {
         let note = note?;
         let hash = blake3::Hash::from_hex(note.file_name().as_encoded_bytes()).ok();
         let name = hash.map(|hash| NameHash::from(*hash.as_bytes()));
+        name.and_then(|name| cursors.wake(key_of(name)));
         cursors.update_where(
             |cursor| name.is_some() && cursor.name == name,
             |cursor| cursor.is_announced = false,

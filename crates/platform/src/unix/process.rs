@@ -104,6 +104,37 @@ pub fn share_one_heap() {
     }
 }
 
+/// Unmaps the pages of the program and its libraries that it has used so far. Those that it needs again come back by themselves.
+///
+/// Code is most of a gateway's memory, and Linux keeps all that was ever near a page that ran, even if only at the start.
+pub fn shed_code() {
+    #[cfg(target_os = "linux")]
+    for (start, end) in
+        std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().filter_map(code_in)
+    {
+        #[allow(
+            unsafe_code,
+            reason = "there is no safe way to advise the kernel of memory that others mapped"
+        )]
+        // SAFETY: these pages are a file's and were never written, so they read the same afterwards.
+        unsafe {
+            libc::madvise(std::ptr::without_provenance_mut(start), end - start, libc::MADV_DONTNEED);
+        }
+    }
+}
+
+/// The addresses in a line of `/proc/self/maps`, if it is a file's code, or the constants with which that file begins.
+/// What is read-only further on has been relocated, and must stay.
+#[cfg(target_os = "linux")]
+fn code_in(line: &str) -> Option<(usize, usize)> {
+    let [addresses, rights, offset, _, inode, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let is_unwritten = rights == "r-xp" || rights == "r--p" && offset == "00000000";
+    let (start, end) = addresses.split_once('-').filter(|_| is_unwritten && inode != "0")?;
+    usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+}
+
 /// Lets the process open as many files as it may. The usual default, 1,024, is less than a fleet.
 pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);

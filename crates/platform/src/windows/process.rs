@@ -97,6 +97,9 @@ pub fn forbid_core_dumps() -> io::Result<()> {
 
 pub fn share_one_heap() {}
 
+/// Windows trims a process by itself.
+pub fn shed_code() {}
+
 pub fn raise_file_limit() {}
 
 pub fn file_limit() -> u64 {

@@ -1,6 +1,7 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
 mod deletion;
+mod intake;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -12,7 +13,8 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Entropy, OsEntropy};
 
-use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
+use super::cursors::resting::{Key, key_of};
+use super::cursors::{Cursor, Cursors, Fsync, NameHash};
 use super::emptying::{self, Opening};
 use super::files;
 use super::found::Found;
@@ -64,8 +66,12 @@ pub struct Tracker {
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
-    left_unsaved: HashSet<NameHash>,
+    left_unsaved: HashSet<Key>,
     has_backlog: bool,
+    /// Whether the last look left files for the next.
+    has_deferred: bool,
+    /// How many of the last scan's pieces have not been saved.
+    unsaved_pieces: usize,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
@@ -82,10 +88,10 @@ impl Tracker {
         outbox: OutboxMarks,
         Surroundings { entropy, sync, own_folders, boot }: Surroundings,
     ) -> io::Result<Self> {
-        let mut cursors = Cursors::load(state, sync)?;
+        let mut cursors = Cursors::load(state, sync, &outbox.held())?;
         upgrade::take_over(state, &mut cursors)?;
         let unsaved = cursors.iter().filter(|(_, cursor)| cursor.saved.len < cursor.stamp.len);
-        let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name).collect();
+        let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
@@ -101,6 +107,8 @@ impl Tracker {
             held_names: HashMap::new(),
             left_unsaved,
             has_backlog,
+            has_deferred: false,
+            unsaved_pieces: 0,
             has_displaced,
             rows_saved_at: None,
             boot: Some(boot),
@@ -114,8 +122,10 @@ impl Tracker {
         self.trouble.attempt(CURSORS, checked);
         let heeded = taken::heed(&self.state, &mut self.cursors);
         self.trouble.attempt(CURSORS, heeded);
+        self.let_rest(&outbox.held());
         self.look(now);
         let pieces = self.new_pieces();
+        self.unsaved_pieces = pieces.len();
         if !self.commit() {
             return Vec::new();
         }
@@ -139,6 +149,7 @@ impl Tracker {
         let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
         // A file that is rewritten at every scan would have a hold begun and given up each time.
         !self.has_displaced
+            && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             && pieces.iter().all(|piece| files::has_lines(&piece.name))
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
@@ -163,6 +174,7 @@ impl Tracker {
             self.cursors.sync_soon();
         }
         self.has_backlog &= !saved.is_empty();
+        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(saved.len());
         self.note_held_names();
         self.commit();
     }
@@ -233,7 +245,11 @@ impl Tracker {
 
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
-        if self.has_backlog { Duration::ZERO } else { self.options.interval }
+        if self.has_backlog || self.has_deferred && self.room() > 0 {
+            Duration::ZERO
+        } else {
+            self.options.interval
+        }
     }
 
     /// How long to hold further rows once some have left. One of them may have waited for a scan already.
@@ -257,28 +273,19 @@ impl Tracker {
 
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
-        let (folder, mut before) = (&self.options.folder, std::mem::take(&mut self.found));
+        let (folder, before) = (&self.options.folder.clone(), std::mem::take(&mut self.found));
         let presence = self.presence.check(folder, &mut self.trouble);
         self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
             self.matcher.lose_sight();
+            self.has_deferred = false;
             return;
         }
-        let left_unsaved = std::mem::take(&mut self.left_unsaved);
-        let listing = files::list(folder, &mut self.trouble);
-        let cards = self.presence.check_below(folder, &listing.mounts, &mut self.trouble);
+        let mounts = self.take_in(before, now);
+        let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
         self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
             self.matcher.lose_sight();
-        }
-        for (name, stamp) in listing.files {
-            let mut found =
-                Found::new(&name, stamp, before.remove(&name).as_ref(), now, self.options.finished_after);
-            // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
-            if left_unsaved.contains(&hash_name(&name)) {
-                found.make_overdue();
-            }
-            self.found.insert(name, found);
         }
         let mut scan = Scan {
             folder,
@@ -286,6 +293,7 @@ impl Tracker {
             trouble: &mut self.trouble,
             entropy: &mut *self.entropy,
             now,
+            is_partial: self.has_deferred,
             has_displaced: false,
         };
         self.matcher.assign(&mut scan, &mut self.found);
@@ -302,8 +310,10 @@ impl Tracker {
     fn new_pieces(&mut self) -> Vec<Piece> {
         let mut pieces = Vec::new();
         self.has_backlog = false;
-        for (name, found) in &self.found {
+        let mut all = std::mem::take(&mut self.found);
+        for (name, found) in &mut all {
             let piece = self.new_piece(name, found);
+            found.awaits_ending = found.has_lines && matches!(piece, Ok(None));
             let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
             if let Some(cursor) = self.cursors.get(piece.number).filter(|cursor| cursor.saved != piece.to) {
                 piece.after = cursor.new_mark(random(&mut *self.entropy), piece.adds_a_row());
@@ -315,6 +325,7 @@ impl Tracker {
                 break;
             }
         }
+        self.found = all;
         pieces
     }
 

@@ -3,9 +3,12 @@
 //! A cursor moves only after its part is durable, and it does no harm to save bytes twice. Each cursor has a
 //! sector of one file, which is overwritten in place and wears a card little.
 
+pub mod resting;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
@@ -13,11 +16,12 @@ use blindmesh_seal::Mark;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use super::continuing::{Earlier, Habit, Pauses};
-use super::emptying::Opening;
-use super::files::Stamp;
-use super::fingerprint::Fingerprint;
-use super::gathering::Held;
+use self::resting::{Key, Resting, key_of};
+use crate::watch::continuing::{Earlier, Habit, Pauses};
+use crate::watch::emptying::Opening;
+use crate::watch::files::Stamp;
+use crate::watch::fingerprint::Fingerprint;
+use crate::watch::gathering::Held;
 
 const FILE: &str = "cursors";
 pub const SLOT_BYTES: usize = 512;
@@ -162,13 +166,14 @@ pub enum Slot {
     Cursor(#[n(0)] u64, #[n(1)] Box<Cursor>),
 }
 
-/// Every cursor, by the number of its file.
+/// The cursors, by the number of its file.
 pub struct Cursors {
     path: PathBuf,
     file: File,
     sync: Fsync,
     /// Each with its slot. Slot 0 is for the losses.
     all: BTreeMap<u64, (u64, Box<Cursor>)>,
+    pub resting: Resting,
     losses: u64,
     free_slots: BTreeSet<u64>,
     slots: u64,
@@ -180,33 +185,40 @@ pub struct Cursors {
 }
 
 impl Cursors {
-    /// A damaged slot costs only radio bytes: its file is saved again, as a new version.
-    pub fn load(dir: &Path, sync: Fsync) -> io::Result<Self> {
+    /// A damaged slot costs only radio bytes: its file is saved again, as a new version. The cursors of `held` rows do not rest.
+    pub fn load(dir: &Path, sync: Fsync, held: &Range<u64>) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let (path, file) = open_newest(dir)?;
         for folder in dir.ancestors().take(2) {
             sync_dir(folder)?;
         }
-        let (all, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
+        let (all, resting, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
         let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
         let mut cursors =
-            Self { path, file, sync, all, losses, free_slots, slots, dirty, needs_sync, is_unsound };
+            Self { path, file, sync, all, resting, losses, free_slots, slots, dirty, needs_sync, is_unsound };
+        let mut is_unreadable = false;
         for slot in 0..slots {
             let read = read_slot(&cursors.file, slot);
-            cursors.is_unsound |= read.is_err();
-            cursors.take(slot, read.unwrap_or_default());
+            is_unreadable |= read.is_err();
+            cursors.take(slot, read.unwrap_or_default(), held);
         }
+        cursors.is_unsound = is_unreadable;
         Ok(cursors)
     }
 
-    fn take(&mut self, slot: u64, contents: Option<Slot>) {
+    fn take(&mut self, slot: u64, contents: Option<Slot>, held: &Range<u64>) {
         match (slot, contents) {
             (0, Some(Slot::Losses(losses))) => self.losses = losses,
             (0, _) => {}
             (_, Some(Slot::Cursor(number, cursor))) => {
                 // A power cut can leave a cursor in the slot that it once had, too.
+                self.resting.key_of(number).and_then(|key| self.wake(key));
                 self.remove(number);
+                let may_rest = self.are_many() && cursor.held_among(held).is_none();
                 self.all.insert(number, (slot, cursor));
+                if may_rest {
+                    self.rest(number, None);
+                }
             }
             _ => _ = self.free_slots.insert(slot),
         }
@@ -216,6 +228,11 @@ impl Cursors {
         self.all.get(&number).map(|(_, cursor)| &**cursor)
     }
 
+    pub fn has(&self, number: u64) -> bool {
+        self.all.contains_key(&number) || self.resting.has(number)
+    }
+
+    /// Those that do not rest.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &Cursor)> + Clone {
         self.all.iter().map(|(number, (_, cursor))| (*number, &**cursor))
     }
@@ -298,10 +315,13 @@ impl Cursors {
         let numbers: BTreeMap<_, _> = self.all.iter().map(|(&number, &(slot, _))| (slot, number)).collect();
         let draft = self.path.with_added_extension("new");
         // One that is left over may be on a bad sector too.
-        fs::remove_file(&draft).or_else(super::files::unless_gone)?;
+        fs::remove_file(&draft).or_else(crate::watch::files::unless_gone)?;
         let mut writer = BufWriter::new(open_private(&draft)?);
+        let resting: BTreeSet<_> = self.resting.slots().collect();
         for slot in 0..self.slots {
-            writer.write_all(&self.bytes_of(slot, numbers.get(&slot).copied())?)?;
+            let kept = resting.contains(&slot).then(|| read_slot(&self.file, slot).ok()?).flatten();
+            let number = numbers.get(&slot).copied();
+            writer.write_all(&kept.map_or_else(|| self.bytes_of(slot, number), |it| it.encode())?)?;
         }
         let file = writer.into_inner()?;
         file.sync_data()?;
@@ -347,11 +367,11 @@ fn path_of(dir: &Path, number: u8) -> PathBuf {
 }
 
 /// The names in the cursors in `dir`, which a watcher may be using.
-pub fn names_in(dir: &Path) -> HashSet<NameHash> {
+pub fn names_in(dir: &Path) -> HashSet<Key> {
     let Ok(file) = File::open(path_of(dir, newest_in(dir).unwrap_or(1))) else { return HashSet::new() };
     let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
     let name_in = |slot| match read_slot(&file, slot) {
-        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name,
+        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name.map(key_of),
         _ => None,
     };
     (1..slots).filter_map(name_in).collect()

@@ -1,0 +1,137 @@
+//! Cursors that are left on the disk while nothing happens to their files, since a gateway has no room for all of a large folder.
+//!
+//! Only enough stays in memory to know when one must be woken. Nothing else sees a cursor that rests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
+
+use blindmesh_platform::files::FileExt;
+
+use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
+use crate::watch::found::Stillness;
+
+/// No cursor rests while there are no more than this.
+pub const MANY: usize = 1024;
+
+/// The start of a name's hash. Of two names that share one, only one rests.
+pub type Key = u64;
+
+#[derive(Default)]
+pub struct Resting {
+    all: BTreeMap<Key, Rest>,
+    numbers: BTreeSet<u64>,
+}
+
+pub struct Rest {
+    number: u64,
+    slot: u32,
+    unsent_until: Option<NonZero<u64>>,
+    /// The end of its file's inode number.
+    pub inode: u32,
+    /// `None` if its file is to be looked at as soon as may be.
+    pub stillness: Option<Stillness>,
+    /// Whether the listing that is under way has its name.
+    pub is_listed: bool,
+    /// Whether the last one had not.
+    pub is_missing: bool,
+}
+
+pub fn key_of(name: NameHash) -> Key {
+    u64::from_le_bytes(std::array::from_fn(|index| name[index]))
+}
+
+impl Resting {
+    pub(super) fn slots(&self) -> impl Iterator<Item = u64> {
+        self.all.values().map(|rest| rest.slot.into())
+    }
+
+    pub(super) fn has(&self, number: u64) -> bool {
+        self.numbers.contains(&number)
+    }
+
+    pub(super) fn key_of(&self, number: u64) -> Option<Key> {
+        let mut all = self.has(number).then(|| self.all.iter())?;
+        all.find(|(_, rest)| rest.number == number).map(|(&key, _)| key)
+    }
+
+    pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {
+        self.all.get_mut(&key)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Key, &mut Rest)> {
+        self.all.iter_mut().map(|(&key, rest)| (key, rest))
+    }
+}
+
+impl Cursors {
+    pub fn are_many(&self) -> bool {
+        self.all.len() > MANY
+    }
+
+    /// Leaves a cursor on the disk, if it is there and has a name. Says whether it did.
+    pub fn rest(&mut self, number: u64, stillness: Option<Stillness>) -> bool {
+        let Some((slot, cursor)) = self.all.get(&number) else { return false };
+        let is_written = !self.dirty.contains_key(slot) && !self.is_unsound;
+        let key = cursor.name.map(key_of).filter(|key| is_written && !self.resting.all.contains_key(key));
+        let (Some(key), Ok(slot), false) = (key, u32::try_from(*slot), cursor.is_deleted) else {
+            return false;
+        };
+        let (unsent_until, inode) = (cursor.unsent_until.and_then(NonZero::new), cursor.stamp.short_inode());
+        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false, is_missing: false };
+        self.resting.all.insert(key, rest);
+        self.resting.numbers.insert(number);
+        self.all.remove(&number);
+        true
+    }
+
+    /// Reads a cursor back, and returns its number. One that cannot be read is lost, as it would be at a start.
+    pub fn wake(&mut self, key: Key) -> Option<u64> {
+        let rest = self.resting.all.remove(&key)?;
+        self.resting.numbers.remove(&rest.number);
+        let slot = rest.slot.into();
+        if let Ok(Some(Slot::Cursor(number, cursor))) = read_slot(&self.file, slot)
+            && number == rest.number
+        {
+            self.all.insert(number, (slot, cursor));
+            return Some(number);
+        }
+        self.free_slots.insert(slot);
+        self.dirty.insert(slot, None);
+        None
+    }
+
+    /// Changes the cursors, resting or not, whose parts may be unsent and end by this position. Says how many it changed.
+    pub fn update_unsent(
+        &mut self,
+        ends_by: u64,
+        is_wanted: impl Fn(&Cursor) -> bool,
+        change: impl Fn(&mut Cursor),
+    ) -> usize {
+        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(|end| end <= ends_by) && is_wanted(it);
+        let mut count = self.update_where(is_wanted, &change);
+        let unsent =
+            self.resting.all.iter().filter(|(_, it)| it.unsent_until.is_some_and(|end| end.get() <= ends_by));
+        for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
+            let Rest { stillness, is_missing, .. } = self.resting.all[&key];
+            let Some(number) = self.wake(key) else { continue };
+            if self.get(number).is_some_and(is_wanted) {
+                count += 1;
+                self.update(number, &change);
+                self.write_now(number);
+            }
+            let is_announced = self.get(number).is_some_and(|it| it.is_announced);
+            self.rest(number, stillness.filter(|_| is_announced));
+            self.resting.get_mut(key).into_iter().for_each(|rest| rest.is_missing = is_missing);
+        }
+        count
+    }
+
+    /// If that fails, it is left to the next commit.
+    fn write_now(&mut self, number: u64) {
+        let Some(&(slot, _)) = self.all.get(&number) else { return };
+        let bytes = self.bytes_of(slot, Some(number));
+        if bytes.and_then(|bytes| self.file.write_all_at(&bytes, slot * SLOT_BYTES as u64)).is_ok() {
+            self.dirty.remove(&slot);
+        }
+    }
+}

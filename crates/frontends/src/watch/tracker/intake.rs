@@ -1,0 +1,124 @@
+//! Choosing the files that one scan attends to, so that a folder of any size is worked through in little memory.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+use std::time::Instant;
+
+use super::{Tracker, is_saved};
+use crate::watch::cursors::hash_name;
+use crate::watch::cursors::resting::{Key, MANY, key_of};
+use crate::watch::files::{self, Stamp};
+use crate::watch::found::Found;
+
+/// The most files that one scan takes up, beyond those of the last.
+pub const MOST_TAKEN_UP: usize = 512;
+
+/// One listing, as it goes.
+struct Intake {
+    now: Instant,
+    before: BTreeMap<String, Found>,
+    /// Of the cursors that are awake. Their files must be attended to, or would be taken to have gone.
+    names: HashSet<Key>,
+    inodes: HashSet<u64>,
+    room: usize,
+}
+
+impl Tracker {
+    /// Lets the cursors rest whose files have nothing to do, if there are many.
+    pub(super) fn let_rest(&mut self, held: &Range<u64>) {
+        if !self.cursors.are_many() {
+            return;
+        }
+        self.found.retain(|_, found| {
+            let is_saved = is_saved(&self.cursors, found);
+            let cursor = found.number.and_then(|number| self.cursors.get(number));
+            let idle = cursor.filter(|it| (is_saved || found.awaits_ending) && it.held_among(held).is_none());
+            let stillness =
+                idle.and_then(|it| found.stillness(it.is_unchecked, !is_saved || self.options.delete));
+            !found.number.zip(stillness).is_some_and(|(number, it)| self.cursors.rest(number, Some(it)))
+        });
+    }
+
+    /// Lists the folder into `found`, and wakes the cursors that are needed. Returns the folders that are mounts.
+    pub(super) fn take_in(&mut self, before: BTreeMap<String, Found>, now: Instant) -> Vec<String> {
+        let names = self.cursors.iter().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
+        let inodes = self.cursors.iter().map(|(_, cursor)| cursor.stamp.inode).collect();
+        let mut intake = Intake { now, before, names, inodes, room: self.room() };
+        let (folder, mut trouble) = (self.options.folder.clone(), std::mem::take(&mut self.trouble));
+        self.has_deferred = false;
+        let mounts =
+            files::list(&folder, &mut trouble, &mut |name, stamp| self.consider(&mut intake, name, stamp));
+        self.trouble = trouble;
+        self.left_unsaved.clear();
+        self.wake_missing(now);
+        mounts
+    }
+
+    #[cfg(test)]
+    pub(in crate::watch) fn awake(&self) -> usize {
+        self.cursors.iter().count()
+    }
+
+    /// Files that cannot be saved stay in memory, so no more are taken up while there are many of those.
+    pub(super) fn room(&self) -> usize {
+        MOST_TAKEN_UP.saturating_sub(self.unsaved_pieces)
+    }
+
+    fn consider(&mut self, intake: &mut Intake, name: &str, stamp: Stamp) {
+        let (key, now, finished_after) = (key_of(hash_name(name)), intake.now, self.options.finished_after);
+        let mut before = intake.before.remove(name);
+        let is_awake = before.is_some() || intake.names.contains(&key);
+        let mut is_unseen = self.left_unsaved.contains(&key);
+        if let Some(rest) = self.cursors.resting.get_mut(key) {
+            (rest.is_listed, is_unseen) = (true, rest.stillness.is_none());
+            before = before.or_else(|| rest.stillness?.recall(name, stamp, now, finished_after));
+            if !is_awake && rest.stillness.zip(before.as_ref()).is_some_and(|(it, found)| it.lasts(found)) {
+                rest.is_missing = false;
+                return;
+            }
+        }
+        if !is_awake && !intake.inodes.contains(&stamp.inode) {
+            self.has_deferred |= intake.room == 0;
+            let Some(room) = intake.room.checked_sub(1) else { return };
+            intake.room = room;
+        }
+        let woken = self.wake(key, now).and_then(|number| self.cursors.get(number));
+        let mut found = Found::new(name, stamp, before.as_ref(), now, finished_after);
+        // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
+        if is_unseen && woken.is_none_or(|cursor| cursor.saved.len < cursor.stamp.len) {
+            found.make_overdue();
+        }
+        self.found.insert(name.to_owned(), found);
+    }
+
+    /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
+    fn wake_missing(&mut self, now: Instant) {
+        let inodes: HashSet<_> = self.found.values().map(|found| found.stamp.short_inode()).collect();
+        let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_deleted).count();
+        let lost = present.saturating_sub(self.found.len());
+        // A file that is left for the next scan may yet want any of them.
+        let mut room = if self.has_deferred { 0 } else { MANY.saturating_sub(lost) };
+        let mut wanted = Vec::new();
+        for (key, rest) in self.cursors.resting.iter_mut() {
+            if std::mem::take(&mut rest.is_listed) {
+                continue;
+            }
+            if room > 0 || inodes.contains(&rest.inode) {
+                room = room.saturating_sub(1);
+                wanted.push(key);
+            } else {
+                rest.is_missing = true;
+            }
+        }
+        wanted.into_iter().for_each(|key| _ = self.wake(key, now));
+    }
+
+    fn wake(&mut self, key: Key, now: Instant) -> Option<u64> {
+        let was_missing = self.cursors.resting.get_mut(key)?.is_missing;
+        let number = self.cursors.wake(key)?;
+        if was_missing {
+            self.matcher.note_long_lost(number, now);
+        }
+        Some(number)
+    }
+}
