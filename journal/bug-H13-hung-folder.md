@@ -11,4 +11,9 @@ A long scan raises nothing, since each file and each block is an answer.
 
 **Cost.** An idle gateway wakes once more in 40 s.
 
-**Still open.** While one card inside the folder hangs, the other files are not saved either. The alert stands meanwhile.
+**Second fix.** Before each scan, `sync -f` tries each card that the kernel lists inside the folder (`watch/cards.rs`). It is a process, since a gateway has no fifth thread. A card that has not answered in two seconds is left out until it does, and
+after 15 s that is `watch_gone`. No cursor is erased meanwhile. `a_card_inside_the_folder_that_hangs_is_an_alert_and_the_rest_is_still_saved` saved nothing without it.
+
+**Its cost.** One process and one flush of the card at each scan, for each card inside the folder.
+
+**Still open.** A card that begins to hang after its trial, and before that scan has ended, stops the watcher as before, with its alert. So does any on a machine that has no `sync`. A restart now gets round the first.

@@ -135,6 +135,25 @@ fn a_folder_that_hangs_is_an_alert_and_keeps_no_backlog_from_being_sent() -> Res
 }
 
 #[test]
+fn a_card_inside_the_folder_that_hangs_is_an_alert_and_the_rest_is_still_saved() -> Result<()> {
+    let station = Station::new()?;
+    let inside = station.logger.join("second card");
+    fs::create_dir(&inside)?;
+    station.watch(&[])?;
+    station.log("second card/rain.csv", "1\n")?;
+    station.gateway().stop();
+    let Some(card) = HungShare::mount(&inside) else { return Ok(()) };
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    assert!(wait_for_alert(station.gateway(), "watch_gone")?.contains("second card: it does not answer"));
+
+    drop(card);
+    station.log("second card/rain.csv", "2\n")?;
+    assert_eq!(station.wait_to_read("second card/rain.csv", "1\n2\n")?, Read::plainly("1\n2\n"));
+    Ok(())
+}
+
+#[test]
 fn a_file_that_was_away_while_its_name_was_put_is_the_latest_once_it_is_back() -> Result<()> {
     let station = Station::new()?;
     let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));

@@ -80,16 +80,24 @@ impl Stamp {
 }
 
 /// Shows each file to save to `visit`, by name. Returns the folders on which something is mounted.
+/// It does not touch the `silent` ones.
 ///
 /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
-pub fn list(root: &Path, trouble: &mut Trouble, visit: &mut dyn FnMut(&str, Stamp)) -> Vec<String> {
+pub fn list(
+    root: &Path,
+    silent: &[PathBuf],
+    trouble: &mut Trouble,
+    visit: &mut dyn FnMut(&str, Stamp),
+) -> Vec<String> {
     let mut listing = Listing { visit, mounts: Vec::new(), folders: vec![String::new()] };
     while let Some(folder) = listing.folders.pop() {
         let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
         for entry in entries.into_iter().flatten() {
             let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
             let name = escape_name(entry.file_name().as_encoded_bytes());
-            if name == DOOMED {
+            if !silent.is_empty() && silent.contains(&entry.path()) {
+                listing.mounts.push(format!("{folder}{name}"));
+            } else if name == DOOMED {
                 trouble.attempt(&folder, listing.put_all_back(&entry, root, &folder));
             } else if let Some(own_name) = name.strip_prefix(DOOMED) {
                 let name = format!("{folder}{own_name}");
@@ -191,7 +199,7 @@ pub fn is_mount_point(folder: &Path) -> io::Result<bool> {
     Ok(Stat::at(folder)?.id.device != Stat::at(&folder.join(".."))?.id.device)
 }
 
-fn is_left_alone(name: &str) -> bool {
+pub fn is_left_alone(name: &str) -> bool {
     name.starts_with('.') || name == "lost+found" || UNFINISHED.iter().any(|end| name.ends_with(end))
 }
 

@@ -6,6 +6,7 @@
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
+mod cards;
 mod continuing;
 mod cursors;
 mod emptying;

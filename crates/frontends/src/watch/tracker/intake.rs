@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use super::{Tracker, is_saved};
@@ -40,17 +41,26 @@ impl Tracker {
     }
 
     /// Lists the folder into `found`, and wakes the cursors that are needed. Returns the folders that are mounts.
-    pub(super) fn take_in(&mut self, before: BTreeMap<String, Found>, now: Instant) -> Vec<String> {
+    pub(super) fn take_in(
+        &mut self,
+        mut before: BTreeMap<String, Found>,
+        silent: &[PathBuf],
+        now: Instant,
+    ) -> Vec<String> {
+        before.append(&mut self.shelved);
         let names = self.cursors.iter().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         let inodes = self.cursors.iter().map(|(_, cursor)| cursor.stamp.inode).collect();
         let mut intake = Intake { now, before, names, inodes, room: self.room() };
         let (folder, mut trouble) = (self.options.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
-        let mounts =
-            files::list(&folder, &mut trouble, &mut |name, stamp| self.consider(&mut intake, name, stamp));
+        let mounts = files::list(&folder, silent, &mut trouble, &mut |name, stamp| {
+            self.consider(&mut intake, name, stamp)
+        });
         self.trouble = trouble;
+        intake.before.retain(|name, _| silent.iter().any(|card| self.path_of(name).starts_with(card)));
+        self.shelved = intake.before;
         self.left_unsaved.clear();
-        self.wake_missing(now);
+        self.wake_missing(self.has_deferred || !silent.is_empty(), now);
         mounts
     }
 
@@ -92,12 +102,12 @@ impl Tracker {
     }
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
-    fn wake_missing(&mut self, now: Instant) {
+    fn wake_missing(&mut self, is_partial: bool, now: Instant) {
         let inodes: HashSet<_> = self.found.values().map(|found| found.stamp.short_inode()).collect();
         let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_deleted).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
-        let mut room = if self.has_deferred { 0 } else { MANY.saturating_sub(lost) };
+        let mut room = if is_partial { 0 } else { MANY.saturating_sub(lost) };
         let mut wanted = Vec::new();
         for (key, rest) in self.cursors.resting.iter_mut() {
             if std::mem::take(&mut rest.is_listed) {

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Entropy, OsEntropy};
 
+use super::cards::Cards;
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
 use super::emptying::{self, Opening};
@@ -60,6 +61,9 @@ pub struct Tracker {
     state: PathBuf,
     cursors: Cursors,
     presence: Presence,
+    cards: Cards,
+    /// The files of silent cards, as they were last found.
+    shelved: BTreeMap<String, Found>,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
     found: BTreeMap<String, Found>,
@@ -101,6 +105,8 @@ impl Tracker {
             state: state.to_owned(),
             cursors,
             presence,
+            cards: Cards::default(),
+            shelved: BTreeMap::new(),
             matcher,
             entropy,
             found,
@@ -281,10 +287,14 @@ impl Tracker {
             self.has_deferred = false;
             return;
         }
-        let mounts = self.take_in(before, now);
+        self.cards.try_all(folder);
+        let silent = self.cards.silent();
+        let mounts = self.take_in(before, &silent, now);
         let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
         self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
-        if self.trouble.gone.is_some() {
+        self.trouble.gone = self.trouble.gone.take().or_else(|| self.cards.complaint());
+        let is_out_of_sight = self.trouble.gone.is_some() || !silent.is_empty();
+        if is_out_of_sight {
             self.matcher.lose_sight();
         }
         let mut scan = Scan {
@@ -294,11 +304,12 @@ impl Tracker {
             entropy: &mut *self.entropy,
             now,
             is_partial: self.has_deferred,
+            has_silent_card: !silent.is_empty(),
             has_displaced: false,
         };
         self.matcher.assign(&mut scan, &mut self.found);
         self.has_displaced = scan.has_displaced;
-        if self.trouble.gone.is_some() {
+        if is_out_of_sight {
             self.matcher.lose_sight();
         }
         self.note_held_names();
