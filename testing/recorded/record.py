@@ -841,8 +841,8 @@ class Run:
 
 
 def with_offered_stretches(words, refusal):
-    """Where `--trust-through` cannot prove a history, it lists stretches. The handbook says to name the honest ones."""
-    honest = re.findall(r"--trust-batch (\w+)\n.*\n(?!.*may have been saved after)", refusal)
+    """Where `--trust-through` cannot prove a history, it lists stretches. Only one that its keys prove is named."""
+    honest = re.findall(r"--trust-batch (\w+)\n.*\n *Its keys prove", refusal)
     if not honest or "--trust-through" not in words:
         return words
     at = words.index("--trust-through")
