@@ -125,15 +125,10 @@ def disagreements(statuses, removed):
     for name, status in statuses.items():
         counts = status["objects"]
         is_whole = status["role"] != "archive" or counts["held"] == counts["known"]
-        is_calm = all(alert["code"] == "below_three" or _is_hearsay(alert, statuses) for alert in status["alerts"])
+        is_calm = all(alert["code"] == "below_three" for alert in status["alerts"])
         is_done = status["state"] == "ready" and not counts["unreplicated"] and not status["access"]["to_rewrap"]
         if not (is_whole and is_calm and is_done and status["roster"]["removed"] == len(removed)):
             yield f"{name} is not at rest: {status}"
-
-
-def _is_hearsay(alert, statuses):
-    """A gateway's alert stands elsewhere until its next sync. Those that have a status here have just made one."""
-    return alert["code"].startswith("gateway_") and statuses.keys().isdisjoint(alert["gateways"])
 
 
 @check
