@@ -29,7 +29,7 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
     python3 -m unittest testing.promises.test_promises
-    python3 -m unittest testing.recorded.test_judge
+    python3 -m unittest testing.recorded.test_{judge,rows}
     first_release="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
     BLINDMESH_OLD="$first_release" python3 -m unittest testing.together.test_{oracle,coverage,histories}
     scripts/test-first-release.sh

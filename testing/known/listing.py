@@ -7,6 +7,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
 SCRIPTS = sorted(HERE.glob("bugs/[A-Z]*.py"))
+# The recorded check's lying archive is built from the shared modules too.
+USERS = [*SCRIPTS, REPOSITORY / "testing/recorded/liar.py"]
 SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem != "listing"]
 
 
@@ -21,7 +23,7 @@ def mismatches():
 def unused():
     """The shared modules, or their functions and classes, to which no script leads."""
     modules = {path.name: _definitions(path) for path in SHARED}
-    needed = set().union(*(_names_in(ast.parse(script.read_text())) for script in SCRIPTS))
+    needed = set().union(*(_names_in(ast.parse(script.read_text())) for script in USERS))
     while more := {it for uses in modules.values() for name in needed & uses.keys() for it in uses[name]} - needed:
         needed |= more
     for module, uses in modules.items():

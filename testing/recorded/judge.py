@@ -487,7 +487,12 @@ class Judge:
                     for disk in black
                     if disk["who"] not in has
                     and any(
-                        f["kind"] == "rot" or (f["kind"] == "hollow" or "back_to" in f) and f["t1"] > w["t0"]
+                        f["kind"] == "rot"
+                        or (f["kind"] == "hollow" or "back_to" in f)
+                        and f["t1"] > w["t0"]
+                        or f["kind"] == "liar"
+                        and f["t0"] < w["safe"]
+                        and f["t1"] > w["t0"]
                         for f in self.faults[disk["who"]]
                     )
                 ]

@@ -22,6 +22,7 @@ from . import REPOSITORY
 from .clients import Clients
 from .content import MARK
 from .fleet import Fleet, Machine, Record, sh, spawn
+from .liar import Liar
 
 FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollow catalog bucket hook outage slow full
     card-rot ambush any-rot stall glitch bad-sector nearly-full thin""".split()
@@ -46,6 +47,7 @@ class Run:
         self.dice, self.over, self.threads = random.Random(options.seed), threading.Event(), []
         # Each seed leaves some things out, so that the rest meet more often.
         drawn = {kind for kind in FAULTS + STORIES if self.dice.random() < 0.7} | {"kill"}
+        drawn |= {"liar"} if random.Random(f"{options.seed} has a liar").random() < 0.5 else set()
         self.on = (set(options.only.split(",")) if options.only else drawn) - set(options.without.split(","))
         self.on -= {"power"} if os.geteuid() else set()
         self.on -= set() if os.environ.get("BLINDMESH_OLD") else {"first-release"}
@@ -502,6 +504,17 @@ class Run:
                 self.strike(m, dice.choice(["pause", "cut", "kill"]), dice.choice([1, 3, 12]), dice)
                 self.do.refill(m, dice)
 
+    def liar(self, dice):
+        """One of the two archives that may lose their disks is seized for a while, and then given back as it was."""
+        while not self.over.wait(dice.uniform(2, 15)):
+            m = next((m for m in self.losers if "listen" in m.config), None)
+            if m and sum(a.trouble.locked() for a in self.archives) < self.most_down and not self.is_split:
+                with self.fault(m, "liar") as facts, m.switched_off():
+                    liar = Liar(m, self.archives, dice)
+                    self.over.wait(dice.uniform(8, 25))
+                    liar.end()
+                    facts["told"] = liar.told
+
     def rivals(self, dice):
         """With no network, each admin removes a gateway and admits another, whose ticket takes that to the archives."""
         admins = ada, ben = self.m["ada"], self.m["ben"]
@@ -610,12 +623,13 @@ class Run:
         self.later(0, self.ambush, "ambush")
         self.later(luck(0.1, 0.6), self.rivals, "rivals")
         refilling = self.later(0, self.refill, "refill")
+        lying = self.later(0, self.liar, "liar")
         retiring = self.later(luck(0.1, 0.5), self.retire, "retire")
         striking = spawn(self.faults)
         time.sleep(self.options.seconds)
         self.over.set()
         striking.join()
-        for story in filter(None, [retiring, refilling]):
+        for story in filter(None, [retiring, refilling, lying]):
             story.join()
         while self.is_split:
             time.sleep(0.1)
@@ -901,7 +915,7 @@ if __name__ == "__main__":
     parser.add_argument("--fault-every", type=float, default=0.6, help="seconds, on average")
     parser.add_argument("--pace", type=float, default=1, help="how fast the clients go")
     parser.add_argument(
-        "--only", default="", help="these, and not those that the seed draws: " + ",".join(FAULTS + STORIES)
+        "--only", default="", help="these, and not those that the seed draws: " + ",".join([*FAULTS, *STORIES, "liar"])
     )
     parser.add_argument("--without", default="")
     options = parser.parse_args()

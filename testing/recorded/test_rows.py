@@ -1,0 +1,37 @@
+"""Each promise in docs/PROMISES.md is judged here, or names tests that exist."""
+
+import re
+import unittest
+
+from . import REPOSITORY
+
+ID = r"\b[BP]\d+\b"
+PAGE = (REPOSITORY / "docs/PROMISES.md").read_text()
+
+
+def section(title):
+    return PAGE.partition(f"\n## {title}\n")[2].partition("\n## ")[0]
+
+
+def ids_in(table):
+    return set(re.findall(rf"^\| ({ID}) \|", table, re.MULTILINE))
+
+
+def defined_names():
+    folders = [REPOSITORY / folder for folder in ("crates", "testing", "tools")]
+    files = (path for folder in folders for kind in ("rs", "py") for path in folder.rglob(f"*.{kind}"))
+    return {name for path in files for name in re.findall(r"\b(?:fn|def) (\w+)", path.read_text(errors="replace"))}
+
+
+class Rows(unittest.TestCase):
+    others = section("Rows that the recorded check does not judge")
+
+    def test_every_row_has_a_check_or_a_test(self):
+        # A promise that is only counted has no check that can fail.
+        judge = re.sub(r"self\.seen\[.*", "", (REPOSITORY / "testing/recorded/judge.py").read_text())
+        promises = ids_in(section("The list"))
+        self.assertGreaterEqual(len(promises), 130)
+        self.assertEqual(sorted(promises - set(re.findall(ID, judge)) - ids_in(self.others)), [])
+
+    def test_every_test_that_is_named_exists(self):
+        self.assertEqual(sorted(set(re.findall(r"`(\w+)`", self.others)) - defined_names()), [])
