@@ -22,17 +22,15 @@ class Proxy:
         command = [sys.executable, __file__, *addresses]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
-    def arrange(self, sides, slow=(), down=(), far=()):
+    def arrange(self, sides, slow=(), down=(), far=(), apart=(), lines=None):
         """Bytes between different `sides` are held silently, as by a dead radio, and flow again when the sides rejoin.
 
         Addresses in `slow` send slowly. Those that are `down` have their connections closed, as by a modem that hangs up.
-        So are all connections between those that are `far` and the rest.
+        So are all connections between those that are `far` and the rest, and between each pair that is `apart`.
+        `lines` gives, for some addresses, the delay and the bytes a second (or None) of all that is sent to them.
         """
-        print(
-            json.dumps({"sides": sides, "slow": list(slow), "down": list(down), "far": list(far)}),
-            file=self._process.stdin,
-            flush=True,
-        )
+        sets = {"slow": list(slow), "down": list(down), "far": list(far), "apart": list(apart)}
+        print(json.dumps({"sides": sides, "lines": lines or {}, **sets}), file=self._process.stdin, flush=True)
         if not self._process.stdout.readline():
             raise RuntimeError("the proxy has ended")
 
@@ -44,12 +42,13 @@ class Proxy:
 class Links:
     def __init__(self):
         self._sides, self._slow, self._down, self._far = {}, set(), set(), set()
+        self._apart, self._lines = [], {}
         self._changed, self._open = asyncio.Event(), {}
 
-    def arrange(self, sides, slow, down, far):
+    def arrange(self, sides, slow, down, far, apart, lines):
         self._changed.set()
         self._sides, self._slow, self._down, self._changed = sides, set(slow), set(down), asyncio.Event()
-        self._far = set(far)
+        self._far, self._apart, self._lines = set(far), [set(pair) for pair in apart], lines
         for writer, ends in self._open.items():
             if self._is_refused(*ends):
                 writer.transport.abort()
@@ -74,17 +73,27 @@ class Links:
         )
 
     def _is_refused(self, one, other):
-        return one in self._down or other in self._down or (one in self._far) != (other in self._far)
+        is_parted = (one in self._far) != (other in self._far) or {one, other} in self._apart
+        return one in self._down or other in self._down or is_parted
 
     def _is_joined(self, one, other):
         return self._sides.get(one) == self._sides.get(other)
 
+    def _line(self, address):
+        return self._lines.get(address, (0, None))
+
+    async def _pass_along(self, address, length):
+        delay_s, bytes_per_s = self._line(address)
+        await asyncio.sleep(delay_s + (length / bytes_per_s if bytes_per_s else 0))
+
     async def _carry(self, one, other, reader, writer):
         with closing(writer), suppress(OSError):
             while True:
-                data = await reader.read(1 << 14 if one in self._slow else 1 << 18)
+                data = await reader.read(1 << 14 if one in self._slow or self._line(other)[1] else 1 << 18)
                 if one in self._slow:
                     await asyncio.sleep(len(data) / SLOW_BYTES_PER_S)
+                if other in self._lines:
+                    await self._pass_along(other, len(data))
                 while not self._is_joined(one, other):
                     await self._changed.wait()
                 if not data or self._is_refused(one, other):

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from . import coverage
-from .history import draw, play
+from .history import draw, draw_harsh, play
 
 # In a run of this many histories, everything that a feature says it draws must come up.
 ENOUGH_TO_DRAW_ALL = 500
@@ -35,6 +35,7 @@ def parse_options(arguments=None):
     option("--seed", type=int, default=0, help="the first seed")
     option("--histories", type=int, default=1)
     option("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many to play at once")
+    option("--harsh", action="store_true", help="add hindered refills, slow and far lines, and files that lose rows")
     option("--features", type=_words, help="these, and not those that the seed draws: put,wipe")
     option("--steps", type=_words, help="only the steps with these numbers: 3,7,14")
     option("--reduce", action="store_true", help="leave out of a failing history every step that it can do without")
@@ -58,12 +59,12 @@ def run(options):
         finally:
             pool.shutdown(cancel_futures=True)
     if options.histories >= ENOUGH_TO_DRAW_ALL and not options.features:
-        failed.update({f"never drawn: {use}": [] for use in sorted(coverage.drawn() - used)})
+        failed.update({f"never drawn: {use}": [] for use in sorted(coverage.drawn(options.harsh) - used)})
     return failed
 
 
 def _play_seed(seed, options):
-    plan = draw(seed, options.features)
+    plan = draw_harsh(seed) if options.harsh and not options.features else draw(seed, options.features)
     if options.steps:
         plan = plan._replace(steps=[step for step in plan.steps if str(step[0]) in options.steps])
     outcome = play(plan, options)

@@ -7,7 +7,7 @@ import re
 import subprocess
 
 from . import reads, settle, ways
-from .features import ALL
+from .features import ALL, HARSH
 
 EVERYWHERE = {"--dir", "--json", "--help"}
 
@@ -18,16 +18,12 @@ NOT_DRAWN = {
     "run --cold-store --hot-bytes": "It needs a bucket, and full segments. See crates/cli/tests/cold_store.rs.",
     "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/catalog.rs.",
     "run --s3-despite": "It turns refusals into headers, which the oracle takes for silence. See crates/cli/tests/s3.",
-    "run --watch-delete": (
-        "The model cannot know whether a file was deleted just before the logger added to it. See testing/histories, "
-        "which owns the clock."
-    ),
     "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
     "ls --exact --shallow --stale --no-wait": "The Python reads use these.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
-    "remove --admitted-by --keep --force": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",
+    "remove --admitted-by --keep": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",
     "keep --admitted-by --yes --dry-run --sync-timeout": "The same.",
     "readmit --all --admin --sync-timeout": "The same.",
     "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
@@ -42,8 +38,9 @@ NOT_DRAWN = {
 }
 
 
-def drawn():
-    lists = [ways.DRAWS, reads.DRAWS, settle.DRAWS, *(feature.draws for feature in ALL.values())]
+def drawn(is_harsh=True):
+    features = [feature for name, feature in ALL.items() if is_harsh or name not in HARSH]
+    lists = [ways.DRAWS, reads.DRAWS, settle.DRAWS, *(feature.draws for feature in features)]
     return _spell_out(line for lines in lists for line in lines)
 
 

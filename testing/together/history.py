@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from . import ways
-from .features import ALL, ALWAYS, OPTIONAL, WRITERS
+from .features import ALL, ALWAYS, HARSH, OPTIONAL, WRITERS
 from .mesh import Mesh
 from .reads import Reads
 from .settle import compare_all_ways, settle
@@ -44,6 +44,11 @@ def draw(seed, features=None):
     for _ in range(ROUNDS):
         steps += [*dice.choices(list(weights), weights.values(), k=STEPS_IN_A_ROUND), SETTLE]
     return Plan(seed, features, list(enumerate(steps)))
+
+
+def draw_harsh(seed):
+    dice = random.Random(f"{seed} harsh")
+    return draw(seed, draw(seed).features + dice.sample(sorted(HARSH), dice.randint(1, 2)))
 
 
 def play(plan, options):
@@ -86,10 +91,14 @@ def _play_on(mesh, plan):
         if step == SETTLE:
             settle(mesh)
             compare_all_ways(mesh, reads, dice)
+            for gateway in mesh.gateways:
+                gateway.disk.note_scan()
         else:
             _take_step(mesh, features, step, dice)
         for machine in mesh.machines:
             machine.check_alive()
+        for feature in features.values():
+            feature.after_each_step()
     if plan.steps and plan.steps[-1][1] == SETTLE:
         ways.copy_to_an_analyst(mesh, random.Random(f"{plan.seed} copy"))
 

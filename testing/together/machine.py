@@ -111,6 +111,10 @@ class Machine:
             raise Failure("stands still", f"{self.name} does not stop") from None
         self._node = None
 
+    def send(self, signal):
+        self._story.tell(f"{self.name} gets {signal.name}", depth=2)
+        self._node.send_signal(signal)
+
     def check_alive(self):
         if self.is_running and self._node.poll() is not None:
             raise Failure("node died", f"{self.name} ended with {self._node.returncode}: {self.last_words()}")

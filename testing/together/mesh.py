@@ -26,6 +26,7 @@ class Mesh:
         addresses = [f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{n + 1}" for n in range(ADDRESSES)]
         self._proxy, self._addresses, self._serial = Proxy(addresses), iter(addresses), count()
         self._everyone, self._mounts, self._links = [], [], {}
+        self._lines, self._apart = {}, []
         # The machines that a partition has cut off from the analysts.
         self.far_side = set()
         self.archives = [self.new_machine(f"archive-{n}") for n in range(4)]
@@ -59,10 +60,7 @@ class Mesh:
     def enrol(self):
         self.phrase = self.scratch("phrase")
         self.phrase.write_text(self.admin.must("init", "--name", self.admin.name, quietly=True)[0]["recovery_phrase"])
-        for n, archive in enumerate(self.archives):
-            archive.settings["listen"] = f"{archive.address}:{ARCHIVE_PORT}"
-            archive.request = ["--address", archive.settings["listen"], "--site", f"site-{n}"]
-        self.admit("archive", self.archives)
+        self._admit_archives(self.archives)
         self.admit("analyst", self.analysts[1:], "--admin")
         self.admit("gateway", self.gateways)
         for analyst in self.analysts:
@@ -72,6 +70,22 @@ class Mesh:
             machine.start()
         for machine in self.analysts + self.gateways:
             self.sync(machine, quietly=True)
+
+    def add_archives(self, names):
+        """They come first, among those that may fail."""
+        new = [self.new_machine(name) for name in names]
+        self._admit_archives(new, first_site=next(self._serial))
+        self.archives[:0] = new
+        for archive in new:
+            archive.use_proxy()
+            archive.start()
+        self.spread_roster(self.admin)
+
+    def _admit_archives(self, archives, first_site=0):
+        for n, archive in enumerate(archives, first_site):
+            archive.settings["listen"] = f"{archive.address}:{ARCHIVE_PORT}"
+            archive.request = ["--address", archive.settings["listen"], "--site", f"site-{n}"]
+        self.admit("archive", archives)
 
     def admit(self, role, machines, *flags, by=None):
         ticket, requests = self.scratch("ticket"), b""
@@ -110,6 +124,10 @@ class Mesh:
     def name(self, name, causes=()):
         station = next(station for station in self.stations if name.startswith(f"{station.name}/"))
         return Name(station, name, {*self.causes, *causes})
+
+    def replicated_ids(self):
+        writes = (write for station in self.stations for write in station.all_writes())
+        return {write.id for write in writes if write.id and write.is_replicated}
 
     @property
     def has_three_archives(self):
@@ -170,6 +188,26 @@ class Mesh:
         self.far_side = machines
         self._arrange_links()
 
+    @contextmanager
+    def line_to(self, machine, delay_s=0, bytes_per_s=None):
+        """Meanwhile all that it is sent is so late, or so slow."""
+        self.tell(f"the line to {machine.name} takes {delay_s} s, at {bytes_per_s or 'any'} bytes a second", depth=2)
+        self._lines[machine.address] = delay_s, bytes_per_s
+        self._arrange_links()
+        yield
+        del self._lines[machine.address]
+        self._arrange_links()
+
+    @contextmanager
+    def kept_apart(self, some, others):
+        """Meanwhile they cannot reach each other, though all other machines can reach both."""
+        self.tell(f"{[it.name for it in some]} cannot reach {[it.name for it in others]}", depth=2)
+        self._apart = [(one.address, other.address) for one in some for other in others]
+        self._arrange_links()
+        yield
+        self._apart = []
+        self._arrange_links()
+
     def impair_link(self, gateway, state):
         self.set_link(gateway, state)
         self.alerts.add("not_replicating")
@@ -224,4 +262,5 @@ class Mesh:
             return [address for address, it in self._links.items() if it == state]
 
         far = [machine.address for machine in self.far_side]
-        self._proxy.arrange({address: address for address in those("silent")}, those("slow"), those("down"), far)
+        sides = {address: address for address in those("silent")}
+        self._proxy.arrange(sides, those("slow"), those("down"), far, self._apart, self._lines)

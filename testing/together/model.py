@@ -39,6 +39,15 @@ class Station:
     has_rotted: bool = False
     # The moments at which its gateway took up a folder that it had not been watching, or a file went back in time.
     breaks: list = field(default_factory=list)
+    # The names of files that their logger never replaces, and of those that it made again after `--watch-delete`.
+    only_added_to: set = field(default_factory=set)
+    joined: set = field(default_factory=set)
+
+    @property
+    def may_have_a_backlog(self):
+        """Whether it has, since the mesh last settled, saved something that is not yet known to have arrived."""
+        unsure = (write for write in self.all_writes() if not write.is_replicated)
+        return self.is_sending and any(not it.file or it.saved_by == inf or it in self.abandoned for it in unsure)
 
     def all_writes(self):
         return [write for writes in self.writes.values() for write in writes]
@@ -74,6 +83,8 @@ class Write:
     id: str = None
     # The last write to its watched file under the name before, if that has been renamed.
     renamed_from: "Write" = None
+    # When its disk's watcher was last known to have a file of this name in view. No earlier break bears on it.
+    name_seen_at: int = 0
     # Writes to one watched file share this. Others have none.
     file: object = None
     # Of rows that were appended, a scan may find only the first few. This is where they begin.
@@ -125,6 +136,8 @@ class Disk:
         self.files = {}
         # Of those, the ones that the watcher must yet save.
         self.unscanned = {}
+        # For each name, when the watcher was last known to have its file in view.
+        self.seen_at = {}
         # Whether it has files to save whose bytes the archives may have already, so that no read can show it done.
         self.is_saving_again = False
 
@@ -142,7 +155,7 @@ class Disk:
 
     def write_file(self, name, data, times_s, like=None):
         """A watched file is new or rewritten. It is `like` an earlier write if it has been renamed, or is saved again."""
-        write = self._add(name, data, times_s, file=object())
+        write = self._add(name, data, times_s, file=object(), name_seen_at=self.seen_at.get(name, 0))
         write.renamed_from = like and (like.renamed_from if like.name == name else like)
         if like and like.retracted != Known.NO:
             write.retracted = Known.PERHAPS
@@ -193,6 +206,10 @@ class Disk:
             write.is_replicated = True
         self.unscanned, self.is_saving_again = {}, False
         self._stop_saving()
+
+    def note_scan(self):
+        """The watcher has looked at the card since the last break."""
+        self.seen_at.update({name: now() for name in self.files.keys() - self.unscanned.keys()})
 
     def lose(self):
         self.producer.station.abandoned.update(self.outbox, self.unscanned.values(), self._unsaved())

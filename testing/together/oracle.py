@@ -1,42 +1,28 @@
 """Judges an answer against the model, from both sides: it must not be wrong in silence, nor warn without a cause.
 
-The only excuses are the `Cause`s below, each of which a document lists. The wording of a warning is never looked at.
+The only excuses are in causes.py. A warning is excused by the cause that it names, and excuses only what that cause does.
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
 
+from .causes import (
+    ABANDONED,
+    BEGUN_AGAIN,
+    COPIED,
+    GAP,
+    JOINED,
+    LAPSED,
+    LATE,
+    OTHER_ROWS,
+    SENDING,
+    SUSPECT,
+    UNORDERED,
+    is_warning,
+    named,
+    unfounded,
+)
 from .model import Known
 from .story import Failure
-
-
-class Cause(NamedTuple):
-    """A reason for which a read may warn."""
-
-    what: str
-    may_refuse: bool = False
-    may_be_older: bool = False
-
-
-# READING.md, "Is the answer whole?"
-DARK = Cause("one or two archives are dark, or catching up")
-PARTED = Cause("three archives are dark", may_refuse=True, may_be_older=True)
-OFFLINE = Cause("no archive is in reach", may_refuse=True, may_be_older=True)
-SENDING = Cause("the gateway's objects are on their way")
-ABANDONED = Cause("the gateway was wiped or removed before it had sent everything")
-ROTTED = Cause("objects rotted on their gateway", may_refuse=True)
-GAP = Cause("a part of the file may be missing or hidden", may_refuse=True)
-# DESIGN.md, "Versions and growing files"
-UNORDERED = Cause("two disks wrote the name, and neither had heard of the other")
-COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
-LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
-OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
-# WATCHING.md, "A file that has lost rows"
-BEGUN_AGAIN = Cause("a file lacks rows of an earlier one, and its gateway did not see the logger replace that")
-# DESIGN.md, "The roster", rule 6
-SUSPECT = Cause("a later version is suspect")
-LAPSED = Cause("a removed admin had retracted it")
-LEFT_OUT = Cause("a listing leaves out names whose versions are all suspect or retracted")
 
 
 @dataclass
@@ -54,6 +40,10 @@ class Answer:
     is_stale: bool = False
     # What was said where ordinary users do not look, such as an HTTP header. It needs a cause, and excuses nothing.
     aside: str = ""
+
+    @property
+    def codes(self):
+        return set(filter(None, self.aside.split(", ")))
 
     def is_of(self, write):
         if self.part:
@@ -97,14 +87,22 @@ class Name:
 
     def judge(self, answer):
         if answer.is_refused:
-            self._require(self.may_refuse, "refusal with no cause", answer)
+            self._require(any(it.may_refuse for it in self.told(answer.word)), "refusal with no cause", answer)
         elif answer.data is None:
-            self._require(self.may_be_absent, "replicated name not found", answer)
+            self._require(self.is_rightly_absent(answer.word), "replicated name not found", answer)
         else:
             self._judge_bytes(answer)
 
     def judge_word(self, answer):
-        self._require(self.causes or not (answer.word or answer.aside), "warning with no cause", answer)
+        is_known = answer.data is None or not answer.word or is_warning(answer.word)
+        self._require(is_known, "warning that names no cause", answer)
+        self._require(not unfounded(answer.word, answer.codes, self.causes), "warning with no cause", answer)
+
+    def told(self, word):
+        return named(word, self.causes)
+
+    def is_rightly_absent(self, word):
+        return not self._sure or any(it.may_be_older and it.may_refuse for it in self.told(word))
 
     def fail(self, kind, detail):
         causes = sorted(cause.what for cause in self.causes)
@@ -115,14 +113,17 @@ class Name:
         matches = [write for write in self.writes if answer.is_of(write)]
         shown = [write for write in matches if write.may_show]
         latest = [write for write in shown if write in self.latest]
+        told = self.told(answer.word)
         if latest:
             is_hiding = all(self._is_followed_by_suspect(write) for write in latest)
-            self._require(answer.word or not is_hiding, "suspect version left out without a word", answer)
+            self._require(told & {SUSPECT, GAP} or not is_hiding, "suspect version left out without a word", answer)
             is_undecided = all(write.is_undecided for write in latest)
-            self._require(answer.word or not is_undecided, "lapsed retraction without a word", answer)
+            self._require(LAPSED in told or not is_undecided, "lapsed retraction without a word", answer)
+            is_told = told & {BEGUN_AGAIN, OTHER_ROWS, UNORDERED, COPIED, LATE, GAP}
+            self._require(is_told or not self._lacks_rows(answer), "rows lost without a word", answer)
         elif shown and not self._is_a_beginning(answer):
             self._require(answer.word, "older version without a word", answer)
-            self._require(self.may_be_older, "older version", answer)
+            self._require(any(it.may_be_older for it in told), "older version", answer)
         elif matches and not shown and not self._is_a_beginning(answer):
             self.fail("suspect or retracted bytes", answer)
         else:
@@ -131,10 +132,16 @@ class Name:
     def _judge_pieces(self, answer):
         """It is no version that was ever written. That is right only for a file that is not all here, with a word."""
         is_short = any(write.data.startswith(answer.data) for write in self.writes)
-        self._require(answer.word, "short file without a word" if is_short else "wrong bytes", answer)
+        is_told = any(it.may_refuse for it in self.told(answer.word))
+        self._require(is_told, "short file without a word" if is_short else "wrong bytes", answer)
         if not self._is_a_beginning(answer):
             has_gap = answer.is_stale and self.may_refuse and self._has_only_true_lines(answer.data)
             self._require(has_gap, "short file" if is_short else "wrong bytes", answer)
+
+    def _lacks_rows(self, answer):
+        """Whether replicated rows have gone from a file that its logger never replaces."""
+        kept = (sure for sure in self._sure if sure.name in self.station.only_added_to)
+        return not answer.part and any(not answer.data.startswith(sure.data) for sure in kept)
 
     def _is_a_beginning(self, answer):
         """Whether it is as much as has come of a latest file, and no less than could be read before."""
@@ -171,6 +178,8 @@ class Name:
             yield LAPSED
         if write.file and not write.must_show:
             yield GAP
+        if write.name in self.station.joined:
+            yield JOINED
         if write.file and self._may_follow_a_break(write):
             yield BEGUN_AGAIN
         if any(
@@ -196,6 +205,7 @@ class Name:
         first = next(other for other in writes if other.file is write.file)
         earlier = [other for other in writes if other.file and other.made < first.made]
         seen_at = max((other.made for other in earlier if other.is_replicated and other.saved_by < first.made), default=0)
+        seen_at = max(seen_at, first.name_seen_at)
         is_break = any(seen_at < moment < first.saved_by for moment in self.station.breaks)
         return is_break and any(other.may_show and not write.data.startswith(other.data) for other in earlier)
 

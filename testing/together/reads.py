@@ -3,10 +3,12 @@
 import shutil
 import time
 from collections import defaultdict
+from dataclasses import replace
 
 from . import ways
+from .causes import ABANDONED, LEFT_OUT, SENDING, is_warning, named, unfounded
 from .model import Known
-from .oracle import ABANDONED, LEFT_OUT, SENDING, Answer
+from .oracle import Answer
 from .story import Failure
 
 DRAWS = [
@@ -31,7 +33,7 @@ class Reads:
         self._mesh.tell(f"{reader.name} reads {name}: {answer}", depth=2)
         expected = self._mesh.name(name, causes)
         expected.judge(answer)
-        if answer.data is not None:
+        if answer.data is not None or answer.is_refused:
             expected.judge_word(answer)
         return answer
 
@@ -67,7 +69,7 @@ class Reads:
         for name, expected in names.items():
             if name in listed:
                 _judge_entry(expected, listed[name])
-            elif not expected.may_be_absent and not reply.code:
+            elif not expected.is_rightly_absent(reply.error) and not reply.code:
                 expected.fail("replicated name not listed", reply.error)
         if listed and not station.is_sending:
             self._list_by_date(reader, station, listed, dice.choice(sorted(listed)))
@@ -91,9 +93,11 @@ class Reads:
             expected.judge(answers[name])
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
         # After `write-off` it still warns of the loss if `get` would for any of the files.
-        has_own_cause |= any(ABANDONED in expected.causes for expected in names.values())
-        if not has_own_cause and not is_empty:
-            self._judge_summary("get -r", reply, station, names.values())
+        losses = {ABANDONED}.intersection(cause for expected in names.values() for cause in expected.causes)
+        if has_own_cause or is_empty:
+            self._judge_each_line("get -r", reply, station, names.values(), losses)
+        else:
+            self._judge_summary("get -r", reply, station, names.values(), losses)
         return answers
 
     def rescue(self, archive, station):
@@ -107,12 +111,12 @@ class Reads:
         for name, expected in names.items():
             # It always says how many earlier versions it left out, which warns of nothing.
             said = _about(name, reply.error, names) if reply.code or name in reply.error else ""
-            word = f"{doubts.get(name) or ''}{said}"
-            answer = Answer("recover read", _read(folder / name), word, is_stale=True)
+            codes = ", ".join(doubts.get(name, []))
+            answer = Answer("recover read", _read(folder / name), said, is_stale=True, aside=codes)
             answer.is_refused = answer.data is None and name in reply.error and expected.may_refuse
             expected.judge(answer)
-            if doubts.get(name):
-                expected.judge_word(answer)
+            own_lines = "\n".join(line for line in said.splitlines() if f"{name} " in line)
+            expected.judge_word(replace(answer, word=own_lines))
             answers[name] = answer
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
             raise Failure("refusal with no cause", f"recover read: {reply.error}")
@@ -132,7 +136,22 @@ class Reads:
     def _names(self, station):
         return {name: self._mesh.name(name) for name in station.writes}
 
-    def _judge_summary(self, way, reply, station, names):
+    def _judge_summary(self, way, reply, station, names, more=frozenset()):
+        causes = named(reply.error, self._causes_in_folder(reply, station, names) | more)
+        if reply.code and not any(cause.may_refuse for cause in causes):
+            raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
+        if reply.error and names and not is_warning(reply.error):
+            raise Failure("warning that names no cause", f"{way} {station.name}/: {reply.error}")
+        self._judge_each_line(way, reply, station, names, more)
+
+    def _judge_each_line(self, way, reply, station, names, more):
+        """A line that names a file needs a cause that bears on that file."""
+        for line in reply.error.splitlines():
+            meant = [expected for expected in names if f"{expected.name} " in line] or names
+            if unfounded(line, [], self._causes_in_folder(reply, station, meant) | more):
+                raise Failure("warning with no cause", f"{way} {station.name}/: {line}")
+
+    def _causes_in_folder(self, reply, station, names):
         """What is said of a whole folder needs a cause in the mesh, in the station, or in one of its names."""
         causes = self._mesh.causes.union(*(expected.causes for expected in names))
         causes |= {ABANDONED} if station.abandoned else set()
@@ -141,11 +160,7 @@ class Reads:
         # The model has no ticks, so it cannot say which of those a removal has left suspect.
         has_suspect = any(write.suspect != Known.NO for write in station.all_writes())
         causes |= {LEFT_OUT} if has_suspect and f"{station.name}/{TICKS}/" in reply.error else set()
-        causes |= {SENDING} if station.is_sending else set()
-        if reply.code and not any(cause.may_refuse for cause in causes):
-            raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
-        if reply.error and not causes and names:
-            raise Failure("warning with no cause", f"{way} {station.name}/: {reply.error}")
+        return causes | ({SENDING} if station.is_sending else set())
 
     def _reject_strangers(self, station, names):
         for name in names:

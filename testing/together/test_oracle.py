@@ -2,9 +2,15 @@
 
 import unittest
 
-from .model import Disk, Known, Producer, Station
-from .oracle import DARK, OFFLINE, Answer, Name
+from .causes import DARK, OFFLINE, PARTED
+from .model import Disk, Known, Producer, Station, now
+from .oracle import Answer, Name
 from .story import Failure
+
+SAYS_DARK, SAYS_PARTED = "You still have all that was replicated", "3 archives are dark"
+SAYS_OFFLINE, SAYS_SENDING = "There is no archive in reach", "1 object is still on the way from it"
+SAYS_SUSPECT, SAYS_LAPSED = "has a later version that is suspect", "by an admin who has since been removed"
+SAYS_CONFLICT, SAYS_CUT = "Another disk of its machine saved it too", "The file was cut back or begun again"
 
 
 class Oracle(unittest.TestCase):
@@ -54,51 +60,87 @@ class Oracle(unittest.TestCase):
 
     def test_a_warning_or_a_refusal_needs_a_cause(self):
         self.put(b"new")
-        self.assertEqual(self.verdict(b"new", "beware"), "warning with no cause")
-        self.assertEqual(self.verdict(b"new", "beware", [DARK]), "right")
-        self.assertEqual(self.verdict(None, "no", [DARK], is_refused=True), "refusal with no cause")
+        self.assertEqual(self.verdict(b"new", SAYS_DARK), "warning with no cause")
+        self.assertEqual(self.verdict(b"new", SAYS_DARK, [DARK]), "right")
+        self.assertEqual(self.verdict(None, SAYS_DARK, [DARK], is_refused=True), "refusal with no cause")
+
+    def test_a_warning_is_excused_only_by_the_cause_that_it_names(self):
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"new", "beware", [DARK]), "warning that names no cause")
+        self.assertEqual(self.verdict(b"new", SAYS_SENDING, [DARK]), "warning with no cause")
+        self.assertEqual(self.verdict(b"new", f"{SAYS_DARK}. {SAYS_CONFLICT}", [DARK]), "warning with no cause")
+        self.assertEqual(self.verdict(b"new", causes=[DARK], aside="behind, lost"), "warning with no cause")
+        self.assertEqual(self.verdict(None, SAYS_CONFLICT, [PARTED], is_refused=True), "refusal with no cause")
+
+    def test_three_dark_archives_excuse_only_an_answer_that_tells_of_them(self):
+        self.put(b"old")
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"old", SAYS_PARTED, [DARK, PARTED]), "right")
+        self.assertEqual(self.verdict(b"old", SAYS_DARK, [DARK, PARTED]), "older version")
+        self.assertEqual(self.verdict(None, "not found", [DARK, PARTED]), "replicated name not found")
+
+    def test_a_break_excuses_a_file_that_is_begun_again_only_until_the_watcher_has_looked(self):
+        self.log(b"1\n")
+        self.station.breaks.append(now())
+        self.disk.write_file("a", b"2\n", [0])
+        self.settle()
+        self.assertEqual(self.verdict(b"2\n", SAYS_CUT), "right")
+        self.station.breaks.append(now())
+        self.disk.note_scan()
+        self.disk.write_file("a", b"3\n", [0])
+        self.settle()
+        self.assertEqual(self.verdict(b"3\n", SAYS_CUT), "warning with no cause")
+
+    def test_replicated_rows_never_drop_out_in_silence(self):
+        self.station.only_added_to.add("weir/a")
+        self.log(b"1\n2\n")
+        self.station.breaks.append(now())
+        self.disk.write_file("a", b"1\n3\n", [0])
+        self.settle()
+        self.assertEqual(self.verdict(b"1\n3\n", SAYS_DARK, [DARK]), "rows lost without a word")
+        self.assertEqual(self.verdict(b"1\n3\n", SAYS_CUT), "right")
 
     def test_a_warning_excuses_an_older_version_only_if_its_cause_does(self):
         self.put(b"old")
         self.put(b"new")
-        self.assertEqual(self.verdict(b"old", "beware", [DARK]), "older version")
-        self.assertEqual(self.verdict(b"old", "beware", [OFFLINE]), "right")
+        self.assertEqual(self.verdict(b"old", SAYS_DARK, [DARK]), "older version")
+        self.assertEqual(self.verdict(b"old", SAYS_OFFLINE, [OFFLINE]), "right")
 
     def test_rows_are_never_missing_from_the_middle_or_the_end(self):
         for row in (b"1\n", b"2\n", b"3\n"):
             self.log(row)
         self.assertEqual(self.verdict(b"1\n3\n"), "wrong bytes")
-        self.assertEqual(self.verdict(b"1\n3\n", "beware", [DARK], is_stale=True), "wrong bytes")
+        self.assertEqual(self.verdict(b"1\n3\n", SAYS_DARK, [DARK], is_stale=True), "wrong bytes")
         self.assertEqual(self.verdict(b"1\n2\n"), "older version without a word")
 
     def test_saving_a_file_again_does_not_shorten_it(self):
         self.log(b"1\n2\n3\n")
         old, self.disk = self.disk, Disk(self.disk.producer)
         self.disk.find_files(old.files)
-        self.assertEqual(self.verdict(b"1\n2\n", "more follows"), "short file")
+        self.assertEqual(self.verdict(b"1\n2\n", "is only the start of a longer file"), "short file")
 
     def test_a_thiefs_write_is_neither_read_nor_passed_over_in_silence(self):
         self.put(b"honest")
         self.put(b"forged").suspect = Known.YES
-        self.assertEqual(self.verdict(b"forged", "beware"), "suspect or retracted bytes")
+        self.assertEqual(self.verdict(b"forged", SAYS_SUSPECT), "suspect or retracted bytes")
         self.assertEqual(self.verdict(b"honest"), "suspect version left out without a word")
-        self.assertEqual(self.verdict(b"honest", "beware"), "right")
+        self.assertEqual(self.verdict(b"honest", SAYS_SUSPECT), "right")
         self.assertEqual(self.verdict(b"honest", aside="suspect"), "suspect version left out without a word")
 
     def test_a_lapsed_retraction_warns_until_it_is_decided(self):
         write = self.put(b"doubted")
         write.is_undecided = True
         self.assertEqual(self.verdict(b"doubted"), "lapsed retraction without a word")
-        self.assertEqual(self.verdict(b"doubted", "beware"), "right")
+        self.assertEqual(self.verdict(b"doubted", SAYS_LAPSED), "right")
         write.is_undecided = False
-        self.assertEqual(self.verdict(b"doubted", "beware"), "warning with no cause")
+        self.assertEqual(self.verdict(b"doubted", SAYS_LAPSED), "warning with no cause")
 
     def test_a_wiped_gateways_write_wins_and_the_warning_ends_once_it_has_heard(self):
         old = self.put(b"old")
         self.disk = Disk(self.disk.producer)
         self.put(b"new")
-        self.assertEqual(self.verdict(b"new", "conflict"), "right")
-        self.assertEqual(self.verdict(b"old", "conflict"), "older version")
+        self.assertEqual(self.verdict(b"new", SAYS_CONFLICT), "right")
+        self.assertEqual(self.verdict(b"old", SAYS_CONFLICT), "older version")
         self.disk.heard.add(old)
         self.put(b"newer")
-        self.assertEqual(self.verdict(b"newer", "conflict"), "warning with no cause")
+        self.assertEqual(self.verdict(b"newer", SAYS_CONFLICT), "warning with no cause")

@@ -11,8 +11,9 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
+from .causes import ABANDONED, SENDING, named
 from .machine import S3_PORT
-from .oracle import SENDING, Answer
+from .oracle import Answer
 from .story import PATIENCE_S, Failure
 
 DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
@@ -70,7 +71,7 @@ def s3(mesh, reader, name, part=None):
             only["VersionId"], word = offered[1], str(error)
     header = reply["ResponseMetadata"]["HTTPHeaders"].get("x-blindmesh-doubt", "")
     answer = Answer(way, reply["Body"].read(), word, part=part, aside=header)
-    if not word and not set(filter(None, header.split(", "))) <= HEADER_ONLY | ({"suspect"} if "gap" in header else set()):
+    if not word and not answer.codes <= HEADER_ONLY | ({"suspect"} if "gap" in header else set()):
         raise Failure("S3 serves a doubtful file", f"{name}: {answer}")
     if not part and not word and not header:
         _compare_other_s3_calls(mesh, reader, name, reply, answer.data)
@@ -93,7 +94,7 @@ def _compare_other_s3_calls(mesh, reader, name, reply, data):
         "its presigned URL": _NO_PROXY.open(client.generate_presigned_url("get_object", version)).read() == data,
         "its date": not _is_unmodified(client, version) or _has_had_only(mesh, name, data),
         "its metadata": reply["Metadata"] in ({}, {"size": str(len(data))}),
-        "its versions": _is_among_versions(mesh, client, name),
+        "its versions": _is_among_versions(mesh, reader, name),
     }
     if not all(facts.values()):
         raise Failure("S3's calls disagree", f"{name}: {facts}")
@@ -131,18 +132,25 @@ def _has_had_only(mesh, name, data):
     return all(write.data == data for write in mesh.name(name).writes if write.is_replicated and not write.file)
 
 
-def _is_among_versions(mesh, client, name):
+def _is_among_versions(mesh, reader, name, may_ask_again=True):
     """A loss stops a listing even where the name is proved to be later. Such a refusal needs a cause, like any other."""
     try:
-        versions = client.list_object_versions(Bucket="blindmesh", Prefix=key_of(name))["Versions"]
+        versions = s3_client(reader).list_object_versions(Bucket="blindmesh", Prefix=key_of(name))["Versions"]
         return any(it["Key"] == key_of(name) for it in versions)
     except ClientError as error:
         if error.response["Error"]["Code"] != "ServiceUnavailable":
             raise
-        # S3.md: a backlog, which costs a read of one name only a warning, stops every listing.
-        if not ("still on the way" in str(error) and SENDING in mesh.name(name).causes):
-            mesh.name(name).judge(Answer("S3's list of versions", None, str(error), is_refused=True))
-        return True
+        refusal, expected = Answer("S3's list of versions", None, str(error), is_refused=True), mesh.name(name)
+    # S3.md: a backlog or a loss stops every listing. Then `ls` says the same, unless the backlog has just arrived.
+    station = expected.station
+    causes = [SENDING] * station.may_have_a_backlog + [ABANDONED] * bool(station.abandoned and not station.is_written_off)
+    if told := named(refusal.word, causes):
+        if named(reader.ask("ls", "--names", name, quietly=True).error, told):
+            return True
+        if may_ask_again:
+            return _is_among_versions(mesh, reader, name, may_ask_again=False)
+    expected.judge(refusal)
+    return True
 
 
 def python(mesh, reader, name, stale=False):
@@ -154,7 +162,7 @@ def python(mesh, reader, name, stale=False):
         try:
             data = blindmesh.FileSystem(dir=reader.folder, stale=stale).cat_file(name)
         except FileNotFoundError:
-            return Answer("Python")
+            data = None
         except blindmesh.Error as error:
             return Answer("Python", None, str(error), is_refused=True)
     return Answer("Python", data, " ".join(str(it.message) for it in caught if it.category is blindmesh.Doubt))

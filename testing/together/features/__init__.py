@@ -6,6 +6,7 @@ from .busy import Busy
 from .clocks import Clocks
 from .clones import Clones
 from .courier import Courier
+from .distances import Distances
 from .everyday import Everyday
 from .following import Following
 from .full_cards import FullCards
@@ -14,10 +15,12 @@ from .laptops import Laptops
 from .large import Large
 from .links import Links
 from .lost_cards import LostCards
+from .lost_rows import LostRows
 from .messages import Messages
 from .partitions import Partitions
 from .pins import Pins
 from .put import Put
+from .refills import Refills
 from .restores import Restores
 from .retractions import Retractions
 from .rot import Rot
@@ -57,4 +60,6 @@ OPTIONAL = {
     "upgrades": Upgrades,
     "wipes": Wipes,
 }
-ALL = ALWAYS | WRITERS | OPTIONAL
+# With `--harsh`, one or two of these too. They are slow, and a seed draws all else as it does without them.
+HARSH = {"distances": Distances, "lost_rows": LostRows, "refills": Refills}
+ALL = ALWAYS | WRITERS | OPTIONAL | HARSH

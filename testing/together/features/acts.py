@@ -45,10 +45,11 @@ def put_many(mesh, gateway, files):
     return put(mesh, gateway, files, "--tar", "-", send=tar(files, int(gateway.clock_s())))
 
 
-def write_file(mesh, gateway, name, data, age_s=0):
-    """The whole file appears at once, in the place of any that was there."""
+def write_file(mesh, gateway, name, data, age_s=0, in_place=False):
+    """The whole file appears at once, in the place of any that was there. That is not so `in_place`."""
     path, draft, written_s = gateway.card / name, gateway.card / "draft.tmp", time.time() - age_s
     path.parent.mkdir(exist_ok=True)
+    draft = path if in_place else draft
     draft.write_bytes(data)
     os.utime(draft, (written_s, written_s))
     draft.rename(path)
@@ -61,13 +62,15 @@ def write_file(mesh, gateway, name, data, age_s=0):
 
 
 def log(mesh, gateway, name, rows):
-    if name not in gateway.disk.files:
-        write_file(mesh, gateway, name, rows)
-        return
+    (append_rows if name in gateway.disk.files else write_file)(mesh, gateway, name, rows)
+
+
+def append_rows(mesh, gateway, name, rows):
     with open(gateway.card / name, "ab") as file:
         file.write(rows)
     write = gateway.disk.append(name, rows, file_times(gateway, time.time()))
     mesh.tell(f"the logger of {gateway.name} adds {len(rows)} bytes to {name}: {write}", depth=2)
+    return write
 
 
 def write_something(mesh, gateway, dice):

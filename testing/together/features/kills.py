@@ -1,6 +1,6 @@
 """Nodes are killed or stopped, and stay so for a while. Commands then stand in for them."""
 
-from ..oracle import DARK
+from ..causes import DARK
 from ..story import only_if
 from .feature import Feature, step
 

@@ -1,6 +1,6 @@
 """Six archives fall into two halves, each enough to replicate. Gateways move between them, and so meet archives that lag."""
 
-from ..oracle import PARTED
+from ..causes import PARTED
 from ..story import only_if
 from .acts import write_something
 from .feature import Feature, step

@@ -1,7 +1,7 @@
 """An analyst pins some names, and reads with no link. What is pinned must be there, as new as at its last sync."""
 
 from .. import ways
-from ..oracle import OFFLINE
+from ..causes import OFFLINE
 from ..story import Failure, only_if
 from .feature import Feature, step
 

@@ -1,6 +1,6 @@
 """Bits flip: in what an archive holds, which is repaired; or in what a gateway has yet to send, which is reported."""
 
-from ..oracle import ROTTED
+from ..causes import ROTTED
 from ..settle import catch_up
 from ..story import Failure, only_if
 from .acts import PUT_NAMES, put_one, write_something

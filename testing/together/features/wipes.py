@@ -51,14 +51,11 @@ def empty_an_archive(mesh, dice):
     with mesh.stopped(other) if is_away else nullcontext():
         with mesh.stopped(emptied, kill=True):
             _wipe(mesh, emptied)
-        ids = {
-            write.id for station in mesh.stations for write in station.all_writes() if write.id and write.is_replicated
-        }
         if is_away or dice.random() < 0.5:
-            wait_until("stands still", lambda: _lacks(emptied, ids))
+            wait_until("stands still", lambda: lacks(emptied, mesh.replicated_ids()))
 
 
-def _lacks(archive, ids):
+def lacks(archive, ids):
     held = {line["id"] for line in archive.ask("ls", quietly=True).lines() if line["held"]}
     return ids - held and f"{archive.name} lacks {len(ids - held)} replicated objects. Alerts: {archive.alerts()}"
 
