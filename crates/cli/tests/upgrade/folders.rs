@@ -22,9 +22,9 @@ fn unpack(name: &str) -> Result<Fleet> {
     Ok(fleet)
 }
 
-/// The first release's mesh, with its archives running at addresses of this test's own.
-fn upgraded() -> Result<Fleet> {
-    let fleet = unpack("first-release.tar.gz")?;
+/// A frozen mesh, with its archives running at addresses of this test's own.
+fn upgraded(name: &str) -> Result<Fleet> {
+    let fleet = unpack(name)?;
     let archives: Vec<_> = fleet.of(Role::Archive).cloned().collect();
     fleet.admit(&fleet["analyst-0"], &archives, false)?;
     archives.iter().try_for_each(|archive| archive.start())?;
@@ -40,7 +40,21 @@ fn tell_gateway_of_addresses(fleet: &Fleet) -> Result<()> {
 
 #[test]
 fn the_first_releases_folders_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
-    let fleet = upgraded()?;
+    opens_and_sends_its_backlog("first-release.tar.gz")
+}
+
+#[test]
+fn the_folders_of_313f794_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    opens_and_sends_its_backlog("at-313f794.tar.gz")
+}
+
+#[test]
+fn the_folders_of_30c94f91_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    opens_and_sends_its_backlog("at-30c94f91.tar.gz")
+}
+
+fn opens_and_sends_its_backlog(name: &str) -> Result<()> {
+    let fleet = upgraded(name)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
     assert_eq!(analyst.get("gateway-0/sent")?, b"replicated");
     assert_eq!(analyst.get("gateway-0/level.csv")?, b"row 1\nrow 2\n");
@@ -67,10 +81,19 @@ fn the_first_releases_folders_open_with_their_history_their_backlog_and_a_half_s
 
 #[test]
 fn a_gateway_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
-    let fleet = upgraded()?;
-    let (gateway, old) = (&fleet["gateway-0"], unpack("first-release.tar.gz")?);
+    sends_its_backlog_from_a_full_card("first-release.tar.gz")
+}
+
+#[test]
+fn a_gateway_of_313f794_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
+    sends_its_backlog_from_a_full_card("at-313f794.tar.gz")
+}
+
+fn sends_its_backlog_from_a_full_card(name: &str) -> Result<()> {
+    let fleet = upgraded(name)?;
+    let (gateway, old) = (&fleet["gateway-0"], unpack(name)?);
     tell_gateway_of_addresses(&fleet)?;
-    // All but the archives' addresses is as the first release left it.
+    // All but the archives' addresses is as the old program left it.
     fs::remove_dir_all(gateway.data_dir())?;
     fs::rename(old["gateway-0"].data_dir(), gateway.data_dir())?;
     fs::rename(
@@ -86,7 +109,16 @@ fn a_gateway_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
 
 #[test]
 fn a_couriers_file_of_the_first_release_is_delivered() -> Result<()> {
-    let fleet = upgraded()?;
+    delivers_its_couriers_file("first-release.tar.gz")
+}
+
+#[test]
+fn a_couriers_file_of_313f794_is_delivered() -> Result<()> {
+    delivers_its_couriers_file("at-313f794.tar.gz")
+}
+
+fn delivers_its_couriers_file(name: &str) -> Result<()> {
+    let fleet = upgraded(name)?;
     let (analyst, file) = (&fleet["analyst-0"], fleet.root().join("courier-file"));
     analyst.output(analyst.command(["import".as_ref(), file.as_os_str()]))?;
     assert_eq!(analyst.get("gateway-0/unsent")?, b"waiting");

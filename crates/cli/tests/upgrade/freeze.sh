@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # freeze.sh PROGRAM OUT.tar.gz: has PROGRAM make a small mesh, and keeps its folders. Their keys guard nothing.
-# `first-release.tar.gz` is from commit bdbcb7d, and `second-format.tar.gz` from 294150e. Never make them again.
+# `first-release.tar.gz` is from commit bdbcb7d, and `second-format.tar.gz` from 294150e. The others name
+# their commits. Never make them again.
 set -euo pipefail
 program=$(realpath "$1") out=$(realpath "$2")
 work=$(mktemp -d)
