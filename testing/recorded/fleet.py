@@ -170,8 +170,8 @@ class Handler(BaseHTTPRequestHandler):
 
 
 class Answer:
-    def __init__(self, t0, t1, code, out, said):
-        self.t0, self.t1, self.code, self.out, self.said = t0, t1, code, out, said
+    def __init__(self, words, t0, t1, code, out, said):
+        self.words, self.t0, self.t1, self.code, self.out, self.said = words, t0, t1, code, out, said
         self.facts = {"t0": t0, "t1": t1, "code": code, "said": said[:6000]}
 
     def lines(self):
@@ -300,6 +300,7 @@ class Machine:
             timer.cancel()
             self.commands.discard(command)
             answer = Answer(
+                words,
                 t0,
                 self.fleet.record.now(),
                 None if command.returncode == -9 else command.returncode,

@@ -422,6 +422,8 @@ class Run:
                 self.record.now(),
                 self.admin("ada", "remove stolen", "remove", "--json", "stolen", "--trust-through", honest, "--yes"),
             )
+            if answer and "--trust-nothing" in answer.words:
+                self.forged = [id[:16] for name, id in self.do.saved if name.startswith("stolen/")]
             self.record.add(
                 "hide",
                 who="ada",
@@ -855,12 +857,12 @@ class Run:
 
 
 def with_offered_stretches(words, refusal):
-    """Where `--trust-through` cannot prove a history, it lists stretches. Only one that its keys prove is named."""
+    """Where `--trust-through` cannot prove a history, it lists stretches. Only those that its keys prove are trusted."""
     honest = re.findall(r"--trust-batch (\w+)\n.*\n *Its keys prove", refusal)
-    if not honest or "--trust-through" not in words:
+    if "--trust-batch" not in refusal or "--trust-through" not in words:
         return words
-    at = words.index("--trust-through")
-    return (*words[:at], *(f"--trust-batch={id}" for id in honest), *words[at + 2 :])
+    at, flags = words.index("--trust-through"), [f"--trust-batch={id}" for id in honest] or ["--trust-nothing"]
+    return (*words[:at], *flags, *words[at + 2 :])
 
 
 def any_file(dice, *paths):
