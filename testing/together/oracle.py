@@ -145,8 +145,11 @@ class Name:
 
     def _is_a_beginning(self, answer):
         """Whether it is as much as has come of a latest file, and no less than could be read before."""
-        if answer.part or GAP not in self.causes:
+        if GAP not in self.causes:
             return False
+        if answer.part:
+            is_first = not self._sure and "only the start of a longer file" in answer.word
+            return is_first and any(write.data[answer.part].startswith(answer.data) for write in self.latest)
         is_shortened = any(
             len(sure.data) > len(answer.data) and sure.data.startswith(answer.data) for sure in self._sure
         )

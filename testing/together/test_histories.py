@@ -1,5 +1,6 @@
 """A few histories: the fewest, from seed 0 on, in which every feature is switched on."""
 
+import hashlib
 import os
 import unittest
 from itertools import count
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from .__main__ import parse_options, run
 from .features import OPTIONAL, WRITERS
-from .history import draw
+from .history import draw, draw_harsh
 
 PROGRAM = Path(os.environ.get("BLINDMESH_PROGRAMS", "target/debug"), "blindmesh").resolve()
 FIRST_RELEASE = os.environ.get("BLINDMESH_OLD")
@@ -25,6 +26,13 @@ class Histories(unittest.TestCase):
 
     def test_a_seed_always_draws_the_same_steps(self):
         self.assertEqual(draw(7), draw(7, draw(7).features))
+
+    def test_seeds_that_once_failed_are_drawn_as_they_were(self):
+        plans = [tuple(draw(seed)) for seed in [*range(20), 1587, 1932, 500807, 501121, 501960]]
+        self.assertEqual(hashlib.sha256(repr(plans).encode()).hexdigest()[:16], "30d9a4250792f7ea")
+
+    def test_a_harsh_history_only_adds_features(self):
+        self.assertEqual(draw_harsh(7).features[: len(draw(7).features)], draw(7).features)
 
 
 def _enough_for_every_feature():

@@ -2,6 +2,8 @@
 
 from contextlib import ExitStack
 
+from .. import ways
+from ..causes import OFFLINE
 from ..settle import settle
 from ..story import only_if
 from .acts import PUT_NAMES, put_many, put_one
@@ -72,4 +74,6 @@ def read_from_afar(mesh, reads, reader, name, dice, far):
             reader.cure("stopped")
         if dice.random() < 0.3:
             reads.listing(reader, mesh.name(name).station, dice)
-        reads.one_way(reader, name, dice)
+        answer = dice.choice(ways.whole_ways(reader))(mesh, reader, name)
+        # READING.md: `--stale` waits two seconds at most, and then says that it may be behind.
+        reads.judge(reader, name, answer, [OFFLINE] * answer.is_stale)

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from contextlib import ExitStack
 
 from ..machine import copy_folder
 from ..settle import settle
@@ -40,10 +41,17 @@ class Refills(Feature):
         """They hear each other before they hear any archive that has kept its disk."""
         mesh, restored, sound = self.mesh, self.mesh.archives[:2], self.mesh.archives[2:]
         reader, name = self._fall_behind(restored, dice)
-        with mesh.kept_apart(restored, sound):
+        with ExitStack() as troubles:
+            for archive in restored:
+                troubles.enter_context(mesh.line_to(archive, bytes_per_s=REFILL_BYTES_PER_S))
+            apart = troubles.enter_context(ExitStack())
+            apart.enter_context(mesh.kept_apart(restored, sound))
             for archive in restored:
                 archive.start()
-            time.sleep(dice.uniform(1, 4))
+            time.sleep(dice.uniform(2, 8))
+            if dice.random() < 0.6:
+                apart.close()
+                time.sleep(dice.uniform(0, 3))
             read_from_afar(mesh, self.reads, reader, name, dice, far=sound)
             _require_a_true_state(mesh, dice.choice(restored))
 
