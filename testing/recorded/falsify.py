@@ -72,6 +72,10 @@ class Lies:
     def p47_a_rescue_is_short_and_exits_0(self):
         [e for e in self.all("folder") if e.get("damage")][-1].update(said="", code=0, files={})
 
+    def p47_a_rescue_is_short_and_says_only_what_it_always_says(self):
+        said = "! Left out 3 earlier versions: see --versions."
+        [e for e in self.all("folder") if e.get("damage")][-1].update(said=said, code=0, files={})
+
     def p58_a_power_cut_takes_replicated_rows_out_of_a_file(self):
         last = [w for w in self.truth.of["write"] if w["way"] == "watch" and "grows" in w["name"]]
         last = [w for w in last if w["who"] == "logger1"][-1]

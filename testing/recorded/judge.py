@@ -19,6 +19,8 @@ from .content import MARK, ROW, body, sha
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
+# None of these says that an answer may be old or short.
+NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files")
 HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
@@ -181,8 +183,8 @@ class Judge:
         )
 
     def doubts(self, read, name):
-        """What the user was told that bears on this name, apart from the note that one or two archives are dark."""
-        lines = [line for line in read["said"].splitlines() if MILD not in line and line.strip()]
+        """What the user was told that bears on this name, and could excuse an old or a short answer."""
+        lines = [line for line in read["said"].splitlines() if not NO_EXCUSE.search(line) and line.strip()]
         lines = [line for line in lines if not ("pinned" in read and "no archive in reach, so" in line)]
         is_of_another = lambda line: (
             (MARK in line and name not in line)
