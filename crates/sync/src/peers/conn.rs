@@ -60,6 +60,8 @@ pub(crate) struct Conn {
     pub has_first_version: bool,
     /// Whether it said there that it pulls a restatement's past.
     pub can_pull: bool,
+    /// Which messages it knows, of those that were added to its version. 0 if it named none.
+    pub revision: u32,
     /// The heads that the peer last declared. `None` until its `Hello`.
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
@@ -94,6 +96,7 @@ impl Conn {
             is_thin: false,
             has_first_version: false,
             can_pull: false,
+            revision: 0,
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
@@ -202,9 +205,10 @@ impl Conns {
         Some(conn)
     }
 
-    pub fn note_version(&mut self, id: ConnId, version: u32, can_pull: bool) {
+    pub fn note_version(&mut self, id: ConnId, version: u32, can_pull: bool, revision: u32) {
         if let Some(conn) = self.get_mut(id) {
             (conn.has_first_version, conn.can_pull) = (version == FIRST_VERSION, can_pull);
+            conn.revision = revision;
         }
     }
 

@@ -9,6 +9,8 @@ use super::Message;
 
 /// The version of the protocol. Version 2 was never released.
 pub const VERSION: u32 = 3;
+/// Counts the releases that have added messages to this version. A peer hangs up on a message that it does not know.
+const REVISION: u32 = 1;
 /// That of the first release.
 pub const FIRST_VERSION: u32 = 1;
 
@@ -19,7 +21,7 @@ impl Message {
     /// then be taken for a bad link. So later versions put 1 there, and their own at the end.
     pub fn hello(version: u32, mesh: MeshId, heads: Heads) -> Self {
         if version < VERSION {
-            Self::Hello { version, mesh, heads, later_version: None, can_pull: None }
+            Self::Hello { version, mesh, heads, later_version: None, can_pull: None, revision: None }
         } else {
             Self::Hello {
                 version: FIRST_VERSION,
@@ -27,6 +29,7 @@ impl Message {
                 heads,
                 later_version: Some(version),
                 can_pull: Some(true),
+                revision: Some(REVISION),
             }
         }
     }
