@@ -111,7 +111,11 @@ impl Store for ReaderHost {
     }
 
     fn batch(&self, batch: &BatchRef) -> Result<Batch> {
-        self.store.read_here(|store| store.batch(batch))
+        self.store.read_here(|store| match store.batch(batch) {
+            // It may yet be found, and must not be given up.
+            Err(Error::Missing) if store.is_indexing() => Err(Error::Index),
+            read => read,
+        })
     }
 
     fn is_held(&self, batch: &BatchRef) -> bool {

@@ -50,6 +50,8 @@ pub(crate) enum Tag {
     Unread,
     /// As `Batch`: a batch that was in a segment which has since gone, or been cut short.
     Lost,
+    /// Nothing: the name of the epoch of cursors.
+    Epoch,
 }
 
 impl Tag {

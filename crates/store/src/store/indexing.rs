@@ -65,7 +65,7 @@ impl Store {
         self.segments.rewind();
         self.key_logs.rewind();
         self.progress.corrected();
-        Ok(())
+        self.end_epoch()
     }
 
     /// Indexes about this much of what is unread. The newest segments are the most wanted, and the least
@@ -115,9 +115,13 @@ impl Store {
 
     fn read_segment(&mut self, name: LogName, extent: Extent, allowance: &mut u64) -> Result<()> {
         let log = self.segments.adopt(name);
+        let mut intact_to = extent.indexed;
         if !is_rot(&log) {
             for entry in Entries::new(self.mesh, &log?, extent.indexed, extent.size) {
                 let entry = entry?;
+                if replace(&mut intact_to, entry.end) < entry.place.offset {
+                    self.note_passed_over()?;
+                }
                 self.adopt(&entry)?;
                 self.segments.update(name, |extent| extent.indexed = entry.end);
                 if !self.may_read_on(allowance, entry.end - entry.place.offset)? {
@@ -155,6 +159,10 @@ impl Store {
         };
         let old = self.ledger.row(&batch.reference())?;
         if old.is_none_or(|old| old.filed.bodies < condition) {
+            // A cursor may lie between the two copies.
+            if old.is_some_and(|old| entry.place < old.filed.place) {
+                self.end_epoch()?;
+            }
             self.learn_twins(batch)?;
             self.file(batch, old, entry.place, condition)?;
         }

@@ -29,6 +29,7 @@ impl Store {
                 }
             }
         }
+        self.note_passed_over()?;
         self.forget_segment(segment)
     }
 

@@ -100,6 +100,7 @@ pub struct Store {
     segments: LogSet,
     key_logs: LogSet,
     progress: Progress,
+    epoch: arrivals::Epoch,
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
     batches_lost: u64,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
+use super::arrivals::Epoch;
 use super::rotten::RottenFiles;
 use super::spared::Spared;
 use super::{Options, Progress, Store, spool};
@@ -79,6 +80,7 @@ impl Store {
             mesh,
             options,
             progress: Progress::default(),
+            epoch: Epoch::default(),
             rotten_indexes: 0,
             batches_lost: 0,
             has_found_again: false,
@@ -110,7 +112,9 @@ impl Store {
         if !self.key_logs.load(&self.ledger.index)?.is_empty() {
             return Err(self.ledger.index.distrust("a key log is missing or cut short"));
         }
-        for segment in self.segments.load(&self.ledger.index)? {
+        let lost = self.segments.load(&self.ledger.index)?;
+        self.load_epoch()?;
+        for segment in lost {
             self.lose_segment(segment)?;
         }
         self.load_envelopes()?;

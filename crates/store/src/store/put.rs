@@ -159,8 +159,9 @@ impl Store {
         if let Some(Row { filed: Filed { place, body_bytes, .. }, .. }) = new.filter(has_file) {
             self.segments.update(place.log, |it| it.large_bytes += body_bytes);
         }
-        if let Some(row) = &new {
-            self.rotten_files.note(row);
+        match &new {
+            Some(row) => self.rotten_files.note(row),
+            None => self.note_passed_over()?,
         }
         self.ledger.update(old, new)
     }

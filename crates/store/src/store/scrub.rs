@@ -182,6 +182,9 @@ impl Store {
         // Most entries that no row names have a better copy elsewhere.
         for entry in entries.values() {
             let known = self.ledger.row(&entry.batch.reference())?.map(|row| row.filed.bodies);
+            if known.is_none() {
+                self.end_epoch()?;
+            }
             match (known, &entry.contents) {
                 (None | Some(Condition::Absent), Contents::Large) => self.look_for_file(entry, scrub)?,
                 (None, _) | (_, Contents::Small(_)) => self.adopt(entry)?,

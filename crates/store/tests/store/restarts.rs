@@ -1,8 +1,8 @@
 //! A store says only what its disk has now, whatever its index remembers.
 
-use blindmesh_store::{Bodies, Cursor, Disk, MemDisk, Options, Shelf};
+use blindmesh_store::{Bodies, Cursor, Disk, MemDisk, Options, Shelf, Store};
 
-use crate::fixture::{LARGE_BYTES, Producer, find, open, options, options_with_index};
+use crate::fixture::{LARGE_BYTES, Parcel, Producer, find, open, options, options_with_index, scrub};
 
 #[test]
 fn missing_and_truncated_files_are_not_claimed() {
@@ -45,10 +45,10 @@ fn an_index_newer_than_the_segments_is_not_believed() {
 
 #[test]
 fn arrivals_come_in_order_across_restarts() {
-    let (log, disk) = (Producer::new(0).small_log(12), MemDisk::new());
+    let (log, disk, dir) = (Producer::new(0).small_log(12), MemDisk::new(), tempfile::tempdir().unwrap());
     let (mut cursor, mut seen) = (Cursor::default(), Vec::new());
     for parcel in log.iter().rev() {
-        let mut store = open(&disk, &options());
+        let mut store = open(&disk, &options_with_index(dir.path()));
         store.put(&parcel.batch, Bodies::Absent).unwrap();
         let (batches, next) = store.arrivals(cursor, 5).unwrap();
         seen.extend(batches);
@@ -93,4 +93,54 @@ fn a_budget_drops_the_oldest_and_keeps_the_newest() {
     let [run] = store.runs(Shelf::Held, producer.id()) else { panic!("what is left is one run") };
     assert_eq!(run.tip, log[19].batch.id());
     log[17..].iter().for_each(|parcel| parcel.assert_readable(&mut store));
+}
+
+/// Takes all the arrivals, and says whether a batch was among them.
+fn arrives(store: &Store, cursor: &mut Cursor, parcel: &Parcel) -> bool {
+    let batches;
+    (batches, *cursor) = store.arrivals(*cursor, 100).unwrap();
+    batches.contains(&parcel.reference())
+}
+
+#[test]
+fn a_batch_that_is_listed_again_behind_a_cursor_arrives() {
+    for way in ["a scrub", "a rebuild", "a crash", "its file's return"] {
+        let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+        let (log, options) = (producer.small_log(12), options_with_index(dir.path()));
+        producer.fill(&mut open(&disk, &options), &log);
+        let (path, offset) = find(&disk, log[0].batch.bytes()).remove(0);
+        if way == "its file's return" {
+            disk.rename(&path, "segments/away").unwrap();
+        }
+        let (mut store, mut cursor) = (open(&disk, &options), Cursor::default());
+        if way != "its file's return" {
+            disk.flip_bit(&path, offset * 8);
+            store.batch(&log[0].reference()).unwrap_err();
+            disk.flip_bit(&path, offset * 8);
+        }
+        assert!(!arrives(&store, &mut cursor, &log[0]));
+
+        match way {
+            "a scrub" => drop(scrub(&mut store)),
+            "a rebuild" => store = open(&disk, &Options { index: Default::default(), ..options }),
+            _ => {
+                drop(store);
+                disk.rename("segments/away", &path).ok();
+                store = open(&disk, &options);
+            }
+        }
+        assert!(arrives(&store, &mut cursor, &log[0]), "after {way}");
+        assert!(!arrives(&store, &mut cursor, &log[0]), "again after {way}");
+    }
+}
+
+#[test]
+fn a_cursor_of_an_earlier_release_starts_over() {
+    let (producer, disk) = (Producer::new(0), MemDisk::new());
+    let (log, mut store) = (producer.small_log(3), open(&disk, &options()));
+    producer.fill(&mut store, &log);
+    let mut bytes = minicbor::to_vec(store.arrivals(Cursor::default(), 100).unwrap().1).unwrap();
+    // An array of its place alone.
+    bytes[0] = 0x81;
+    assert!(arrives(&store, &mut minicbor::decode(&bytes).unwrap(), &log[0]));
 }
