@@ -195,3 +195,45 @@ fn a_laptop_that_has_yet_to_reach_an_archive_does_not_say_that_it_could_not_fetc
         Ok(status.objects.held == 1)
     })
 }
+
+#[test]
+fn a_pin_succeeds_only_once_what_has_rotted_here_is_back() -> Result<()> {
+    for (was_pinned, is_running) in [(false, false), (true, false), (true, true)] {
+        let mesh = mesh()?;
+        let analyst = &mesh["analyst-0"];
+        mesh["gateway-0"].put_replicated("level", b"1.42")?;
+        let segments = || files_under(&analyst.data_dir().join("segments"));
+        succeed(analyst, if was_pinned { &["pin", "gateway-0/"] } else { &["ls"] })?;
+        if is_running {
+            analyst.start()?;
+        }
+        segments().iter().try_for_each(|segment| spoil(segment, 0, 64))?;
+        succeed(analyst, &["pin", "gateway-0/"])?;
+        assert_eq!(with_no_link(&mesh, analyst, "gateway-0/level"), Some(b"1.42".into()), "{was_pinned}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_a_rebuild_finds_again_is_listed_and_pinned() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, data) = (&mesh["analyst-0"], mesh["analyst-0"].data_dir());
+    for name in ["first", "second"] {
+        mesh["gateway-0"].put_replicated(name, name.as_bytes())?;
+        succeed(analyst, &["ls"])?;
+    }
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    let oldest = files_under(&data.join("segments")).into_iter().min().expect("a segment");
+    fs::remove_dir_all(data.join("catalog"))?;
+    // The second time puts the bytes right.
+    for command in [&["pin", "gateway-0/"][..], &["status"]] {
+        spoil(&oldest, 0, 64)?;
+        fs::remove_file(data.join("index.db"))?;
+        attempt(analyst, command)?;
+    }
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    assert_eq!(analyst.ls()?.len(), 2);
+    analyst.sync()?;
+    assert_eq!(with_no_link(&mesh, analyst, "gateway-0/first"), Some(b"first".into()));
+    Ok(())
+}

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, saturating_usize};
+use blindmesh_store::Cursor;
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep_until};
@@ -20,7 +21,8 @@ use crate::layout::Lookup;
 use crate::ranges::Ciphertext;
 use crate::rounds::after_change;
 use crate::seeds::{Effort, Seeds, capsules_of};
-use crate::whole::is_offline;
+use crate::tasks::blocking;
+use crate::whole::{is_offline, producers_under};
 use crate::{Error, Result};
 
 /// Arrivals that nobody is waiting for wait this long, and share a round.
@@ -162,6 +164,26 @@ impl Pins {
                 shelves.owe(&ours, batch)?;
             }
             shelves.advance(&ours, next).map(|()| true)
+        })
+        .await
+    }
+
+    /// Reads every batch that may have a name under a prefix. The store stops listing those that have rotted.
+    pub(super) async fn read_back_batches(&self, prefix: &str) -> Result<()> {
+        use blindmesh_store::Error::{Damaged, Missing};
+        let (store, producers) = (self.store.clone(), producers_under(&self.store.roster(), prefix));
+        blocking(move || {
+            let (mut batches, mut cursor) = store.arrivals(Cursor::default(), ARRIVALS_AT_ONCE)?;
+            while !batches.is_empty() {
+                for batch in batches.iter().filter(|batch| producers.contains(&batch.producer)) {
+                    match store.batch(batch) {
+                        Ok(_) | Err(Damaged | Missing) => {}
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+                (batches, cursor) = store.arrivals(cursor, ARRIVALS_AT_ONCE)?;
+            }
+            Ok(())
         })
         .await
     }

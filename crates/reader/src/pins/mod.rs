@@ -31,10 +31,13 @@ use crate::ranges::Ranges;
 use crate::rounds::Rounds;
 use crate::seeds::Capsules;
 use crate::whole::producers_under;
-use crate::{Absence, Absent, Answer, Doubt, Error, Network, Reader, Result, Store};
+use crate::{Absence, Absent, Answer, Doubt, Doubts, Error, Network, Reader, Result, Store};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
 const PREFIXES_FILE: &str = "pins";
+
+/// A disk that loses what it was just given, this often in a row, fails a `pin`.
+const TRIES_AGAINST_ROT: usize = 4;
 
 /// A pinned prefix, and how much is under it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,24 +117,45 @@ impl Reader {
         let pins = &self.parts.pins;
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         pins.scope()?;
-        let (doubts, missed) = loop {
-            let (doubts, fetched) = (self.check(prefix).await?, pins.fetched.load(Relaxed));
-            pins.fetch_owed().await?;
-            match pins.missed(&pins.scope()?).await {
-                // On a poor link some blocks fail. It goes on for as long as others come.
-                Ok(missed) if missed.is_empty() || pins.fetched.load(Relaxed) == fetched => {
-                    break (doubts, missed);
-                }
-                Ok(_) | Err(Stop::Outdated) => {}
-                Err(Stop::Failed(error)) => return Err(error),
-            }
-        };
-        pins.make_durable().await?;
+        let (doubts, missed) = self.fetch_until_intact(prefix).await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
         let of_archives = self.demand().accept(doubts.without(&[Absence::Lost, Absence::Reported]))?;
         let mut doubts = doubts.for_listing();
         doubts.extend(pins.without_copy(missed, !of_archives.may_hide_replicated())?);
         Ok(Answer { value: (), doubts })
+    }
+
+    /// What this disk had already counts only if it can be read back. What cannot is fetched again.
+    async fn fetch_until_intact(&self, prefix: &str) -> Result<(Doubts, Vec<BatchRef>)> {
+        let (pins, mut tries) = (&self.parts.pins, 1..TRIES_AGAINST_ROT);
+        loop {
+            let lost = pins.store.batches_lost();
+            let fetched = self.fetch_pinned(prefix).await?;
+            pins.make_durable().await?;
+            pins.read_back_batches(prefix).await?;
+            let batches = u64::from(!pins.verify().await?) + pins.store.batches_lost() - lost;
+            if batches == 0 {
+                return Ok(fetched);
+            }
+            tries.next().ok_or(Error::NotAllPinned { batches })?;
+        }
+    }
+
+    /// Gives the doubts about a prefix, and the batches that are still owed.
+    async fn fetch_pinned(&self, prefix: &str) -> Result<(Doubts, Vec<BatchRef>)> {
+        let pins = &self.parts.pins;
+        loop {
+            let (doubts, fetched) = (self.check(prefix).await?, pins.fetched.load(Relaxed));
+            pins.fetch_owed().await?;
+            match pins.missed(&pins.scope()?).await {
+                // On a poor link some blocks fail. It goes on for as long as others come.
+                Ok(missed) if missed.is_empty() || pins.fetched.load(Relaxed) == fetched => {
+                    return Ok((doubts, missed));
+                }
+                Ok(_) | Err(Stop::Outdated) => {}
+                Err(Stop::Failed(error)) => return Err(error),
+            }
+        }
     }
 
     /// Drops a pin, and erases what only it had kept.
