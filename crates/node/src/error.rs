@@ -27,6 +27,10 @@ pub enum Error {
     )]
     OtherMachinesData(PathBuf),
     #[error(
+        "{0} is an archive's, and this machine is not an archive. Nothing in it was changed. Give it back to the archive, and put this machine's own `data` in its place"
+    )]
+    ArchivesData(PathBuf),
+    #[error(
         "{path} was last used by a newer blindmesh: the folder is of version {version}, and this program knows up to {known}. Nothing was changed, and nothing is lost. Install the newer program again"
     )]
     NewerFolder { path: PathBuf, version: u32, known: u32 },

@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, MachineKey, MeshId};
-use blindmesh_store::IndexLocation;
+use blindmesh_store::log::LogName;
+use blindmesh_store::{FsDisk, IndexLocation};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::folder_version::KEYS;
 use crate::passphrase::FileKey;
 use crate::{Error, Result};
 
@@ -157,14 +159,25 @@ impl Folder {
         self.lock(lock_timeout).map(|_lock| self.index().discard())
     }
 
-    /// Marks `data/` as this producer's, unless it is another's. What one machine has saved, no other can send.
+    /// Marks `data/` as this producer's, unless it is another's. What one machine has saved, no other can send,
+    /// and a producer would erase an archive's reader seals.
     pub(crate) fn claim_data(&self, producer: MachineId) -> Result<()> {
         let id = producer.to_string();
         if self.marks_of_data(OWNER_PREFIX).any(|owner| owner != id) {
             return Err(Error::OtherMachinesData(self.data_dir()));
         }
+        if self.marks_of_data(OWNER_PREFIX).next().is_none() && self.has_archives_data() {
+            return Err(Error::ArchivesData(self.data_dir()));
+        }
         self.bar_first_release();
         self.mark_data(&format!("{OWNER_PREFIX}{id}"))
+    }
+
+    /// A producer of any release has made its outbox before it stores a capsule, and an archive never makes one.
+    fn has_archives_data(&self) -> bool {
+        let has_outbox = self.marks_of_data("outbox").next().is_some();
+        let key_logs = LogName::list(&FsDisk::for_reading(self.data_dir()), KEYS);
+        !has_outbox && key_logs.is_ok_and(|logs| !logs.is_empty())
     }
 
     /// Durably makes an empty file in `data/`, whose name is all that it says.

@@ -17,7 +17,7 @@ use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
 const VERSION: u32 = 3;
-const KEYS: &str = "keys";
+pub(crate) const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
 /// The second version wrote no number. It always made this folder in `data/`, which the first never did.
 const SIGN_OF_SECOND_VERSION: &str = "uncommitted";
