@@ -17,5 +17,12 @@ once. A missing segment is no damage in a store that drops segments.
 "Intact". An archive now has to hold the batch again. `verify_counts_a_batch_whose_bodies_alone_were_cut_off` found no alert before. An
 emptied or missing segment was found, and so was each cut of a large file.
 
-**Still open.** A key log that is cut short has the index made again, and no note of that outlives the command, so a later `verify` says
-"Intact". So it does for a shortened segment whose index is lost too, where nothing is left to say how long it was.
+**The rest.** `verify` still said "Intact" if a key log was cut short, if the index was lost with the segment, or if the archive had been killed
+before its index had those batches. `recover read` exited 0 in the last two cases. The index was the only witness, and it lags and is thrown
+away. An archive now notes every position that it has held in `data/held` (`store/held.rs`), after a commit's other fsyncs and before its
+receipts. It drops nothing, so what is noted and not held is damage, whatever became of it: for `verify`, `damaged` and `recover read`.
+`write-off` ends the alert for what cannot be had again.
+`an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that` tries five harms after a kill, and without this failed at the first.
+
+**Cost of that.** One more write and fsync in each of an archive's commits that stores something, and a new folder. If the note cannot be
+written, as on a full disk, the commit goes on and the next tries again. A folder has no such note until this build has opened it.

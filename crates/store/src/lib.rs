@@ -38,6 +38,7 @@
 
 pub mod disk;
 mod error;
+mod held;
 mod index;
 mod key_record;
 pub mod large;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::process::{Command, Stdio};
 
 use crate::field::*;
@@ -175,6 +175,55 @@ fn verify_counts_a_batch_whose_bodies_alone_were_cut_off() -> Result<()> {
     fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
     archive.wait_for("its repair", |status| status.objects.held == 1 && !status.has_alert("damaged"))?;
     assert_eq!(exit_code(archive, &["verify"])?, 0);
+    Ok(())
+}
+
+#[test]
+fn an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that() -> Result<()> {
+    for harm in ["halved segment", "emptied keys", "no segment and no index", "zeroed batch", "zeroed bodies"] {
+        let fleet = mesh()?;
+        let (archive, data) = (&fleet["archive-0"], fleet["archive-0"].data_dir());
+        for number in 0..4 {
+            fleet["gateway-0"].put_replicated(&number.to_string(), &noise_bytes(number, 9000))?;
+        }
+        // So that the index has none of them.
+        fleet.of(Role::Archive).for_each(|archive| archive.kill());
+        let newest = |folder| files_under(&data.join(folder)).into_iter().max().expect("a log");
+        let open = |folder| fs::File::options().write(true).open(newest(folder));
+        match harm {
+            "halved segment" => open("segments")?.set_len(newest("segments").metadata()?.len() / 2)?,
+            "emptied keys" => open("keys")?.set_len(0)?,
+            "zeroed batch" => open("segments")?.write_all_at(&[0; 512], 0)?,
+            "zeroed bodies" => open("segments")?.write_all_at(&[0; 4096], 4096)?,
+            _ => [newest("segments"), data.join("index.db")].iter().try_for_each(fs::remove_file)?,
+        }
+        assert_eq!(rescue(&fleet, archive)?, Some(UNHEALTHY), "{harm}");
+        assert!(archive.status()?.has_alert("damaged"), "{harm}");
+        assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY, "{harm}");
+
+        fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+        archive.wait_for("its repair", |status| status.objects.held == 4 && !status.has_alert("damaged"))?;
+        assert_eq!(exit_code(archive, &["verify"])?, 0, "{harm}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_archives_data_is_left_alone_under_a_producers_identity() -> Result<()> {
+    let fleet = mesh()?;
+    let archive = &fleet["archive-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    archive.stop();
+    let keys = || files_under(&archive.data_dir().join("keys")).iter().flat_map(fs::read).collect::<Vec<_>>();
+    let before = keys();
+    for producer in ["gateway-0", "analyst-0"].map(|name| &fleet[name]) {
+        fs::remove_dir_all(producer.data_dir())?;
+        fs::rename(archive.data_dir(), producer.data_dir())?;
+        let verify = attempt(producer, &["verify"])?;
+        fs::rename(producer.data_dir(), archive.data_dir())?;
+        assert!(keys() == before, "its seals have changed");
+        assert!(String::from_utf8_lossy(&verify.stderr).contains("an archive's"), "{verify:?}");
+    }
     Ok(())
 }
 

@@ -37,8 +37,12 @@ impl Chains {
 
     /// Whether this batch has been added, or twins of its objects.
     pub fn covers(&self, batch: &BatchRef) -> bool {
-        let runs = self.runs.get(&batch.producer).map_or(&[][..], Vec::as_slice);
+        let runs = self.runs_of(batch.producer);
         batch.positions().all(|position| runs.iter().any(|run| run.positions().contains(&position)))
+    }
+
+    pub fn runs_of(&self, producer: MachineId) -> &[Run] {
+        self.runs.get(&producer).map_or(&[], Vec::as_slice)
     }
 
     pub fn add_nameless(&mut self, batch: BatchRef, position: u64) {

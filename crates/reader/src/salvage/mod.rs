@@ -111,6 +111,8 @@ impl Salvage {
         let mut chains = salvage.list(&*disk)?;
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
+        let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
+        chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)

@@ -159,11 +159,11 @@ impl Store {
             return None;
         }
         self.progress.state = CommitState::Running;
-        let changed = take(&mut self.ledger.unreported).into_iter();
-        let held = changed.map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect();
+        let changed = take(&mut self.ledger.unreported);
+        let held = self.held_runs(changed);
         // Rot that has been reported must not be forgotten by a restart.
         let is_awaited = needs_checkpoint || is_lagging;
-        let mut flush = self.begin_flush(is_awaited || (!is_writing && self.is_checkpoint_due()));
+        let mut flush = self.begin_flush(&held, is_awaited || (!is_writing && self.is_checkpoint_due()));
         flush.defers_checkpoint = self.options.checkpoint_in_background && !is_awaited;
         // If no index can stand in for it meanwhile, it stays broken, and the next commit tries again.
         if is_broken && let Ok(index) = self.take_index() {
@@ -211,8 +211,8 @@ impl Store {
         }
     }
 
-    /// Has the next commit save the index too. For a clean shutdown: damage beyond the index's last
-    /// checkpoint cannot be told from a write that a crash cut short, and so goes unreported.
+    /// Has the next commit save the index too. For a clean shutdown: only an archive can tell damage beyond the
+    /// index's last checkpoint from a write that a crash cut short.
     pub fn checkpoint_next(&mut self) {
         self.progress.needs_checkpoint |= self.ledger.index.pending_rows() > 0;
     }
@@ -225,12 +225,16 @@ impl Store {
 
     /// Syncs everything and saves the index, on this thread. No commit may be running.
     pub(super) fn checkpoint(&mut self) -> Result<()> {
-        let mut flush = self.begin_flush(true);
+        let mut flush = self.begin_flush(&self.held_runs(self.producers()), true);
         let outcome = flush.run();
         self.end_flush(flush, outcome)
     }
 
-    fn begin_flush(&mut self, with_checkpoint: bool) -> Flush {
+    fn held_runs(&self, producers: impl IntoIterator<Item = MachineId>) -> Vec<(MachineId, Vec<Run>)> {
+        producers.into_iter().map(|producer| (producer, self.runs(Shelf::Held, producer).to_vec())).collect()
+    }
+
+    fn begin_flush(&mut self, held: &[(MachineId, Vec<Run>)], with_checkpoint: bool) -> Flush {
         let (mut logs, mut dirs, mut finished) = (Vec::new(), Vec::new(), Vec::new());
         for set in [&mut self.key_logs, &mut self.segments] {
             logs.extend(take(&mut set.unsynced).into_values());
@@ -258,6 +262,7 @@ impl Store {
             dirs,
             linked,
             rotten_files,
+            held: self.ever_held.as_mut().and_then(|ever_held| ever_held.begin_note(held)),
             blanks,
             checkpoint,
             defers_checkpoint: false,
@@ -285,6 +290,9 @@ impl Store {
         }
         if flush.rotten_files.is_some() {
             self.rotten_files.save_again();
+        }
+        if let Some((ever_held, note)) = self.ever_held.as_mut().zip(flush.held) {
+            ever_held.end_note(note);
         }
         if let Some(checkpoint) = flush.checkpoint {
             self.ledger.index.end_checkpoint(checkpoint);

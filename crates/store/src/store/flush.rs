@@ -10,6 +10,7 @@ use blindmesh_seal::BatchId;
 use super::files;
 use super::rotten::RottenFiles;
 use crate::disk::NonBlocking;
+use crate::held::HeldNote;
 use crate::index::rows::Place;
 use crate::index::{Checkpoint, Index, IndexLocation};
 use crate::key_record::{CAPSULE, ERASED, KEYS};
@@ -28,6 +29,7 @@ pub(super) struct Flush {
     pub unlinked: Vec<BatchId>,
     /// Until it is saved. A full disk must not fail a commit for this: the next one tries again.
     pub rotten_files: Option<RottenFiles>,
+    pub held: Option<HeldNote>,
     pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
     /// Those of them that lie where the disk cannot be read.
     pub unerased: Vec<(Place, usize)>,
@@ -57,6 +59,10 @@ impl Flush {
         if self.rotten_files.as_ref().is_some_and(|list| list.save(&*self.disk).is_ok()) {
             self.rotten_files = None;
         }
+        if !self.unlinked.is_empty() {
+            self.held = None;
+        }
+        self.held.iter_mut().for_each(|note| note.write(&*self.disk));
         // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
         self.logs.clear();
         take(&mut self.blanks).into_iter().try_for_each(|(name, records)| self.erase(name, &records))?;

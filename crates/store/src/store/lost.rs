@@ -1,6 +1,8 @@
 //! Batches whose segment was found missing or cut short at a start. They count as damage until they are back.
 
-use blindmesh_seal::BatchRef;
+use std::ops::Range;
+
+use blindmesh_seal::{BatchRef, MachineId};
 
 use super::Store;
 use crate::index::rows::Tag;
@@ -16,6 +18,12 @@ impl Store {
         }
         let noted = self.ledger.index.values(Tag::Lost.key(&[])).map_while(Result::ok);
         noted.filter(|batch| !self.is_back(batch)).collect()
+    }
+
+    /// The positions that an archive has held, and holds no longer, whatever became of them.
+    pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
+        let ever_held = self.ever_held.as_ref().filter(|_| !self.is_indexing());
+        ever_held.map_or(Vec::new(), |it| it.lacking(|producer| self.runs(Shelf::Held, producer)))
     }
 
     /// Takes the batches of a segment that is not as the index knew it off the shelves.

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use blindmesh_seal::{Batch, BatchRef, Capsule, MachineId, MeshId, Note, NoteId};
 
 use crate::disk::NonBlocking;
+use crate::held::EverHeld;
 use crate::index::IndexLocation;
 use crate::index::rows::{Condition, Tag};
 use crate::ledger::Ledger;
@@ -54,6 +55,8 @@ pub struct Options {
     pub budget_bytes: Option<u64>,
     /// Whether all that it holds is replicated elsewhere, and so makes way when the disk is short of room.
     pub is_spare: bool,
+    /// Whether to note what has ever been held, so that any loss of it is known. Only for a store that drops nothing.
+    pub notes_what_it_holds: bool,
     /// Where the index lives.
     pub index: IndexLocation,
     /// The length at which a segment is finished.
@@ -74,6 +77,7 @@ impl Default for Options {
             keep_reader_seals: true,
             budget_bytes: None,
             is_spare: false,
+            notes_what_it_holds: false,
             index: IndexLocation::Memory,
             segment_bytes: 128 << 20,
             reserve_bytes: 16 << 20,
@@ -106,6 +110,7 @@ pub struct Store {
     batches_lost: u64,
     has_found_again: bool,
     rotten_files: rotten::RottenFiles,
+    ever_held: Option<EverHeld>,
     upkeep_error: Option<Error>,
     /// A reader asks for a batch's objects one after another.
     last_read: Option<Batch>,

@@ -13,6 +13,7 @@ use super::rotten::RottenFiles;
 use super::spared::Spared;
 use super::{Options, Progress, Store, spool};
 use crate::disk::NonBlocking;
+use crate::held::EverHeld;
 use crate::index::rows::{Condition, Head, Tag};
 use crate::index::{Index, IndexLocation};
 use crate::key_record::KEYS;
@@ -67,6 +68,7 @@ impl Store {
         disk.create_dir(UNCOMMITTED)?;
         Ok(Self {
             rotten_files: RottenFiles::load(&*disk),
+            ever_held: options.notes_what_it_holds.then(|| EverHeld::load(&*disk)),
             segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,

@@ -32,6 +32,9 @@ pub struct Scrub {
     /// rot that a read finds meanwhile may lie behind the check.
     #[n(4)]
     doubted: Option<BatchRef>,
+    /// The damage that it has counted so far.
+    #[cbor(n(5), default)]
+    damaged: u64,
 }
 
 /// What one step of a scrub found.
@@ -71,7 +74,11 @@ impl Store {
             ScrubStep { rotten_indexes: std::mem::take(&mut self.rotten_indexes), ..ScrubStep::default() };
         while !step.done && step.bytes < max_bytes.max(1) {
             let left = max_bytes.saturating_sub(step.bytes);
-            match self.scrub_something(scrub, left, &mut step) {
+            let (before, scrubbed) = (step.damaged + step.torn, self.scrub_something(scrub, left, &mut step));
+            if !step.done {
+                scrub.damaged = scrub.damaged.saturating_add(step.damaged + step.torn - before);
+            }
+            match scrubbed {
                 Err(Error::Cold | Error::Index) => return Ok(ScrubStep { waiting: true, ..step }),
                 scrubbed => scrubbed?,
             }
@@ -99,10 +106,20 @@ impl Store {
             }
             scrubbed
         } else {
-            self.report_lost()?.into_iter().for_each(|batch| step.found_rotten(batch));
-            (*scrub, step.done) = (Scrub::default(), true);
-            Ok(())
+            self.end_pass(std::mem::take(scrub).damaged, step)
         }
+    }
+
+    /// Counts what is gone, and so was not met on the way.
+    fn end_pass(&mut self, mut counted: u64, step: &mut ScrubStep) -> Result<()> {
+        for batch in self.report_lost()? {
+            counted = counted.saturating_add(batch.count.into());
+            step.found_rotten(batch);
+        }
+        let lacking = self.no_longer_held().into_iter().map(|(_, positions)| positions.end - positions.start);
+        step.damaged += lacking.fold(0, u64::saturating_add).min(u32::MAX.into()).saturating_sub(counted);
+        step.done = true;
+        Ok(())
     }
 
     fn scrub_key(&mut self, table: Tag, scrub: &mut Scrub, step: &mut ScrubStep) -> Result<()> {

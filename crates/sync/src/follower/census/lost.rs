@@ -16,17 +16,20 @@ use crate::cx::Cx;
 use crate::follower::{Claims, producers};
 
 const LOST_FILE: &str = "lost";
+const GIVEN_UP_FILE: &str = "given-up";
 
 #[derive(Default)]
 pub(crate) struct Lost {
     /// The listed runs that have been written off, by producer.
     runs: BTreeMap<MachineId, Vec<Run>>,
     unlisted: UnlistedObjects,
+    /// What this archive once held and lacked at the last write-off. It may not list that any more.
+    given_up: Vec<(MachineId, Range<u64>)>,
 }
 
 impl Lost {
     pub fn load(cx: &mut Cx) -> Self {
-        Self { runs: cx.load_state(LOST_FILE), unlisted: UnlistedObjects::load(cx) }
+        Self { runs: cx.load_state(LOST_FILE), unlisted: UnlistedObjects::load(cx), given_up: cx.load_state(GIVEN_UP_FILE) }
     }
 
     /// Remembers what a census has counted, in case it is lost before it is listed.
@@ -51,6 +54,8 @@ impl Lost {
         }
         cx.save_state(LOST_FILE, &self.runs);
         self.unlisted.write_off(cx, claims);
+        self.given_up = cx.store.no_longer_held();
+        cx.save_state_if_changed(GIVEN_UP_FILE, &self.given_up);
     }
 
     /// Takes back what live archives have again.
@@ -138,6 +143,15 @@ impl Snapshot<'_> {
         }
         let left = self.unlost_runs(producer).into_iter().map(|(_, run)| run.end - run.start);
         self.store.objects(Shelf::Listed, producer).saturating_sub(left.sum())
+    }
+
+    /// How many stretches this archive once held and now lacks, but for those that are written off.
+    pub fn stretches_no_longer_held(&self) -> usize {
+        let is_given_up = |producer, gone: &Range<u64>| {
+            let mut given_up = self.lost.given_up.iter();
+            given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
+        };
+        self.store.no_longer_held().iter().filter(|(producer, gone)| !is_given_up(*producer, gone)).count()
     }
 
     pub fn is_written_off(&self, batch: &BatchRef) -> bool {
