@@ -14,5 +14,7 @@ the roster, which is enough for the settings and the first stub.
 
 **Attacked.** An archive that was killed in its first uploads from a full disk moved every file after its next start.
 
-**Still open.** If another program takes the room that was given up, before any file has moved, no stub can be written and nothing moves.
-Somebody has to free a little room.
+**If the disk is filled again** before any file has moved, a stub had no block. The folders of stubs are now made when the bucket is given, and a
+stub for which there is no room is a hole as long as its file, which takes none. It is replaced by an ordinary one once the file has gone.
+`a_bucket_cures_a_disk_that_is_filled_again_before_anything_has_moved` waited in vain without that. An earlier build takes such a stub for a
+rotten one, and fetches the file from other archives.

@@ -249,6 +249,29 @@ fn a_bucket_cures_a_disk_that_is_full_to_its_last_block() -> Result<()> {
 }
 
 #[test]
+fn a_bucket_cures_a_disk_that_is_filled_again_before_anything_has_moved() -> Result<()> {
+    let (fleet, server) = (field::mesh()?, Server::start());
+    let archive = &fleet["archive-0"];
+    let saved = fleet["gateway-0"].put_replicated("photo", &field::noise_bytes(0, field::MIB))?;
+    archive.stop();
+    let Some(_card) = field::move_to_card(archive, 48 * field::MIB, 4096)? else { return Ok(()) };
+    archive.add_flags(["--cold-store", LOCATION]);
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    archive.set_env("AWS_ENDPOINT", "http://127.0.0.1:9");
+    field::fill_to_the_last_block(&archive.dir().join("log"))?;
+    archive.start()?;
+    archive.stop();
+
+    server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+    field::fill_to_the_last_block(&archive.dir().join("more"))?;
+    archive.start()?;
+    wait_until("the file to move", || Ok(files(&archive.data_dir().join("large")).is_empty()))?;
+    assert_eq!(*blake3::hash(&archive.get_raw(saved.id)?).as_bytes(), saved.id.0);
+    archive.kill();
+    Ok(())
+}
+
+#[test]
 fn only_a_running_archive_writes_to_its_bucket() -> Result<()> {
     let (fleet, server) = (field::mesh()?, Server::start());
     let archive = &fleet["archive-0"];

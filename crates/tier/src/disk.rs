@@ -74,6 +74,8 @@ impl TieredDisk {
         if !stubs::location(local).is_ok_and(|known| known.as_ref() == Some(location)) {
             stubs::set_location(local, location)?;
         }
+        // Now, since there may be no room later. If there is none now, each move tries again.
+        stubs::make_folders(local).ok();
         Ok(())
     }
 

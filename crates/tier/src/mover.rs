@@ -167,7 +167,19 @@ async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
 }
 
 fn leave_stub(tier: &Tier, path: &str, size: u64) -> io::Result<()> {
-    stubs::write(&*tier.local, path, size)?;
+    match stubs::write(&*tier.local, path, size) {
+        Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            stubs::write_hollow(&*tier.local, path, size)?;
+            remove_moved(tier, path)?;
+            // Some backups would copy a hole as so many zeros. If the room has gone again, it still serves.
+            stubs::write(&*tier.local, path, size).ok();
+            Ok(())
+        }
+        written => written.and_then(|()| remove_moved(tier, path)),
+    }
+}
+
+fn remove_moved(tier: &Tier, path: &str) -> io::Result<()> {
     // Freeing a big file's blocks is slow. With a handle open, that happens after the lock is let go.
     let _handle = tier.local.open(path)?;
     let mut queue = tier.queue.lock();

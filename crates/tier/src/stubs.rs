@@ -4,7 +4,7 @@
 
 use std::io::{self, ErrorKind};
 
-use blindmesh_store::Disk;
+use blindmesh_store::{Disk, File};
 
 use crate::{Error, Location};
 
@@ -13,6 +13,7 @@ const LOCATION: &str = "cold/location";
 /// Present once the bucket has its landmark, which must then never be set again.
 const IN_USE: &str = "cold/in-use";
 const MAX_LOCATION_BYTES: usize = 4096;
+const STUB_BYTES: usize = 16;
 
 /// The path of the stub, or of the folder of stubs, for a path.
 pub(crate) fn of(path: &str) -> String {
@@ -25,13 +26,27 @@ fn folder(path: &str) -> &str {
 
 /// The size of a file that has moved. A rotten stub counts as none, so the file is fetched from peers.
 pub(crate) fn read(disk: &dyn Disk, path: &str) -> io::Result<u64> {
-    let bytes = disk.open(&of(path))?.read_at(0, 16)?;
+    let file = disk.open(&of(path))?;
+    let bytes = file.read_at(0, STUB_BYTES)?;
+    if bytes == [0; STUB_BYTES][..] && file.size()? > STUB_BYTES as u64 {
+        return file.size();
+    }
     let size = bytes.first_chunk().map(|size| u64::from_le_bytes(*size));
     size.filter(|&size| bytes == encode(size)).ok_or_else(|| ErrorKind::NotFound.into())
 }
 
 pub(crate) fn write(disk: &dyn Disk, path: &str, size: u64) -> io::Result<()> {
     replace(disk, &of(path), &encode(size))
+}
+
+/// Writes a stub that takes no block: a hole as long as the file.
+pub(crate) fn write_hollow(disk: &dyn Disk, path: &str, size: u64) -> io::Result<()> {
+    replace_by(disk, &of(path), |file| file.truncate(size))
+}
+
+/// Makes the folders of stubs, which each take a block.
+pub(crate) fn make_folders(disk: &dyn Disk) -> io::Result<()> {
+    ["segments", "large"].iter().try_for_each(|folder| disk.create_dir(&of(folder)))
 }
 
 pub(crate) fn location(disk: &dyn Disk) -> Result<Option<Location>, Error> {
@@ -59,10 +74,14 @@ fn encode(size: u64) -> Vec<u8> {
 }
 
 fn replace(disk: &dyn Disk, path: &str, contents: &[u8]) -> io::Result<()> {
+    replace_by(disk, path, |file| file.write_at(0, &[contents]))
+}
+
+fn replace_by(disk: &dyn Disk, path: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let draft = format!("{path}.new");
     disk.create_dir(folder(path))?;
     let file = disk.create(&draft)?;
-    file.write_at(0, &[contents])?;
+    fill(&*file)?;
     file.sync()?;
     disk.rename(&draft, path)?;
     disk.sync_dir(folder(path))

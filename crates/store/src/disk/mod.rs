@@ -75,7 +75,7 @@ pub trait File: Send + Sync {
     fn allocate(&self, _len: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
-    /// Cuts the file short.
+    /// Cuts the file short, or lengthens it by a hole.
     fn truncate(&self, len: u64) -> io::Result<()>;
     /// Makes its bytes and length durable.
     fn sync(&self) -> io::Result<()>;
