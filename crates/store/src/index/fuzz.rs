@@ -17,6 +17,7 @@ impl Index {
         assert!(cleared.is_ok() && table.start().is_ok(), "a table in memory can be emptied");
         let pending: BTreeMap<_, _> = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Self {
+            lookups: None,
             reader: table.clone(),
             writer: table,
             pending,

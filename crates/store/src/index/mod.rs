@@ -5,6 +5,7 @@
 
 #[cfg(feature = "testing")]
 mod fuzz;
+mod lookups;
 mod recent;
 pub(crate) mod rows;
 mod sqlite;
@@ -12,6 +13,7 @@ mod sqlite;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
@@ -19,6 +21,7 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 
 use crate::{Error, Result};
+use lookups::Lookups;
 use recent::Recent;
 use sqlite::{Change, Pair, Table, TableError};
 
@@ -64,6 +67,8 @@ pub(crate) struct Index {
     /// A checkpoint that is being written on a thread of its own.
     writing: Option<JoinHandle<Checkpoint>>,
     broken: AtomicBool,
+    /// Unless its owner may block.
+    lookups: Option<Mutex<Lookups>>,
 }
 
 impl Index {
@@ -89,7 +94,7 @@ impl Index {
             Error::Index
         })?;
         let (pending, recent, broken) = Default::default();
-        Ok(Self { reader, writer, pending, recent, writing: None, broken })
+        Ok(Self { reader, writer, pending, recent, writing: None, broken, lookups: None })
     }
 
     /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
@@ -112,6 +117,12 @@ impl Index {
     pub fn replace(self, location: &IndexLocation) -> Result<Self> {
         drop(self);
         Self::create(location)
+    }
+
+    /// An index that must not block counts as broken if the disk hangs on a read of it.
+    pub fn set_blocking(&mut self, is_blocking: bool) {
+        let is_in_memory = Arc::ptr_eq(&self.reader.0, &self.writer.0);
+        self.lookups = (!is_blocking && !is_in_memory).then(|| self.lookups.take().unwrap_or_default());
     }
 
     pub fn into_broken(self) -> Self {
@@ -246,7 +257,11 @@ impl Index {
         if let Some(known) = recent.first_from(from) {
             return Ok(known);
         }
-        let page = self.reader.page(from, limit).map_err(|fault| self.distrust(fault))?;
+        let page = match &self.lookups {
+            Some(lookups) => lookups.lock().page(&self.reader, from, limit),
+            None => self.reader.page(from, limit),
+        };
+        let page = page.map_err(|fault| self.distrust(fault))?;
         let first = page.rows.first().cloned();
         recent.learn(page);
         Ok(first)

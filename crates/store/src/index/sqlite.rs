@@ -46,6 +46,8 @@ pub(crate) enum TableError {
     Sqlite(#[from] rusqlite::Error),
     #[error("a row fails its checksum, or is missing")]
     Row,
+    #[error("the disk has not answered a read of it")]
+    Hung,
 }
 
 impl TableError {

@@ -58,7 +58,8 @@ impl Store {
     }
 
     /// Forgets all that the logs hold, so that they are read into a new index.
-    pub(super) fn start_afresh(&mut self, index: Index) -> Result<()> {
+    pub(super) fn start_afresh(&mut self, mut index: Index) -> Result<()> {
+        index.set_blocking(self.is_blocking);
         let mut old = replace(&mut self.ledger, Ledger::load(index)?);
         self.ledger.unreported = take(&mut old.unreported).into_iter().chain(old.producers()).collect();
         self.envelopes.clear();

@@ -11,7 +11,7 @@ impl Store {
     /// [`Cold`](crate::Error::Cold) to a read that would wait. Its owner must then run each
     /// [`queued_io`](Self::queued_io), and call [`age`](Self::age) every second or two.
     ///
-    /// Lookups in the index are not covered: those that miss every cache still wait.
+    /// A lookup in the index still waits, but for a few seconds at most. The index is then made again.
     ///
     /// Going back to blocking waits for the writes that are in memory.
     pub fn set_blocking(&mut self, is_blocking: bool) {
@@ -24,6 +24,7 @@ impl Store {
             (if is_blocking { self.disk.clone() } else { queue }, is_blocking);
         self.segments.switch_to(self.owners_disk.clone());
         self.key_logs.switch_to(self.owners_disk.clone());
+        self.ledger.index.set_blocking(is_blocking);
         self.age();
     }
 
