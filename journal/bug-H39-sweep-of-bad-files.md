@@ -20,11 +20,17 @@ standing. A large file that cannot have its name stays in `uncommitted`, and is 
 
 **Attacked.** The gateway's sweep had left out `outbox/cursor`, whose bad inode stopped every start. It is in the sweep now, and `outbox/cursor.2` stands in for it.
 
-**Still open.** A laptop whose keys cannot be read does not start, and names the file: a spare could outlive the setting of a
-passphrase. An `index.db` with a bad inode is made again in memory at each start, with no alert. Folders with bad inodes were not
-tried. The Python reader does not look in `uncommitted`.
-No new file can take a name with a bad inode, so one for the catalog
-or the pins stops reads, and one for `watch/cursors` stops the watcher, each with its alert, until `fsck` has been run.
+**Stand-ins.** A bad inode for the catalog, the pins, a small file or a folder of `data` stopped that part, one for a laptop's keys stopped its
+start, and one for the index left it in memory with no alert. Now `NAME.2` stands in for any such name (`platform/stand_in.rs`), and stays in use.
+If a folder of the store can be read again, its files move to the stand-in. What can still be read of spoilt pins is erased. A laptop's keys have spares,
+under the same passphrase, which go before it is set or changed. Each start names the bad inodes in `disk_errors`. The Python reader looks in the
+stand-ins and in `uncommitted`.
+
+The sweep now takes folders and a laptop too, and requires the alert, without which it failed. So did
+`each_role_starts_and_sends_its_backlog_whichever_other_file_fails_every_read`, at a laptop's key.
+
+**Still open.** A bad inode for the folder `outbox`, `data` or `identity` itself stops a start. A stand-in for `outbox` was tried: when the old
+folder came back and the two were merged, an object of its backlog was lost. Not starting loses nothing.
 
 **Attacked again.** With a bad inode for `outbox/cursor` and a backlog, a gateway was killed, and later had `e2fsck` remove that name.
 Nothing was lost, and no read warned.

@@ -110,7 +110,7 @@ impl Folder {
     }
 
     pub(crate) fn index_path(&self) -> PathBuf {
-        self.data_dir().join("index.db")
+        IndexLocation::path_in_use(&self.data_dir().join("index.db"))
     }
 
     pub(crate) fn index(&self) -> IndexLocation {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use argon2::{Algorithm, Argon2, Params, Version};
+use blindmesh_platform::stand_in::is_there;
 use blindmesh_seal::{Entropy, OsEntropy};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use zeroize::Zeroizing;
@@ -31,7 +32,7 @@ pub(crate) struct FileKey(pub(crate) Zeroizing<[u8; KEY_BYTES]>);
 impl Folder {
     /// Whether its keys cannot be read before [`unlock`](Self::unlock).
     pub fn is_locked(&self) -> bool {
-        self.file_key.is_none() && self.identity_path(IdentityFile::Passphrase).exists()
+        self.file_key.is_none() && is_there(&self.identity_path(IdentityFile::Passphrase))
     }
 
     /// The same folder, able to read its keys.
@@ -58,6 +59,7 @@ impl Folder {
         // The file key is on the disk before anything is encrypted under it, and until nothing is.
         let Some(passphrase) = passphrase else {
             rewrite(self.with_file_key(None))?;
+            self.remove_spare(IdentityFile::Passphrase)?;
             let path = self.identity_path(IdentityFile::Passphrase);
             return if path.exists() { fs::remove_file(&path).map_err(Error::at(&path)) } else { Ok(()) };
         };
@@ -165,6 +167,7 @@ mod tests {
     #[test]
     fn no_key_is_left_in_the_clear() {
         let (_dir, folder, keys) = analyst();
+        folder.keep_spares(&Default::default());
         folder.set_passphrase(Some("heron")).unwrap();
         for entry in fs::read_dir(folder.identity_dir()).unwrap() {
             let bytes = fs::read(entry.unwrap().path()).unwrap();

@@ -8,19 +8,23 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, is_bad_inode};
+use blindmesh_platform::stand_in::{has_bad_inode, is_there};
 use zeroize::Zeroizing;
 
 use crate::folder::replace_file;
-use crate::{Alerts, Error, Fault, Folder, IdentityFile, Result, Role};
+use crate::{Alerts, Error, Fault, Folder, IdentityFile, Result};
 
 const SECTOR_BYTES: usize = 4096;
+/// How many bad inodes an alert names.
+const MOST_NAMED: usize = 4;
 
 impl Folder {
-    /// Brings the spares up to date, and says so if one is standing in. A laptop's keys have none, since no copy of them
-    /// may outlive the setting of a passphrase.
-    pub(crate) fn keep_spares(&self, role: Role, alerts: &Alerts) {
-        let key = (role != Role::Analyst).then_some(IdentityFile::MachineKey);
-        for file in key.into_iter().chain([IdentityFile::Profile]) {
+    /// Brings the spares up to date, and says so if one is standing in. Each has its file's stored bytes, and so is under
+    /// the same passphrase.
+    pub(crate) fn keep_spares(&self, alerts: &Alerts) {
+        use IdentityFile::{MachineKey, OpeningKey, Passphrase, Profile};
+        let files = [MachineKey, OpeningKey, Passphrase, Profile].into_iter();
+        for file in files.filter(|&file| is_there(&self.identity_path(file))) {
             let (read, spare) =
                 (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));
             if let Some(bytes) =
@@ -30,6 +34,26 @@ impl Folder {
             {
                 tracing::debug!(%error, file = file.name(), "no spare could be made; the next start tries again");
             }
+        }
+    }
+
+    /// Names each bad inode, since what stands in for one would hide that the disk is failing.
+    pub(crate) fn report_bad_inodes(&self, alerts: &Alerts) {
+        let inside =
+            |folder: &PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+        let mut paths = vec![self.path().join("lock"), self.path().join("run"), self.identity_dir()];
+        paths.extend(inside(&self.data_dir()));
+        // There may be millions of large files, and the store tells of those.
+        let folders = paths.iter().filter(|path| !path.ends_with("large") && !path.ends_with("cold-large"));
+        let files = Vec::from_iter(folders.flat_map(inside));
+        let bad = paths.iter().chain(&files).filter(|path| has_bad_inode(path));
+        let names = Vec::from_iter(bad.filter_map(|path| path.strip_prefix(self.path()).ok()?.to_str()));
+        if !names.is_empty() {
+            let why = format!(
+                "cannot read {}, until `fsck` has been run",
+                names[..names.len().min(MOST_NAMED)].join(", ")
+            );
+            alerts.track_about::<()>(Fault::DiskErrors, "bad inodes", Err(why));
         }
     }
 
@@ -43,11 +67,13 @@ impl Folder {
 
     /// For a file that is about to change.
     pub(crate) fn remove_spare(&self, file: IdentityFile) -> Result<()> {
-        let path = self.spare_path(file);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_inode(&error) => Ok(()),
-            removed => removed.map_err(Error::at(&path)),
-        }
+        // No copy in the clear may outlive the setting of a passphrase.
+        let (spare, may_stay) =
+            (self.spare_path(file), file != IdentityFile::Passphrase && self.conceal(file, &[]).is_none());
+        [spare.with_added_extension("new"), spare].iter().try_for_each(|path| match fs::remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound || may_stay && is_bad_inode(&error) => Ok(()),
+            removed => removed.map_err(Error::at(path)),
+        })
     }
 
     fn spare_path(&self, file: IdentityFile) -> PathBuf {
@@ -74,10 +100,6 @@ impl Folder {
         let path = self.identity_path(file);
         (0..u8::MAX).map(move |number| path.with_added_extension(format!("unread-{number}")))
     }
-}
-
-fn is_there(path: &Path) -> bool {
-    !path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 /// Adds what can be read of a file, and says whether that was all. What is left out ends a line.

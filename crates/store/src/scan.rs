@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
-use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note, ObjectId, saturating_usize};
+use blindmesh_seal::{
+    Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note, ObjectId, saturating_usize,
+};
 use bytes::Bytes;
 
 use crate::held::EverHeld;

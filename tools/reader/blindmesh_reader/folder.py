@@ -47,10 +47,17 @@ class Folder:
                 yield payload, Place(end.path, end.offset + _ENTRY.size)
 
     def large(self, batch_id):
-        return Place(self.data / "large" / batch_id.hex(), 0)
+        paths = (folder / batch_id.hex() for name in ("large", "uncommitted") for folder in self._folders(name))
+        return Place(next(filter(os.path.exists, paths), self.data / "large" / batch_id.hex()), 0)
+
+    def _folders(self, name):
+        """A folder and its stand-ins, the latest first."""
+        names = [f"{name}.{number}" for number in range(9, 1, -1)] + [name]
+        return [self.data / name for name in names if os.path.isdir(self.data / name)]
 
     def _roster_file(self):
-        path = self.data / "files/roster"
+        paths = (folder / name for folder in self._folders("files") for name in ("roster.2", "roster"))
+        path = next(filter(os.path.exists, paths), self.data / "files/roster")
         data = bytes(self._read(path))
         for half in (data[: len(data) // 2], data[len(data) // 2 :]):
             if half[-4:] == struct.pack("<I", zlib.crc32(half[:-4])):
@@ -59,7 +66,7 @@ class Folder:
         return b""
 
     def _entries(self, folder):
-        for path in sorted((self.data / folder).glob("*")):
+        for path in sorted(path for each in self._folders(folder) for path in each.glob("*")):
             name = re.fullmatch("[0-9a-f]{16}-([0-9a-f]{16})", path.name)
             if name:
                 yield from self._log(path, self._read(path), struct.pack("<Q", int(name[1], 16)))

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use blindmesh_platform::files::{create_private_dir, is_bad_inode, lacking, open_private};
 use blindmesh_platform::local::{self, ADDRESS_FILE, Listener, Stream};
+use blindmesh_platform::stand_in;
 
 /// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,9 +27,14 @@ pub struct Claim {
     _lock: File,
 }
 
+/// A folder does for its own lock, but a socket has to be replaced.
+fn is_spoilt(folder: &Path) -> bool {
+    stand_in::has_bad_inode(&folder.join(ADDRESS_FILE))
+}
+
 impl Socket {
     pub fn of(dir: &Path) -> Self {
-        Self { folder: dir.join("run") }
+        Self { folder: stand_in::in_use(&dir.join("run"), is_spoilt) }
     }
 
     /// `None` if nothing listens.

@@ -180,7 +180,8 @@ fn verify_counts_a_batch_whose_bodies_alone_were_cut_off() -> Result<()> {
 
 #[test]
 fn an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that() -> Result<()> {
-    for harm in ["halved segment", "emptied keys", "no segment and no index", "zeroed batch", "zeroed bodies"] {
+    for harm in ["halved segment", "emptied keys", "no segment and no index", "zeroed batch", "zeroed bodies"]
+    {
         let fleet = mesh()?;
         let (archive, data) = (&fleet["archive-0"], fleet["archive-0"].data_dir());
         for number in 0..4 {
@@ -299,14 +300,16 @@ fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     Ok(())
 }
 
-/// Gives each of a stopped node's files a bad inode in turn, on a copy of its folder, and runs it.
+/// Gives each of a stopped node's files and folders a bad inode in turn, on a copy of its folder, and runs it.
 fn with_each_file_unreadable(
     node: &Node,
     is_left_out: fn(&str) -> bool,
     check: impl Fn() -> Result<()>,
 ) -> Result<()> {
     fs::remove_file(node.dir().join("run/socket")).ok();
-    let (image, files) = (Image::of(node)?, files_under(node.dir()));
+    let (image, mut files) = (Image::of(node)?, files_under(node.dir()));
+    let folders = fs::read_dir(node.data_dir())?.flatten().map(|entry| entry.path());
+    files.extend(folders.filter(|path| path.is_dir()).chain([node.dir().join("run")]));
     for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
         eprintln!("with a bad inode for {}", file.display());
         image.restore(node)?;
@@ -314,9 +317,73 @@ fn with_each_file_unreadable(
         card.spoil_inode(file).expect("the disk is mounted");
         node.start()?;
         check()?;
+        let alerts = node.status()?.alerts;
+        let name = file.file_name().expect("it has one").to_string_lossy();
+        let is_told = alerts.iter().any(|it| it.code == "disk_errors" && it.message.contains(&*name));
+        // The store's own alert says when such a file has been mended.
+        assert!(is_told || file.parent().is_some_and(|folder| folder.ends_with("large")), "{alerts:?}");
         node.kill();
     }
     Ok(())
+}
+
+#[test]
+fn a_laptop_starts_sends_reads_and_pins_whichever_other_file_has_a_bad_inode() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    analyst.start()?;
+    assert_eq!(exit_code(analyst, &["pin", "gateway-0/"])?, 0);
+    analyst.kill();
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    analyst.put("note", b"dry")?;
+    analyst.set_flags([""; 0]);
+    // That leaves the databases' logs.
+    analyst.kill();
+    with_each_file_unreadable(analyst, is_backlog, || {
+        assert_eq!(analyst.get("gateway-0/level.csv")?, b"1.42");
+        analyst.output(analyst.plain_command(["pin", "gateway-0/"]))?;
+        assert_eq!(analyst.sync()?.objects.unreplicated, 0);
+        analyst.output(analyst.plain_command(["unpin", "--all"])).map(drop)
+    })
+}
+
+#[test]
+fn each_role_starts_and_sends_its_backlog_whichever_other_file_fails_every_read() -> Result<()> {
+    let mut fleet = mesh()?;
+    let archive = fleet.enrol(Role::Archive, 1)?.remove(0);
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    analyst.sync()?;
+    gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
+    assert_eq!(exit_code(analyst, &["pin", "gateway-0/"])?, 0);
+    archive.sync()?;
+    for node in [gateway, analyst, &archive] {
+        let backlog = (node.name() != archive.name()).then(|| node.put("note", b"dry")).transpose()?;
+        let (image, files) = (Image::of(node)?, files_under(node.dir()));
+        for file in files.iter().filter(|file| !is_backlog(&file.to_string_lossy())) {
+            image.restore(node)?;
+            // So that a new file which takes its name can be read.
+            let bad = fleet.root().join("bad");
+            fs::rename(file, &bad)?;
+            symlink(&bad, file)?;
+            let mut strace = Command::new("strace");
+            strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO", "-P"]);
+            let sync = strace.arg(bad).args([BINARY, "--dir"]).arg(node.dir()).arg("sync").output()?;
+            let complaint = String::from_utf8_lossy(&sync.stderr);
+            if complaint.starts_with("strace:") {
+                blindmesh_links::skip_test("strace cannot trace here");
+                return Ok(());
+            }
+            assert!(sync.status.success() || complaint.contains("pins is damaged"), "{file:?}: {complaint}");
+            assert!(backlog.is_none() || node.status()?.objects.unreplicated == 0, "{file:?}");
+        }
+    }
+    Ok(())
+}
+
+fn is_backlog(path: &str) -> bool {
+    path.contains("/outbox") && !path.ends_with("/cursor")
 }
 
 #[test]
@@ -327,14 +394,10 @@ fn a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode()
     gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
     gateway.stop();
     let backlog = gateway.put("level.csv", b"1.42")?.id;
-    with_each_file_unreadable(
-        gateway,
-        |path| path.contains("/outbox/") && !path.ends_with("/cursor"),
-        || {
-            assert_eq!(gateway.sync()?.objects.unreplicated, 0);
-            wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
-        },
-    )
+    with_each_file_unreadable(gateway, is_backlog, || {
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+        wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
+    })
 }
 
 #[test]

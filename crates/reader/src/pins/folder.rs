@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::sync_dir;
+use blindmesh_platform::stand_in;
 use rusqlite::types::Value;
 use rusqlite::{Connection, Row, params_from_iter};
 
@@ -20,15 +21,20 @@ pub(super) struct Folder {
     mending: PathBuf,
     /// What has this name is never opened again, and is erased at the next start if not before.
     erasing: PathBuf,
+    /// Folders that had a bad inode, and for which those stand in.
+    spoilt: Vec<PathBuf>,
 }
 
 impl Folder {
     pub fn new(path: &Path) -> Self {
-        Self {
-            path: path.to_owned(),
-            mending: path.with_extension("mending"),
-            erasing: path.with_extension("erasing"),
-        }
+        let mut spoilt = Vec::new();
+        let [path, mending, erasing] = ["", "mending", "erasing"].map(|extension| {
+            let named = path.with_extension(extension);
+            let in_use = stand_in::in_use(&named, stand_in::is_spoilt_folder);
+            spoilt.extend(stand_in::earlier(&named, &in_use));
+            in_use
+        });
+        Self { path, mending, erasing, spoilt }
     }
 
     /// Whether there is a database, or will be once [`finish_erasing`](Self::finish_erasing) has run.
@@ -69,7 +75,7 @@ impl Folder {
     pub fn erase(&self) -> Result<()> {
         erase_folder(&self.mending)?;
         self.set_aside()?;
-        erase_folder(&self.erasing)
+        self.finish_erasing()
     }
 
     /// Completes whatever a crash interrupted.
@@ -77,6 +83,11 @@ impl Folder {
         if self.mending.exists() && !self.path.exists() {
             fs::rename(&self.mending, &self.path)?;
             sync_parent(&self.path)?;
+        }
+        for file in self.spoilt.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path()) {
+            if !stand_in::has_bad_inode(&file) {
+                overwrite(&file).and_then(|()| fs::remove_file(&file))?;
+            }
         }
         erase_folder(&self.mending)?;
         erase_folder(&self.erasing)
@@ -163,12 +174,16 @@ fn erase_folder(folder: &Path) -> Result<()> {
         return Ok(());
     }
     for entry in fs::read_dir(folder)? {
-        let mut file = File::options().write(true).open(entry?.path())?;
-        io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-        file.sync_all()?;
+        overwrite(&entry?.path())?;
     }
     fs::remove_dir_all(folder)?;
     sync_parent(folder)
+}
+
+fn overwrite(path: &Path) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
+    file.sync_all()
 }
 
 fn sync_parent(path: &Path) -> Result<()> {

@@ -12,11 +12,12 @@ mod sqlite;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
+use blindmesh_platform::stand_in;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 
@@ -40,16 +41,27 @@ pub enum IndexLocation {
 }
 
 impl IndexLocation {
+    /// Where the index that is meant to be at `path` is, or will be.
+    pub fn path_in_use(path: &Path) -> PathBuf {
+        stand_in::in_use(path, |path| files_of(path).any(|file| stand_in::has_bad_inode(&file)))
+    }
+
     /// Deletes the index, which must not be open. The next start makes it again.
     pub fn discard(&self) {
         let Self::File(path) = self else { return };
-        for suffix in ["-wal", "-shm", ""] {
-            let mut name = path.as_os_str().to_owned();
-            name.push(suffix);
+        for name in files_of(path) {
             // A file may not be there. One that stays is found wrong again, and the index is then kept in memory.
             std::fs::remove_file(name).ok();
         }
     }
+}
+
+fn files_of(index: &Path) -> impl Iterator<Item = PathBuf> {
+    ["-wal", "-shm", ""].into_iter().map(|suffix| {
+        let mut name = index.as_os_str().to_owned();
+        name.push(suffix);
+        name.into()
+    })
 }
 
 /// Anything that can be a row's value.
@@ -292,5 +304,26 @@ impl Checkpoint {
     pub fn write(&mut self) {
         self.earlier.take().map(JoinHandle::join);
         self.outcome = Some(self.table.apply(&self.changes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lookup_that_the_disk_never_answers_is_given_up_and_the_index_made_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let location = IndexLocation::File(dir.path().join("index.db"));
+        let mut index = Index::create(&location).unwrap();
+        index.set_blocking(false);
+        assert_eq!(index.get::<u8>(b"early").unwrap(), None);
+        index.recent = Mutex::default();
+
+        let table = index.reader.clone();
+        let _hung = table.0.lock();
+        assert!(matches!(index.get::<u8>(b"late"), Err(Error::Index)) && index.is_broken());
+        assert!(matches!(index.get::<u8>(b"later"), Err(Error::Index)));
+        assert_eq!(index.replace(&location).unwrap().get::<u8>(b"late").unwrap(), None);
     }
 }

@@ -1,10 +1,12 @@
 //! Small files that are replaced whole.
 //!
-//! Each holds its contents twice, as `contents | CRC | contents | CRC`, so that it outlives some rot.
+//! Each holds its contents twice, as `contents | CRC | contents | CRC`, so that it outlives some rot. A name with a bad
+//! inode cannot be replaced, so `NAME.2` then stands in for it, for good.
 
 use bytes::Bytes;
 
 use super::Store;
+use crate::segment::has_bad_inode;
 use crate::{Disk, Error, File, Result};
 
 const FILES: &str = "files";
@@ -95,7 +97,10 @@ fn replace(disk: &dyn Disk, name: &str, (draft, file): (&str, &dyn File), parts:
     file.write_at(0, &twice)?;
     file.truncate(total_len(&twice) as u64)?;
     file.sync()?;
-    disk.rename(draft, &path(name)?)?;
+    let (path, stand_in) = (path(name)?, stand_in_path(name)?);
+    let is_bad = |path| has_bad_inode(disk, path);
+    let needs_stand_in = disk.open(&stand_in).is_ok() || is_bad(&stand_in) || is_bad(&path);
+    disk.rename(draft, if needs_stand_in { &stand_in } else { &path })?;
     Ok(disk.sync_dir(FILES)?)
 }
 
@@ -132,7 +137,12 @@ pub fn names(disk: &dyn Disk) -> Result<Vec<String>> {
 
 /// Reads a small file that [`Store::save_file`] wrote.
 pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
-    let file = match disk.open(&path(name)?).map_err(Error::from) {
+    let path = path(name)?;
+    let file = match disk.open(&stand_in_path(name)?).map_err(Error::from) {
+        Err(Error::Missing) => disk.open(&path).map_err(Error::from),
+        stand_in => stand_in,
+    };
+    let file = match file {
         Err(Error::Missing) => return Ok(None),
         file => file?,
     };
@@ -147,6 +157,10 @@ pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
 fn checked(copy: Bytes) -> Option<Bytes> {
     let (contents, crc) = copy.split_last_chunk()?;
     (crc32fast::hash(contents).to_le_bytes() == *crc).then(|| copy.slice(..contents.len()))
+}
+
+fn stand_in_path(name: &str) -> Result<String> {
+    Ok(format!("{}.2", path(name)?))
 }
 
 fn reserve_path(name: &str) -> Result<String> {

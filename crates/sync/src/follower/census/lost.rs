@@ -29,7 +29,11 @@ pub(crate) struct Lost {
 
 impl Lost {
     pub fn load(cx: &mut Cx) -> Self {
-        Self { runs: cx.load_state(LOST_FILE), unlisted: UnlistedObjects::load(cx), given_up: cx.load_state(GIVEN_UP_FILE) }
+        Self {
+            runs: cx.load_state(LOST_FILE),
+            unlisted: UnlistedObjects::load(cx),
+            given_up: cx.load_state(GIVEN_UP_FILE),
+        }
     }
 
     /// Remembers what a census has counted, in case it is lost before it is listed.
