@@ -15,10 +15,7 @@ The simulator's analysts now add that second rewrap too, or its search with eras
 
 **Cost.** If the only laptop that runs after a removal is not an admin's, the old seals stay until a second one has run.
 
-**What no fix can do.** A stolen admin's laptop can still do it, and
-`the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_erased` shows that. Asking it for a second signature would gain
-nothing, since it can admit a second analyst of its own. Having archives seal the old seal to the new generation, in place of erasing it,
-fails likewise: it can mint that generation. Only never erasing would be safe from it.
+**Since then.** T22's fix has replaced this one: archives reseal what they erase, so a garbage rewrap costs no key, and the tests are named there.
 
 **Attacked.** The fix made a new bug, T22: the old seals can outlast `retire-after`. They did so for good if the second laptop only ever ran
 `sync`. A sync now checks the rewraps on two archives, for ten seconds at most, and adds its own beside one that is garbage or stands alone.

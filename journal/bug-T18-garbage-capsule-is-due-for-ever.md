@@ -17,4 +17,7 @@ blank rewrap. Archives then erase the seal as usual. A blank exposes nothing, so
 (`nor_does_one_that_is_sealed_only_to_a_removed_laptop`, which timed out without that). By reading: a hostile archive cannot pass an honest
 capsule off as garbage, since its id commits to its seals, and an analyst that is not among its readers finds no seal, and not a bad one.
 
-**Still open.** A capsule for a generation that a stolen admin minted and granted to nobody cannot be shown to be garbage, and stays due.
+**The rest.** A capsule for a generation that a stolen admin minted and granted to nobody cannot be shown to be garbage, and stayed due. Since T22's fix a blank
+destroys nothing, for the seal is resealed. So an analyst now signs one whenever the generation's minter is out and no member is known to have it, whoever
+the producer is. An honest gateway's data is thereby closed to the thief too, and `recover keys` still opens it: a blank no longer takes the place of its
+author's real rewrap. The test is `nor_does_one_for_a_generation_that_a_thief_granted_to_nobody`, which timed out on the program without the fix.

@@ -5,13 +5,18 @@ rewrap", and kept the seals that the removed laptop could open. That breaks P93.
 
 **Cause.** Since L17, a seal is erased only on a rewrap by an admin or by two analysts.
 
-**Fix.** In part: a `sync` on any second laptop is now enough. L17's fix was not undone, because that bug was worse: it left replicated data
-readable only with the phrase.
+**Fix.** Any member's rewrap starts the grace period again, as before L17's fix. But an archive no longer destroys what it retires. It seals the old seal and
+rewraps to the first usable generation, in a new kind of note, a *reseal*, and erases them in the commit that stores it. The removed laptop lacks that
+generation, and every member has it. A reader turns to the reseal when nothing else opens a capsule, and a new archive is given it with the capsule.
+When another laptop is removed, the reseal is sealed again. When only gateways or archives are, it stays as it is. Analysts no longer second a lone rewrap.
 
-**Test.** `the_second_laptop_need_only_sync` timed out without the fix. A script under `testing/known/` shows the rest.
+**Test.** `one_analyst_who_is_no_admin_closes_the_old_seals_to_the_removed_laptop` timed out on the program without the fix. Its thief tries every key on every reseal too.
+`an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_new_archives` shows the other promise, now for an admin's laptop as well.
+The simulator's `--erasure` has its first workload back, in which nobody seconds a rewrap.
 
-**Cost.** While seals wait to be erased, a laptop's sync takes up to ten seconds more.
+**Cost.** An archive keeps about 2.6 kB for each retired capsule, where it kept nothing, and about 1.6 kB more at each later removal of a laptop, or each
+rewrap that one analyst who is no admin did alone. It seals and signs once for each. There are two new kinds of note, and a trailing field beside a capsule.
+A reseal of over 32 KiB is not taken from another archive, and one that rots is not fetched again.
 
-**Still open.** With no second laptop, the seals stay, and `status` goes on counting them as "to erase". An archive could keep both promises by
-sealing the old seal to the current generation in place of erasing it. That needs a new kind of record in the store and on the wire, and was
-not tried.
+A thief with an admin's laptop can still make the phrase necessary, by forcing a removal and minting its generation for nobody. It can do that to new data too.
+Sealing to each analyst would stop that, at eight times the size, unless the thief removed them all.

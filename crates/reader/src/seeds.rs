@@ -257,8 +257,8 @@ pub(crate) fn capsules_of<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> B
 }
 
 /// A rewrap's signature is not checked: the capsule's commitment says all that matters about it.
-fn parse_keyed(mesh: MeshId, keyed: &Keyed) -> Option<(Capsule, Vec<Note>)> {
+pub(crate) fn parse_keyed(mesh: MeshId, keyed: &Keyed) -> Option<(Capsule, Vec<Note>)> {
     let capsule = Capsule::parse(mesh, keyed.capsule.clone()).ok()?;
-    let rewraps = keyed.rewraps.iter().map(|bytes| Note::parse_trusted(mesh, bytes.clone()).ok());
+    let rewraps = keyed.notes().map(|bytes| Note::parse_trusted(mesh, bytes).ok());
     Some((capsule, rewraps.collect::<Option<_>>()?))
 }

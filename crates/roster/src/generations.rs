@@ -97,6 +97,19 @@ impl Roster {
             .any(|id| matches!(then.standing(id), Standing::Member | Standing::Stranger))
     }
 
+    /// Whether a generation is usable, or only gateways and archives have been removed since it was minted.
+    pub fn is_closed_to_those_out(&self, generation: GenerationId) -> bool {
+        if self.is_usable_generation(generation) {
+            return true;
+        }
+        let graph = self.graph();
+        let Ok(seen) = graph.closure_of([generation].into_iter()) else { return false };
+        let can_read = |machine| graph.grants_to(machine).any(|it| graph.profile(it).role == Role::Analyst);
+        let of_analysts =
+            graph.removals.iter().filter(|(target, _)| can_read(**target)).flat_map(|(_, all)| all);
+        of_analysts.chain(&graph.restatements).all(|&record| seen.contains(record))
+    }
+
     /// The analysts that are out, or are `leaving`.
     pub fn analysts_out(&self, leaving: &[MachineId]) -> impl Iterator<Item = MachineId> {
         let analysts = self.machines().filter(|it| it.role == Role::Analyst).map(|it| it.id);

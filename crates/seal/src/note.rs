@@ -8,16 +8,22 @@ use crate::{
     CapsuleId, Domain, Error, GenerationId, Heads, MachineId, MeshId, NoteId, SEALED_SECRET_BYTES, Signature,
     Signer,
     layout::{Fields, PREAMBLE, put_heads},
+    reseal::MAX_RETIRED_BYTES,
 };
 
 /// The length of a seed under AES-SIV.
 const REWRAPPED_SEED_BYTES: usize = 16 + 32;
+
+/// What sealing adds to any bytes.
+const SEALING_OVERHEAD: usize = SEALED_SECRET_BYTES - 32;
 
 /// The payload of a blank rewrap.
 const BLANK: [u8; REWRAPPED_SEED_BYTES] = [0xFF; REWRAPPED_SEED_BYTES];
 
 const ENVELOPE: u8 = 0;
 const REWRAP: u8 = 1;
+const RESEAL: u8 = 3;
+const RESEAL_WITH_SEAL: u8 = 4;
 
 /// What a note holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,7 +33,7 @@ pub enum Subject {
         /// Who can open it.
         recipient: MachineId,
     },
-    /// A capsule's seed, wrapped under the generation's secret.
+    /// A capsule's seed, wrapped under the generation's secret. An archive's [reseal](Note::is_reseal) has this subject too.
     Rewrap {
         /// Whose seed it is.
         capsule: CapsuleId,
@@ -35,7 +41,7 @@ pub enum Subject {
 }
 
 impl Subject {
-    /// The length of the payload of a note on this subject.
+    /// The length of the payload of an analyst's note on this subject.
     pub fn payload_len(&self) -> usize {
         match self {
             Self::Envelope { .. } => SEALED_SECRET_BYTES,
@@ -53,6 +59,8 @@ pub struct Note {
     heads: Heads,
     generation: GenerationId,
     subject: Subject,
+    kind: u8,
+    payload_len: usize,
 }
 
 impl Note {
@@ -64,13 +72,36 @@ impl Note {
         subject: Subject,
         payload: &[u8],
     ) -> Result<Self, Error> {
-        let mut out = [&PREAMBLE[..], signer.id().as_bytes()].concat();
-        put_heads(&mut out, heads);
-        out.extend_from_slice(generation.as_bytes());
-        let (kind, id) = match &subject {
+        let about = match &subject {
             Subject::Envelope { recipient } => (ENVELOPE, recipient.as_bytes()),
             Subject::Rewrap { capsule } => (REWRAP, capsule.as_bytes()),
         };
+        Self::sign_kind(signer, heads, generation, about, payload)
+    }
+
+    pub(crate) fn sign_reseal(
+        signer: &Signer,
+        heads: &Heads,
+        generation: GenerationId,
+        capsule: CapsuleId,
+        has_seal: bool,
+        sealed: &[u8],
+    ) -> Self {
+        let kind = if has_seal { RESEAL_WITH_SEAL } else { RESEAL };
+        Self::sign_kind(signer, heads, generation, (kind, capsule.as_bytes()), sealed)
+            .expect("a reseal is written as it is read")
+    }
+
+    fn sign_kind(
+        signer: &Signer,
+        heads: &Heads,
+        generation: GenerationId,
+        (kind, id): (u8, &[u8; 32]),
+        payload: &[u8],
+    ) -> Result<Self, Error> {
+        let mut out = [&PREAMBLE[..], signer.id().as_bytes()].concat();
+        put_heads(&mut out, heads);
+        out.extend_from_slice(generation.as_bytes());
         out.push(kind);
         out.extend_from_slice(id);
         out.extend_from_slice(payload);
@@ -78,7 +109,7 @@ impl Note {
         Self::parse_trusted(signer.mesh(), out.into())
     }
 
-    /// Signs a rewrap that holds no seed, for a capsule whose reader seal holds none either.
+    /// Signs a rewrap that holds no seed, for a capsule that no analyst can open.
     pub fn blank(signer: &Signer, heads: &Heads, generation: GenerationId, capsule: CapsuleId) -> Self {
         Self::sign(signer, heads, generation, Subject::Rewrap { capsule }, &BLANK)
             .expect("it is a rewrap's length")
@@ -87,6 +118,16 @@ impl Note {
     /// Whether it is such a rewrap.
     pub fn is_blank(&self) -> bool {
         self.payload() == BLANK
+    }
+
+    /// Whether it holds what an archive has [retired](crate::Retired) of its capsule, and not the seed itself.
+    pub fn is_reseal(&self) -> bool {
+        matches!(self.kind, RESEAL | RESEAL_WITH_SEAL)
+    }
+
+    /// Whether it is a reseal into which this archive put the capsule's reader seal, however deep that now lies.
+    pub fn is_reader_seal_kept_by(&self, archive: MachineId) -> bool {
+        self.kind == RESEAL_WITH_SEAL && self.author == archive
     }
 
     /// Reads a note from a peer: checks its structure and its author's signature.
@@ -104,15 +145,25 @@ impl Note {
         let author = MachineId::from_bytes(fields.array()?);
         let heads = fields.heads()?;
         let generation = GenerationId::from_bytes(fields.array()?);
-        let subject = match (fields.u8()?, fields.array()?) {
+        let kind = fields.u8()?;
+        let subject = match (kind, fields.array()?) {
             (ENVELOPE, id) => Subject::Envelope { recipient: MachineId::from_bytes(id) },
-            (REWRAP, id) => Subject::Rewrap { capsule: CapsuleId::from_bytes(id) },
+            (REWRAP | RESEAL | RESEAL_WITH_SEAL, id) => {
+                Subject::Rewrap { capsule: CapsuleId::from_bytes(id) }
+            }
             _ => return Err(Error::Malformed("note kind")),
         };
-        fields.take(subject.payload_len() + Signature::BYTES)?;
+        let payload_len = match kind {
+            ENVELOPE | REWRAP => subject.payload_len(),
+            _ => {
+                let rest = fields.0.len().saturating_sub(Signature::BYTES);
+                rest.clamp(SEALING_OVERHEAD, SEALING_OVERHEAD + MAX_RETIRED_BYTES)
+            }
+        };
+        fields.take(payload_len + Signature::BYTES)?;
         fields.finish()?;
         let id = NoteId::from_bytes(Domain::Note.digest(mesh, &bytes[..bytes.len() - Signature::BYTES]));
-        Ok(Self { bytes, id, author, heads, generation, subject })
+        Ok(Self { bytes, id, author, heads, generation, subject, kind, payload_len })
     }
 
     /// The hash of all but the signature.
@@ -145,10 +196,10 @@ impl Note {
         self.subject
     }
 
-    /// The sealed secret, or the wrapped seed.
+    /// The sealed secret, the wrapped seed, or the resealed bytes.
     pub fn payload(&self) -> &[u8] {
         let end = self.bytes.len() - Signature::BYTES;
-        &self.bytes[end - self.subject.payload_len()..end]
+        &self.bytes[end - self.payload_len..end]
     }
 }
 

@@ -42,8 +42,8 @@ impl SealingKey {
         &self.0
     }
 
-    /// Seals `secret` into [`SEALED_SECRET_BYTES`] bytes, which open only given the same `context`.
-    pub fn seal(&self, secret: &[u8; 32], context: &[u8; 32], entropy: &mut dyn Entropy) -> Vec<u8> {
+    /// Seals `secret`, which opens only given the same `context`. One of 32 bytes becomes [`SEALED_SECRET_BYTES`].
+    pub fn seal(&self, secret: &[u8], context: &[u8; 32], entropy: &mut dyn Entropy) -> Vec<u8> {
         let key = PublicKey::from_bytes(&self.0).expect("checked when it was made");
         let (encapsulation, ciphertext) = hpke::single_shot_seal_with_rng::<
             ChaCha20Poly1305,

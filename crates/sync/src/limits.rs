@@ -211,6 +211,8 @@ pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 pub const SUBTREES_PER_MESSAGE: usize = 32;
 /// Rewraps that travel with one capsule.
 pub const REWRAPS_PER_CAPSULE: usize = 32;
+/// The largest reseal that is taken from another archive, which could send any junk as one.
+pub const RESEAL_BYTES: usize = 32 * KIB;
 /// How long a pull of notes may go on without bringing one.
 pub const PULL_TIMEOUT: Duration = millis(30_000);
 /// Capsules whose old seals are erased in one round of housekeeping.

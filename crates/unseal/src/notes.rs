@@ -1,9 +1,10 @@
-//! Making and opening the two kinds of note. A signature says only who made one, so whatever comes
+//! Making and opening notes. A signature says only who made one, so whatever comes
 //! out of a note is checked against something public.
 
 use aes_siv::{KeyInit, siv::Aes256Siv};
 use blindmesh_seal::{
-    Capsule, Domain, Entropy, GenerationId, Heads, MachineId, MeshId, Note, SealingKey, Signer, Subject,
+    Capsule, Domain, Entropy, GenerationId, Heads, MachineId, MeshId, Note, Retired, SealingKey, Signer,
+    Subject,
 };
 use zeroize::Zeroizing;
 
@@ -20,7 +21,7 @@ impl OpeningKey {
         entropy: &mut dyn Entropy,
     ) -> Note {
         let context = envelope_context(signer.mesh(), generation, recipient);
-        let payload = recipient_key.seal(&self.to_seed(), &context, entropy);
+        let payload = recipient_key.seal(&*self.to_seed(), &context, entropy);
         Note::sign(signer, heads, generation, Subject::Envelope { recipient }, &payload)
             .expect("a sealed secret is an envelope's payload")
     }
@@ -54,6 +55,15 @@ impl OpeningKey {
         }
         let headers = [*note.generation().as_bytes(), *capsule.id().as_bytes()];
         Seed::checked(capsule, &into_secret(self.rewrap_cipher().decrypt(headers, note.payload()).ok())?)
+    }
+
+    /// Opens a reseal, with the key of the note's generation.
+    pub fn open_reseal(&self, mesh: MeshId, note: &Note) -> Result<Retired, Error> {
+        let (Subject::Rewrap { capsule }, true) = (note.subject(), note.is_reseal()) else {
+            return Err(Error::WrongSubject);
+        };
+        let context = Retired::context(mesh, note.generation(), capsule);
+        Ok(Retired::parse(mesh, &self.open_bytes(note.payload(), &context).ok_or(Error::BadSeal)?)?)
     }
 
     fn rewrap_cipher(&self) -> Aes256Siv {

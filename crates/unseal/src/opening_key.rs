@@ -64,11 +64,14 @@ impl OpeningKey {
         Seed::checked(capsule, &self.open(seal, capsule.context())?)
     }
 
-    /// Undoes [`SealingKey::seal`].
+    /// Undoes [`SealingKey::seal`] of 32 bytes.
     pub(crate) fn open(&self, seal: &[u8], context: &[u8; 32]) -> Result<Zeroizing<[u8; 32]>, Error> {
-        let (encapsulation, ciphertext) =
-            seal.split_at_checked(Encapsulation::size()).ok_or(Error::BadSeal)?;
-        let encapsulation = Encapsulation::from_bytes(encapsulation).map_err(|_| Error::BadSeal)?;
+        into_secret(self.open_bytes(seal, context))
+    }
+
+    pub(crate) fn open_bytes(&self, seal: &[u8], context: &[u8; 32]) -> Option<Vec<u8>> {
+        let (encapsulation, ciphertext) = seal.split_at_checked(Encapsulation::size())?;
+        let encapsulation = Encapsulation::from_bytes(encapsulation).ok()?;
         let opened = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, XWing>(
             &OpModeR::Base,
             &self.0.secret,
@@ -77,7 +80,7 @@ impl OpeningKey {
             ciphertext,
             &[],
         );
-        into_secret(opened.ok())
+        opened.ok()
     }
 }
 

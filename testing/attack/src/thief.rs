@@ -74,7 +74,7 @@ impl Forged {
         let mut out = Vec::new();
         wire::put_message(&mut out, &self.offer(lane));
         self.body.chunks(DATA_FRAME_BYTES).for_each(|chunk| wire::put_data(&mut out, lane, chunk));
-        let keyed = Keyed { capsule: self.capsule.to_bytes(), rewraps: Vec::new() };
+        let keyed = Keyed::from(self.capsule.to_bytes());
         wire::put_message(&mut out, &Message::Capsule(keyed));
         wire::put_batch(&mut out, lane, self.batch.bytes());
         out

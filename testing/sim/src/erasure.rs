@@ -10,7 +10,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Capsule, CapsuleId, GenerationId, MachineId, MeshId, Note, Subject};
 use blindmesh_store::{Disk, MemDisk, Run, scan};
 use blindmesh_sync::limits::QUERY_CAPSULES;
-use blindmesh_sync::{Engine, Query, QueryId, Reply, are_enough_to_erase};
+use blindmesh_sync::{Engine, Query, QueryId, Reply};
 use blindmesh_unseal::OpeningKey;
 use bytes::Bytes;
 
@@ -142,7 +142,7 @@ impl World {
         Ok(())
     }
 
-    /// Every analyst that is awake asks what is due, and what awaits a second rewrap. An admin mints a generation if none is usable.
+    /// Every analyst that is awake asks what is due. An admin mints a generation if none is usable.
     fn rewrap_where_due(&mut self) -> Result<(), Violation> {
         for analyst in 0..self.machines.len() {
             let machine = &self.machines[analyst];
@@ -152,9 +152,6 @@ impl World {
                 self.mint_after(process, |_, _| {})?;
             }
             let mut reports = self.call(process, |engine, _| engine.rewrap_reports());
-            for &(archive, _) in reports.iter().filter(|(_, report)| report.to_erase > 0) {
-                self.ask(process, archive, Query::Rewrapped(Default::default()));
-            }
             reports.retain(|(_, report)| report.to_rewrap > 0);
             if let Some((archive, _)) = self.dice.choice(reports) {
                 self.ask(process, archive, Query::Due(None));
@@ -169,26 +166,11 @@ impl World {
         self.erasure.asked.insert((process, query), archive);
     }
 
-    fn ask_for_capsules(&mut self, process: Process, archive: MachineId, ids: &[CapsuleId]) {
-        ids.chunks(QUERY_CAPSULES).for_each(|ids| self.ask(process, archive, Query::Capsules(ids.to_vec())));
-    }
-
     pub fn on_reply(&mut self, process: Process, query: QueryId, reply: Option<Reply>) {
         match self.erasure.asked.remove(&(process, query)).zip(reply) {
-            Some((archive, Reply::Due(due))) => self.ask_for_capsules(process, archive, &due),
-            Some((archive, Reply::Rewrapped { notes, .. })) => {
-                let roster = &self.machines[process.0].roster;
-                let notes =
-                    notes.into_iter().filter_map(|note| Note::parse_trusted(roster.mesh(), note).ok());
-                let notes = Vec::from_iter(notes);
-                let lone = notes.chunk_by(|a, b| a.subject() == b.subject()).filter_map(|it| {
-                    match it[0].subject() {
-                        Subject::Rewrap { capsule } if !are_enough_to_erase(roster, it) => Some(capsule),
-                        _ => None,
-                    }
-                });
-                self.ask_for_capsules(process, archive, &Vec::from_iter(lone));
-            }
+            Some((archive, Reply::Due(due))) => due
+                .chunks(QUERY_CAPSULES)
+                .for_each(|ids| self.ask(process, archive, Query::Capsules(ids.to_vec()))),
             Some((archive, Reply::Capsules(found))) => {
                 let rewraps: Vec<_> =
                     found.into_iter().filter_map(|keyed| self.rewrap(process.0, keyed.capsule)).collect();

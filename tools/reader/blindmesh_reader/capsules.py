@@ -88,10 +88,12 @@ class Note:
         self.heads = fields.heads()
         self.generation = fields.take(32)
         kind = fields.uint(8)
-        require(kind in (0, 1), "malformed")
+        require(kind in (0, 1, 3, 4), "malformed")
         self.is_envelope = kind == 0
         self.subject = fields.take(32)
-        self.payload = fields.take(SEAL_BYTES if self.is_envelope else 48)
+        overhead, rest = SEAL_BYTES - 32, len(data) - len(fields.taken()) - 64
+        reseal_bytes = min(max(rest, overhead), overhead + 262_144)
+        self.payload = fields.take({0: SEAL_BYTES, 1: 48}.get(kind, reseal_bytes))
         body, signature = fields.taken(), fields.take(64)
         fields.end()
         self.id = signed_id("note", mesh, self.author, body, signature)

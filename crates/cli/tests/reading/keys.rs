@@ -16,7 +16,7 @@ fn openers(archive: &Node) -> Result<(usize, usize)> {
     let keys = disks::keys(archive.dir(), mesh)?;
     let seals = keys.capsules.values().filter(|capsule| capsule.has_reader_seal());
     let rewraps = keys.notes.values().filter(|note| matches!(note.subject(), Subject::Rewrap { .. }));
-    Ok((seals.count(), rewraps.count()))
+    Ok((seals.count(), rewraps.filter(|note| !note.is_reseal()).count()))
 }
 
 fn wait_for_openers(archive: &Node, expected: (usize, usize)) -> Result {

@@ -102,9 +102,8 @@ impl Attacker {
                     self.batches.extend(batch);
                 }
                 if let Frame::Message(Message::Capsule(keyed)) = frame {
-                    self.capsules.push(Capsule::parse(mesh, keyed.capsule).unwrap());
-                    self.notes
-                        .extend(keyed.rewraps.into_iter().map(|note| Note::verify(mesh, note).unwrap()));
+                    self.capsules.push(Capsule::parse(mesh, keyed.capsule.clone()).unwrap());
+                    self.notes.extend(keyed.notes().map(|note| Note::verify(mesh, note).unwrap()));
                 }
             }
         }
@@ -174,17 +173,32 @@ impl Attacker {
         own.clone().cloned().chain(granted).collect()
     }
 
-    /// Tries every key on every seal and every rewrap.
+    /// Every capsule and note, with all that any key gets out of any reseal.
+    fn unsealed(&self, keys: &[OpeningKey]) -> (Vec<Capsule>, Vec<Note>) {
+        let (mut capsules, mut notes, mut next) = (self.capsules.clone(), self.notes.clone(), 0);
+        while let Some(note) = notes.get(next).cloned() {
+            next += 1;
+            for retired in keys.iter().filter_map(|key| key.open_reseal(self.roster.mesh(), &note).ok()) {
+                let rejoin = |capsule: &Capsule| capsule.with_reader_seal(retired.seal.as_ref()?).ok();
+                capsules.extend(self.capsules.iter().filter_map(rejoin));
+                notes.extend(retired.notes);
+            }
+        }
+        (capsules, notes)
+    }
+
+    /// Tries every key on every seal, rewrap and reseal.
     fn seeds(&self) -> BTreeMap<CapsuleId, Seed> {
         let keys = self.opening_keys();
+        let (capsules, notes) = self.unsealed(&keys);
         let open = |capsule: &Capsule| {
             let sealed = keys.iter().map(|key| key.open_capsule(capsule));
             let direct = self.laptops.iter().map(|(id, key)| key.open_direct_capsule(*id, capsule));
             let rewrapped =
-                keys.iter().flat_map(|key| self.notes.iter().map(|note| key.open_rewrap(note, capsule)));
+                keys.iter().flat_map(|key| notes.iter().map(|note| key.open_rewrap(note, capsule)));
             sealed.chain(direct).chain(rewrapped).find_map(|opened| opened.ok())
         };
-        self.capsules.iter().filter_map(|capsule| Some((capsule.id(), open(capsule)?))).collect()
+        capsules.iter().filter_map(|capsule| Some((capsule.id(), open(capsule)?))).collect()
     }
 
     /// Any 32 bytes on a stolen disk, tried as the object's key and as the seed of its capsule.

@@ -15,7 +15,9 @@ use serde_json::{Value, json};
 
 use crate::attacker::roster_of;
 use crate::field::{mend_clock, set_clock};
+use crate::forger::{Forger, made_up};
 use crate::mesh::*;
+use blindmesh_roster::Deed;
 
 /// A batch that no archive has yet, with its capsules and bodies.
 #[derive(Clone)]
@@ -445,6 +447,39 @@ fn nor_does_one_that_is_sealed_only_to_a_removed_laptop() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn nor_does_one_for_a_generation_that_a_thief_granted_to_nobody() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.add_flags(["--retire-after", "0s"]));
+    mesh.start_all()?;
+    mesh.converge()?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let mut thief = Forger::stealing(&mesh["analyst-1"]);
+    // A removal retires every earlier generation, so the thief's is the only one.
+    let puppet = made_up(Role::Gateway, "puppet");
+    let trust = blindmesh_roster::Trust { machine: puppet.id, tips: Vec::new() };
+    let past = thief.roster.heads().clone();
+    let past = thief.sign(&past, Deed::Admit { admin: false, machines: vec![puppet] });
+    let past = thief.sign(&past, Deed::Remove { targets: vec![trust] });
+    thief.sign(&past, Deed::Generation { key: blindmesh_seal::SealingKey::from_seed(&[1; 32]) });
+    thief.plant();
+    mesh["analyst-1"].sync()?;
+    gateway.stop();
+    gateway.sync()?;
+    let object = write(gateway, "level", 100)?;
+    gateway.sync()?;
+
+    admin.remove("analyst-1", &[])?;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("the rewrap to end", |it| {
+            (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (2, 0, 0)
+        })?;
+    }
+    assert!(admin.get("gateway-0/level").is_err());
+    recover(&mesh, admin, &["keys"])?;
+    await_reads(admin, [&object])
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! After the rewrap and the grace period, a stolen laptop and an archive's disk open nothing together.
 
-use blindmesh_lab::harness::{Node, Result, Role, wait_until};
+use blindmesh_lab::harness::{Node, Result, Role, files_under, wait_until};
 use blindmesh_seal::Subject;
 use blindmesh_store::{FsDisk, scan};
 
@@ -141,6 +141,7 @@ fn the_recovery_phrase_undoes_a_garbage_rewrap_even_after_the_old_seals_are_eras
     let (mesh, history) = with_history(3)?;
     spoil_rewrap(&mesh)?;
     await_erasure(&mesh, "analyst-0")?;
+    lose_reseals(&mesh)?;
     let honest = &mesh["analyst-1"];
     honest.start()?;
     honest.sync()?;
@@ -170,9 +171,28 @@ fn the_recovery_phrase_rewraps_capsules_of_which_the_laptop_has_lost_its_copies(
     lose_capsules(honest)?;
     spoil_rewrap(&mesh)?;
     await_erasure(&mesh, "analyst-0")?;
+    lose_reseals(&mesh)?;
     honest.start()?;
     recover(&mesh, honest, &["keys"])?;
     await_reads(honest, &history)
+}
+
+/// Rots every reseal, so that nothing is left of the old seals, as after an earlier version's erasure.
+fn lose_reseals(mesh: &Mesh) -> Result<()> {
+    for archive in mesh.of(Role::Archive) {
+        archive.stop();
+        let reseals = Vec::from_iter(rewraps(archive).into_iter().filter(|note| note.is_reseal()));
+        for path in files_under(&archive.data_dir().join("keys")) {
+            let mut bytes = std::fs::read(&path)?;
+            for reseal in &reseals {
+                if let Some(at) = memchr::memmem::find(&bytes, reseal.payload()) {
+                    bytes[at..][..reseal.payload().len()].fill(0);
+                }
+            }
+            std::fs::write(path, bytes)?;
+        }
+    }
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())
 }
 
 /// Leaves an analyst with its batches and without their capsules, as a crash between the two writes does.
@@ -224,20 +244,38 @@ fn after_a_lone_rewrap() -> Result<(Mesh, Vec<Written>, std::sync::Arc<Node>)> {
 }
 
 #[test]
-fn two_analysts_who_are_no_admins_get_the_old_seals_erased() -> Result<()> {
+fn one_analyst_who_is_no_admin_closes_the_old_seals_to_the_removed_laptop() -> Result<()> {
     let (mesh, history, second) = after_a_lone_rewrap()?;
+    await_erasure(&mesh, "analyst-2")?;
+    let (mut thief, archive) = (Attacker::stealing(&[&mesh["analyst-1"]]), &mesh["archive-0"]);
+    thief.read_disk(archive);
+    assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
     second.start()?;
-    second.sync()?;
-    await_erasure(&mesh, second.name())?;
     await_reads(&second, &history)
 }
 
 #[test]
-fn the_second_laptop_need_only_sync() -> Result<()> {
-    let (mesh, history, second) = after_a_lone_rewrap()?;
-    wait_until("its syncs to get the seals erased", || {
-        second.sync()?;
-        Ok(mesh["archive-0"].status()?.access.to_erase == 0)
-    })?;
-    await_reads(&second, &history)
+fn an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_new_archives() -> Result<()> {
+    let (mut mesh, history) = with_history(3)?;
+    spoil_rewrap(&mesh)?;
+    await_erasure(&mesh, "analyst-0")?;
+    mesh["analyst-1"].start()?;
+    await_reads(&mesh["analyst-1"], &history)?;
+
+    // An archive that fills now is given the garbage, and must be given the reseals with it.
+    let new_archive = mesh.admit_and_start("analyst-1", Role::Archive)?;
+    new_archive.sync()?;
+    (0..3).for_each(|old| mesh[&*format!("archive-{old}")].kill());
+    mesh["analyst-1"].stop();
+    mesh["analyst-1"].start()?;
+    await_reads(&mesh["analyst-1"], &history)?;
+
+    (0..3).try_for_each(|old| mesh[&*format!("archive-{old}")].start())?;
+    mesh["analyst-1"].remove("analyst-0", &[])?;
+    mesh.destroy(new_archive.name())?;
+    await_erasure(&mesh, "analyst-1")?;
+    let (mut thief, archive) = (Attacker::stealing(&[&mesh["analyst-0"]]), &mesh["archive-0"]);
+    thief.read_disk(archive);
+    assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
+    await_reads(&mesh["analyst-1"], &history)
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, Note, Subject};
 use blindmesh_sync::limits::QUERY_CAPSULES;
 use blindmesh_sync::wire::{RewrapReport, Serial};
-use blindmesh_sync::{Query, Reply, are_enough_to_erase};
+use blindmesh_sync::{Query, Reply};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use super::KeyDuties;
 use super::TURN;
 use super::rewrap::Backoff;
-use crate::seeds::Effort;
+use crate::seeds::{Effort, parse_keyed};
 
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
 /// that it keeps from the rest.
@@ -60,7 +60,7 @@ impl KeyDuties {
         }
     }
 
-    /// For a laptop that runs only to sync, and so is gone before its turn comes. The old seals may be waiting for its word.
+    /// For a laptop that runs only to sync, and so is gone before its turn comes.
     pub async fn check_rewraps_now(&self) {
         self.keyring.refresh();
         let waiting = self.reports_to_check().into_iter().filter(|(_, report)| report.to_erase > 0);
@@ -128,10 +128,7 @@ impl KeyDuties {
         }
         let mended = self.rewrap(archive, &spoilt, Effort::Thorough).await;
         if mended > 0 {
-            tracing::warn!(
-                capsules = mended,
-                "added rewraps beside others that did not open, or stood alone"
-            );
+            tracing::warn!(capsules = mended, "added rewraps beside others that did not open");
         }
     }
 
@@ -172,19 +169,18 @@ impl KeyDuties {
         capsules
     }
 
-    /// An archive's copies of these capsules, with the reader seals that it has.
+    /// An archive's copies of these capsules, with the reader seals that it has, bare or resealed.
     pub(super) async fn capsules_from(&self, archive: MachineId, ids: Vec<CapsuleId>) -> Vec<Capsule> {
         let ask = self.network.ask(archive, Query::Capsules(ids));
         let Some(Reply::Capsules(found)) = self.hedger.ask_only(archive, ask).await else {
             return Vec::new();
         };
-        found.into_iter().filter_map(|it| Capsule::parse(self.signer.mesh(), it.capsule).ok()).collect()
+        let found = found.iter().filter_map(|keyed| parse_keyed(self.signer.mesh(), keyed));
+        found.map(|(capsule, notes)| self.keyring.undo_reseals(&capsule, &notes).0).collect()
     }
 
-    /// Whether one of them is good, and the archive does not wait for this analyst's beside it.
+    /// Whether one of them is good.
     fn are_sufficient(&self, capsule: &Capsule, rewraps: &[Note]) -> bool {
-        let is_ours = |note: &Note| note.author() == self.signer.id();
-        let needs_ours = !are_enough_to_erase(&self.store.roster(), rewraps) && !rewraps.iter().any(is_ours);
-        !needs_ours && self.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
+        self.keyring.open(&capsule.without_reader_seal(), rewraps).is_ok()
     }
 }

@@ -64,10 +64,35 @@ impl Keyring {
         self.keys.read().iter().map(|(generation, key)| (*generation, key.clone())).collect()
     }
 
-    /// Gets a capsule's seed from any of its rewraps, which is cheaper, or else from its reader seal.
-    pub fn open(&self, capsule: &Capsule, rewraps: &[Note]) -> Result<Seed, Shut> {
-        let by_rewrap =
-            rewraps.iter().map(|note| Some(self.key(note.generation())?.open_rewrap(note, capsule)));
+    /// Gets a capsule's seed from any of its rewraps, which is cheaper, or else from its reader seal, or its reseal.
+    pub fn open(&self, capsule: &Capsule, notes: &[Note]) -> Result<Seed, Shut> {
+        self.open_plainly(capsule, notes).or_else(|shut| {
+            if !notes.iter().any(Note::is_reseal) {
+                return Err(shut);
+            }
+            let (capsule, rewraps) = self.undo_reseals(capsule, notes);
+            self.open_plainly(&capsule, &rewraps)
+        })
+    }
+
+    /// A capsule and its rewraps, with all that the keys here get out of its reseals.
+    pub fn undo_reseals(&self, capsule: &Capsule, notes: &[Note]) -> (Capsule, Vec<Note>) {
+        let (mesh, mut capsule, mut notes) = (self.store.roster().mesh(), capsule.clone(), notes.to_vec());
+        while let Some(at) = notes.iter().position(Note::is_reseal) {
+            let reseal = notes.swap_remove(at);
+            if let Some(Ok(retired)) = self.key(reseal.generation()).map(|key| key.open_reseal(mesh, &reseal))
+            {
+                let rejoined = retired.seal.and_then(|seal| capsule.with_reader_seal(&seal).ok());
+                capsule = rejoined.unwrap_or(capsule);
+                notes.extend(retired.notes);
+            }
+        }
+        (capsule, notes)
+    }
+
+    fn open_plainly(&self, capsule: &Capsule, notes: &[Note]) -> Result<Seed, Shut> {
+        let rewraps = notes.iter().filter(|note| !note.is_reseal() && !note.is_blank());
+        let by_rewrap = rewraps.map(|note| Some(self.key(note.generation())?.open_rewrap(note, capsule)));
         let by_seal = std::iter::once_with(|| match capsule.generation() {
             Some(generation) => Some(self.key(generation)?.open_capsule(capsule)),
             None => Some(self.own.open_direct_capsule(self.analyst, capsule)),

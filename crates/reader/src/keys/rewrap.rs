@@ -233,7 +233,9 @@ impl KeyDuties {
         let shut: Vec<_> = capsules.iter().copied().filter(|&id| seeds.get(id).is_none()).collect();
         if !shut.is_empty() && matches!(effort, Effort::Thorough) {
             garbage = self.capsules_from(archive, shut).await;
-            garbage.retain(|capsule| self.is_a_thiefs_garbage(capsule));
+            let lost = self.lost_generations();
+            let is_lost = |capsule: &Capsule| capsule.generation().is_some_and(|it| lost.contains(&it));
+            garbage.retain(|capsule| is_lost(capsule) || self.is_a_thiefs_garbage(capsule));
         }
         // Chosen only now. The roster has the past of every capsule that opened, so no archive can have
         // hidden a removal that their producers had seen.
@@ -248,6 +250,22 @@ impl KeyDuties {
         let takers = if is_for_all { self.network.sources(None) } else { vec![archive] };
         takers.into_iter().for_each(|taker| self.store.send_rewraps(taker, &rewraps));
         rewraps.len() as u64
+    }
+
+    /// The generations whose minters are out, and that no member is known to have. A thief may have granted them to nobody.
+    /// If one does turn up, no harm is done: a blank only has the seal resealed.
+    fn lost_generations(&self) -> BTreeSet<GenerationId> {
+        let Ok(envelopes) = self.store.envelopes() else { return BTreeSet::new() };
+        let roster = self.store.roster();
+        let is_out = |machine| roster.member(machine).is_none() && machine != roster.recovery_id();
+        let by_members = envelopes.iter().filter(|note| !is_out(note.author()));
+        let granted = BTreeSet::from_iter(by_members.map(Note::generation));
+        let is_lost = |id: &GenerationId| {
+            roster.record(id).is_some_and(|record| is_out(record.author()))
+                && !granted.contains(id)
+                && self.keyring.key(*id).is_none()
+        };
+        roster.generations().map(|(id, _)| id).filter(is_lost).collect()
     }
 
     /// Whether a capsule's producer is out, and its own seal is shown to hold no seed for this analyst. It could never be

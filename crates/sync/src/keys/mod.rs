@@ -90,23 +90,26 @@ fn is_live(roster: &Roster, note: &Note) -> bool {
     };
     match note.subject() {
         Subject::Envelope { recipient } => roster.contains(&note.generation()) && is_trusted(recipient),
+        Subject::Rewrap { .. } if note.is_reseal() => false,
         Subject::Rewrap { .. } => roster.is_usable_generation(note.generation()) && is_trusted(note.author()),
     }
 }
 
-/// Whether a capsule's live rewraps are enough to erase its old seals on. An archive cannot tell one from garbage, and a
+/// Whether a capsule's live rewraps may be relied on. An archive cannot tell one from garbage, and a
 /// laptop can be in a thief's hands for longer than any grace period. So it takes two analysts, or an admin.
-pub fn are_enough_to_erase(roster: &Roster, rewraps: &[Note]) -> bool {
+fn are_trustworthy(roster: &Roster, rewraps: &[Note]) -> bool {
     let has_authority = |author| roster.is_admin(author) || author == roster.recovery_id();
-    rewraps.iter().any(|note| has_authority(note.author()) || note.author() != rewraps[0].author())
+    let authors = BTreeSet::from_iter(rewraps.iter().filter(|note| !note.is_blank()).map(Note::author));
+    authors.len() > 1 || authors.into_iter().any(has_authority)
 }
 
 /// An author needs one note for a subject and a generation. If it signs more, the lowest id stands for
-/// them all, so that it can neither flood the archives nor keep them from agreeing.
-type Slot = (Subject, GenerationId, MachineId);
+/// them all, so that it can neither flood the archives nor keep them from agreeing. A blank stands apart, since its
+/// author may yet get the seed.
+type Slot = (Subject, GenerationId, MachineId, bool);
 
 fn slot(note: &Note) -> Slot {
-    (note.subject(), note.generation(), note.author())
+    (note.subject(), note.generation(), note.author(), note.is_blank())
 }
 
 fn lowest_ids(notes: &[Note]) -> BTreeMap<Slot, NoteId> {

@@ -9,13 +9,13 @@ use bytes::Bytes;
 
 use super::WRITES;
 
-use super::{are_enough_to_erase, is_live, slot};
+use super::{are_trustworthy, is_live, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
 use crate::limits::{
-    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, REWRAPS_PER_CAPSULE, UNKEYED_EACH,
-    UNKEYED_RUNS,
+    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, RESEAL_BYTES, REWRAPS_PER_CAPSULE,
+    UNKEYED_EACH, UNKEYED_RUNS,
 };
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -106,7 +106,7 @@ impl Keys {
         self.store_notes(cx, notes).unwrap_or_default()
     }
 
-    /// Stores, on an archive, a capsule that a signed batch has named. A stale seal or rewrap that came with it is kept
+    /// Stores, on an archive, a capsule that a signed batch has named. A stale seal, rewrap or reseal that came with it is kept
     /// only if nothing else here opens it. For a batch that we are to sign for, that must be [sure](is_sure_to_open).
     pub fn take_capsule(
         &mut self,
@@ -117,6 +117,8 @@ impl Keys {
     ) -> Handled {
         let id = capsule.id();
         let (is_stale, is_missing) = (self.is_stale(cx, capsule.generation()), !cx.store.has_capsule(&id));
+        let reseal =
+            rewraps.last().filter(|_| is_stale && is_missing).and_then(|last| reseal_of(cx, id, last));
         let mut rewraps = if is_stale || !capsule.has_reader_seal() {
             verify(cx.roster.mesh(), self.sift_notes(cx, rewraps, Some(id))?)?
         } else {
@@ -129,6 +131,7 @@ impl Keys {
         rewraps.retain(|note| {
             note.subject() == Subject::Rewrap { capsule: id } && (is_missing || is_live(cx.roster, note))
         });
+        rewraps.extend(reseal);
         let keeps_seal =
             is_missing || !is_stale || is_first_copy && !matches!(is_sure_to_open(cx, id), Ok(true));
         let capsule = if keeps_seal { capsule.clone() } else { capsule.without_reader_seal() };
@@ -155,7 +158,8 @@ impl Keys {
         for bytes in notes {
             let note = Note::parse_trusted(mesh, bytes).or(Err(Refusal::BadNote))?;
             let is_like = |last: &Note| (last.author(), last.heads()) == (note.author(), note.heads());
-            if !cx.store.has_note(&note.id())
+            if !note.is_reseal()
+                && !cx.store.has_note(&note.id())
                 && self.has_subject(cx, &note, arriving)
                 && cx.roster.generation_key(note.generation()).is_some()
                 && (kept.last().is_some_and(is_like) || cx.roster.may_sign(&note))
@@ -254,20 +258,30 @@ pub(super) fn check_to_pass_on(cx: &mut Cx, from: Peer, archive: MachineId, note
     Ok(())
 }
 
+/// Another archive's reseal of a capsule, if that is what these bytes are.
+fn reseal_of(cx: &Cx, capsule: CapsuleId, bytes: &Bytes) -> Option<Note> {
+    let mesh = cx.roster.mesh();
+    let note = Note::parse_trusted(mesh, bytes.clone()).ok()?;
+    let is_wanted =
+        note.is_reseal() && note.subject() == Subject::Rewrap { capsule } && bytes.len() <= RESEAL_BYTES;
+    is_wanted.then(|| Note::verify(mesh, bytes.clone()).ok())?
+}
+
 /// Stores a capsule on any other machine, which keeps nothing that opens those of others.
 pub(crate) fn take_bare_capsule(cx: &mut Cx, capsule: &Capsule) {
     cx.store.writable(WRITES).put_capsule(&capsule.without_reader_seal()).unwrap_or_else(warn_unstored);
 }
 
-/// Whether a receipt may rest on what opens a capsule here: the seal that its id commits to, or live rewraps that would
-/// be enough to erase that seal. The producer lets go of its own on the strength of a receipt, and any other may be garbage.
+/// Whether a receipt may rest on what opens a capsule here: the seal that its id commits to, bare or as we resealed it, or
+/// live rewraps that are trustworthy. The producer lets go of its own on the strength of a receipt, and any other may be garbage.
 fn is_sure_to_open(cx: &mut Cx, id: CapsuleId) -> Stored<bool> {
     if cx.store.capsule_summary(&id)?.is_some_and(|summary| summary.has_reader_seal) {
         return Ok(true);
     }
     let mut rewraps = cx.store.rewraps(&id)?;
+    let is_resealed = rewraps.iter().any(|note| note.is_reader_seal_kept_by(cx.me()));
     rewraps.retain(|note| is_live(cx.roster, note));
-    Ok(cx.store.has_capsule(&id) && are_enough_to_erase(cx.roster, &rewraps))
+    Ok(cx.store.has_capsule(&id) && (is_resealed || are_trustworthy(cx.roster, &rewraps)))
 }
 
 /// The same for all of a batch's capsules.
@@ -320,7 +334,10 @@ pub(crate) fn keyed(cx: &mut Cx, id: CapsuleId, with_keys: bool) -> Stored<Optio
     } else {
         (capsule.without_reader_seal(), Vec::new())
     };
+    // A crash can leave two, and the longer then holds the other.
+    let reseals = rewraps.extract_if(.., |note| note.is_reseal());
+    let reseal = reseals.max_by_key(|note| note.bytes().len()).map(|note| note.bytes().to_vec().into());
     rewraps.sort_by_key(|note| !is_live(cx.roster, note));
     let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
-    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps }))
+    Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps, reseal }))
 }

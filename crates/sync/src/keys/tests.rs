@@ -97,19 +97,41 @@ fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
     assert!(second.store.has_note(&envelope.id()));
 }
 
+/// Lets an analyst's garbage rewrap stand for a grace period, and gives the capsule's reseals.
+fn retire_on(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -> Vec<Note> {
+    keys.on_roster_changed(&mut kit.cx());
+    while keys.is_surveying() {
+        kit.advance(std::time::Duration::from_secs(1));
+        keys.tick(&mut kit.cx());
+    }
+    push_rewrap(kit, keys, author, capsule).unwrap();
+    kit.store.commit().unwrap();
+    keys.on_committed(&mut kit.cx());
+    kit.advance(kit.config.retire_after);
+    keys.keep_house(&mut kit.cx());
+    kit.store.rewraps(&capsule).unwrap().into_iter().filter(Note::is_reseal).collect()
+}
+
 #[test]
-fn a_seal_is_not_erased_on_the_word_of_one_analyst_who_is_no_admin() {
+fn a_seal_is_resealed_and_not_lost_on_the_word_of_one_analyst_who_is_no_admin() {
     let (mut kit, mut keys, capsule) = after_a_removal();
-    kit.roster
-        .admit(&signer(ADMIN), &["ben", "cara"].map(|name| request(name, Role::Analyst)), false)
-        .unwrap();
-    keys.access(&mut kit.cx());
-    for (author, is_kept) in [("ben", true), ("cara", false)] {
-        push_rewrap(&mut kit, &mut keys, author, capsule).unwrap();
-        kit.store.commit().unwrap();
-        keys.on_committed(&mut kit.cx());
-        kit.advance(kit.config.retire_after);
-        keys.keep_house(&mut kit.cx());
-        assert_eq!(has_old_seal(&kit, capsule), is_kept, "after {author}'s rewrap");
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    let reseals = retire_on(&mut kit, &mut keys, "ben", capsule);
+    assert!(!has_old_seal(&kit, capsule));
+    assert!(matches!(&reseals[..], [reseal] if reseal.is_reader_seal_kept_by(id(ARCHIVES[0]))));
+}
+
+#[test]
+fn a_reseal_is_sealed_again_when_a_laptop_is_removed_and_does_not_grow_when_a_gateway_is() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    let first = retire_on(&mut kit, &mut keys, ADMIN, capsule);
+    for (machine, is_same) in [(GATEWAYS[1], true), ("ben", false)] {
+        let trust = blindmesh_roster::Trust { machine: id(machine), tips: Vec::new() };
+        kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+        kit.roster.mint(&signer(ADMIN), sealing_key(machine)).unwrap();
+        let reseals = retire_on(&mut kit, &mut keys, ADMIN, capsule);
+        assert!(matches!(&reseals[..], [reseal] if reseal.is_reader_seal_kept_by(id(ARCHIVES[0]))));
+        assert_eq!(reseals == first, is_same, "after {machine}'s removal");
     }
 }

@@ -147,10 +147,7 @@ impl Upload<'_> {
         let flight = self.flights.get_mut(index);
         let Some(batch) = flight.batch() else { return };
         for capsule in flight.capsules().filter(|capsule| self.session.needs_capsule(capsule.id())) {
-            wire::put_message(
-                self.out,
-                &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: Vec::new() }),
-            );
+            wire::put_message(self.out, &Message::Capsule(Keyed::from(capsule.to_bytes())));
         }
         // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
         let sent = if batch.is_large() || flight.departure.is_none() {

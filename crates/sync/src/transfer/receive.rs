@@ -285,12 +285,12 @@ impl Transfer {
     }
 
     pub fn on_capsule(&mut self, cx: &Cx, conn: ConnId, keyed: Keyed) -> Handled {
-        let capsule = Capsule::parse(cx.roster.mesh(), keyed.capsule).or(Err(Refusal::BadCapsule))?;
+        let capsule = Capsule::parse(cx.roster.mesh(), keyed.capsule.clone()).or(Err(Refusal::BadCapsule))?;
         let waiting = &mut self.inbound.entry(conn).or_default().capsules;
         if waiting.len() == WAITING_CAPSULES {
             waiting.pop_front();
         }
-        waiting.push_back((capsule, keyed.rewraps));
+        waiting.push_back((capsule, keyed.notes().collect()));
         Ok(())
     }
 }

@@ -61,7 +61,7 @@ impl Scene {
     }
 
     fn send_capsule(&mut self, sample: &Sample) {
-        let keyed = Keyed { capsule: sample.capsule.to_bytes(), rewraps: Vec::new() };
+        let keyed = Keyed::from(sample.capsule.to_bytes());
         self.transfer.on_capsule(&self.kit.cx(), self.gateway.conn, keyed).unwrap();
     }
 

@@ -47,7 +47,8 @@ pub fn keys(input: &[u8]) -> bool {
         CAST.roster.is_usable(&capsule.without_reader_seal())
     });
     let note = Note::parse_trusted(mesh, bytes).map(|note| {
-        assert_eq!(note.payload().len(), note.subject().payload_len());
+        assert!(note.is_reseal() || note.payload().len() == note.subject().payload_len());
+        _ = CAST.recovery.opening_key().open_reseal(mesh, &note);
         _ = CAST.recovery.opening_key().open_rewrap(&note, &FORGED.capsule);
         CAST.roster.may_sign(&note)
     });

@@ -45,7 +45,7 @@ fn of_two_spools_of_one_object_and_length_the_one_that_is_named_is_resumed() {
         assert!(ring.overhear(line).iter().any(is_hint));
         send_part(&mut ring, line, contents, CUT, name, &forged.body[CUT..]);
         let mut end = Vec::new();
-        let keyed = wire::Keyed { capsule: forged.capsule.to_bytes(), rewraps: Vec::new() };
+        let keyed = wire::Keyed::from(forged.capsule.to_bytes());
         wire::put_message(&mut end, &Message::Capsule(keyed));
         wire::put_batch(&mut end, Lane::UrgentLarge, forged.batch.bytes());
         ring.write(line, &end);

@@ -80,10 +80,7 @@ impl Scene {
         let lane = if matches!(contents, Contents::Large { .. }) { Lane::UrgentLarge } else { Lane::Urgent };
         wire::put_message(&mut out, &Message::Offer { lane, contents: *contents, offset: 0, producer: None });
         body.chunks(16 << 10).for_each(|piece| wire::put_data(&mut out, lane, piece));
-        wire::put_message(
-            &mut out,
-            &Message::Capsule(Keyed { capsule: capsule.to_bytes(), rewraps: vec![] }),
-        );
+        wire::put_message(&mut out, &Message::Capsule(Keyed::from(capsule.to_bytes())));
         wire::put_batch(&mut out, lane, batch);
         out
     }

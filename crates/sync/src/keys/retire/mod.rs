@@ -2,9 +2,10 @@
 //!
 //! A capsule is *exposed* while the archive holds a stale seal or rewrap of it. It first awaits a live
 //! rewrap, then waits out the grace period, in which analysts check that rewrap, and then loses all
-//! that is stale. The recovery seal is never touched.
+//! that is stale. That lives on only in its [reseal], for the members. The recovery seal is never touched.
 
 mod grace;
+mod reseal;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +17,9 @@ use blindmesh_store::Error;
 
 use self::grace::Grace;
 use self::survey::Survey;
-use super::{are_enough_to_erase, is_live, refile};
+use super::{is_live, refile};
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::keys::WRITES;
 use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
 use crate::wire::{RewrapReport, Serial};
 use crate::{Access, Now, Reply};
@@ -41,7 +41,6 @@ pub(super) struct Retirement {
 struct Rewrapped {
     /// The rewrap that started the grace period.
     note: NoteId,
-    /// Never, while its rewraps are [not enough](are_enough_to_erase).
     erase_at: Now,
     /// How many live rewraps it has, and the number of the change that brought the last.
     rewraps: usize,
@@ -73,7 +72,16 @@ struct Openers {
     is_here: bool,
     has_stale_seal: bool,
     live: Vec<Note>,
+    /// Rewraps, and reseals that a machine which is out could open.
     stale: Vec<Note>,
+    /// The other reseals.
+    closed: Vec<Note>,
+}
+
+impl Openers {
+    fn is_exposed(&self) -> bool {
+        self.has_stale_seal || !self.stale.iter().all(Note::is_blank)
+    }
 }
 
 impl Keys {
@@ -93,19 +101,19 @@ impl Keys {
             rewraps => rewraps.unwrap_or_default(),
         };
         refile(&mut self.rewraps, cx.roster, &rewraps);
-        let (live, stale) = rewraps.into_iter().partition(|note| is_live(cx.roster, note));
+        let (live, rest): (_, Vec<_>) = rewraps.into_iter().partition(|note| is_live(cx.roster, note));
+        let is_closed = |note: &Note| note.is_reseal() && cx.roster.is_closed_to_those_out(note.generation());
+        let (closed, stale) = rest.into_iter().partition(is_closed);
         // A broken index is rebuilt, and then every capsule is surveyed again.
         let summary = cx.store.capsule_summary(&capsule).ok().flatten();
         let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(cx, it.generation));
-        Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale })
+        Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale, closed })
     }
 
     /// Puts a capsule on the list where it now belongs, if on any.
     pub(super) fn review(&mut self, cx: &mut Cx, capsule: CapsuleId) {
-        let Some(Openers { is_here, has_stale_seal, live, stale }) = self.openers(cx, capsule) else {
-            return;
-        };
-        let is_exposed = has_stale_seal || !stale.iter().all(Note::is_blank);
+        let Some(openers) = self.openers(cx, capsule) else { return };
+        let (is_exposed, Openers { is_here, live, .. }) = (openers.is_exposed(), openers);
         let lists = &mut self.retirement;
         let before = lists.take_rewrapped(capsule);
         if !(is_exposed && is_here && live.is_empty()) {
@@ -117,16 +125,19 @@ impl Keys {
         if !is_exposed || live.is_empty() {
             return;
         }
-        let (rewraps, may_erase) = (live.len(), are_enough_to_erase(cx.roster, &live));
-        let is_current = |it: &Rewrapped| may_erase == (it.erase_at < Now::MAX);
-        let before = before.filter(|it| is_current(it) && live.iter().any(|note| note.id() == it.note));
+        let rewraps = live.len();
+        let before = before.filter(|it| live.iter().any(|note| note.id() == it.note));
         let entry = match before {
             Some(before) if before.rewraps == rewraps => before,
             Some(before) => Rewrapped { rewraps, number: lists.next_number(), ..before },
             None => {
                 let left = cx.config.retire_after.saturating_sub(lists.grace.served(&live));
-                let erase_at = if may_erase { cx.now + left } else { Now::MAX };
-                Rewrapped { note: live[0].id(), erase_at, rewraps, number: lists.next_number() }
+                Rewrapped {
+                    note: live[0].id(),
+                    erase_at: cx.now + left,
+                    rewraps,
+                    number: lists.next_number(),
+                }
             }
         };
         lists.put_rewrapped(capsule, entry);
@@ -140,13 +151,10 @@ impl Keys {
         let deadlines = self.retirement.by_deadline.iter().take_while(|(at, _)| *at <= cx.now);
         let expired: Vec<_> = deadlines.map(|(_, capsule)| *capsule).take(ERASED_AT_ONCE).collect();
         for capsule in expired {
-            let Some(Openers { has_stale_seal, live, stale, .. }) = self.openers(cx, capsule) else {
-                continue;
-            };
-            if are_enough_to_erase(cx.roster, &live) {
-                let stale: Vec<_> = stale.iter().map(Note::id).collect();
-                match cx.store.writable(WRITES).erase(has_stale_seal.then_some(capsule).as_slice(), &stale) {
-                    Ok(_) | Err(Error::Cold) => {}
+            let Some(openers) = self.openers(cx, capsule) else { continue };
+            if openers.is_exposed() && !openers.live.is_empty() {
+                match reseal::retire(cx, capsule, openers) {
+                    Ok(()) | Err(Error::Cold) => {}
                     Err(error) => {
                         return tracing::warn!(%error, "keys that a removed laptop could use were not erased from this disk; that will be tried again");
                     }
