@@ -33,7 +33,7 @@ class Keys:
 def held(mesh, folder):
     """The objects whose bytes match their ids, and that both the phrase and an analyst could open from here."""
     keys = Keys(mesh, folder)
-    rewrapped = {note.subject for note in keys.notes if not note.is_envelope}
+    rewrapped = {note.subject for note in keys.notes if not note.is_envelope and not note.is_reseal}
     openable = {id for id, capsule in keys.capsules.items() if capsule.has_reader_seal or id in rewrapped}
     for data, place in folder.batches():
         batch = Batch(mesh, data)
@@ -72,7 +72,8 @@ def stolen(mesh, folder, laptop):
                 chains[capsule.id] = capsule.open_for(reader, generations.get(reader, own_key))
     for note in keys.notes:
         if not note.is_envelope and note.generation in generations and note.subject in keys.capsules:
-            chains[note.subject] = note.open_rewrap(generations[note.generation], keys.capsules[note.subject])
+            for chain in note.chains(keys.capsules[note.subject], generations, own_key):
+                chains[note.subject] = chain
     for batch in (Batch(mesh, data) for data, _ in folder.batches()):
         with suppress(Refused):
             for item, key in zip(batch.items, batch.keys(chains)):

@@ -22,9 +22,8 @@ capsules = {
     if kind == 1
 }
 notes = [Note(mesh, payload) for kind, payload in entries if kind == 3]
-openable = {id for id in capsules if id in seals} | {note.subject for note in notes if not note.is_envelope} & set(
-    capsules
-)
+rewrapped = {note.subject for note in notes if not note.is_envelope and not note.is_reseal}
+openable = {id for id in capsules if id in seals or id in rewrapped}
 
 chains = {}
 if len(sys.argv) > 3:  # Try every key that the laptop has or can get from this disk, whatever the roster says.
@@ -43,7 +42,8 @@ if len(sys.argv) > 3:  # Try every key that the laptop has or can get from this 
                 chains[id] = capsules[id].open_for(reader, generations.get(reader, own))
     for note in notes:
         if not note.is_envelope and note.generation in generations and note.subject in capsules:
-            chains[note.subject] = note.open_rewrap(generations[note.generation], capsules[note.subject])
+            for chain in note.chains(capsules[note.subject], generations, own):
+                chains[note.subject] = chain
 
 held, opened = set(), set()
 for data, place in folder.batches():

@@ -1,5 +1,6 @@
 """FORMAT.md, "Capsules" and "Notes"."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -89,7 +90,7 @@ class Note:
         self.generation = fields.take(32)
         kind = fields.uint(8)
         require(kind in (0, 1, 3, 4), "malformed")
-        self.is_envelope = kind == 0
+        self.is_envelope, self.is_reseal = kind == 0, kind >= 3
         self.subject = fields.take(32)
         overhead, rest = SEAL_BYTES - 32, len(data) - len(fields.taken()) - 64
         reseal_bytes = min(max(rest, overhead), overhead + 262_144)
@@ -111,3 +112,27 @@ class Note:
             return capsule.chain(cipher.decrypt(self.payload, [self.generation, capsule.id]))
         except InvalidTag:
             raise Refused("bad-seal") from None
+
+    def open_reseal(self, generation_key):
+        """The reader seal, which may be empty, and the notes."""
+        fields = Fields(generation_key.open(digest("reseal", self.mesh, self.generation + self.subject), self.payload))
+        parts = []
+        while fields.at < len(fields.data) or not parts:
+            parts.append(fields.take(fields.uint(64)))
+        return parts[0], [Note(self.mesh, part) for part in parts[1:]]
+
+    def chains(self, capsule, generations, own_key):
+        """Each chain that these keys get out of a rewrap or a reseal, however deep it lies."""
+        if self.generation not in generations:
+            return
+        if not self.is_reseal:
+            with suppress(Refused):
+                yield self.open_rewrap(generations[self.generation], capsule)
+            return
+        seals, notes = self.open_reseal(generations[self.generation])
+        for at, reader in enumerate(capsule.readers):
+            with suppress(Refused):
+                seal = seals[at * SEAL_BYTES :][:SEAL_BYTES]
+                yield capsule.chain(generations.get(reader, own_key).open(capsule.context, seal))
+        for note in notes:
+            yield from note.chains(capsule, generations, own_key)

@@ -85,13 +85,19 @@ impl Case<'_> {
             Some((capsule.id(), bare(keys.iter().find_map(|key| open_reader_seal(key, capsule))?)))
         };
         let mut seeds: Seeds = at_most(cores(), &capsules, unseal).into_iter().flatten().collect();
-        for note in opened.keys.notes.values() {
-            if let Subject::Rewrap { capsule } = note.subject()
-                && let Some(capsule) = opened.keys.capsules.get(&capsule)
-                && let Some(seed) = keys.iter().find_map(|key| key.open_rewrap(note, capsule).ok())
+        let mut notes: Vec<_> = opened.keys.notes.values().cloned().collect();
+        while let Some(note) = notes.pop() {
+            let Subject::Rewrap { capsule } = note.subject() else { continue };
+            let Some(capsule) = opened.keys.capsules.get(&capsule) else { continue };
+            let mut seed = keys.iter().find_map(|key| key.open_rewrap(&note, capsule).ok());
+            if let Some(retired) =
+                keys.iter().find_map(|key| key.open_reseal(opened.roster.mesh(), &note).ok())
             {
-                seeds.insert(capsule.id(), bare(seed));
+                let whole = retired.seal.and_then(|seal| capsule.with_reader_seal(&seal).ok());
+                seed = whole.and_then(|whole| keys.iter().find_map(|key| open_reader_seal(key, &whole)));
+                notes.extend(retired.notes);
             }
+            seeds.extend(seed.map(|seed| (capsule.id(), bare(seed))));
         }
         seeds
     }
