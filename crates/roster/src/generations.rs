@@ -40,6 +40,13 @@ impl Generations {
     }
 }
 
+impl Graph {
+    /// Whether a machine was ever admitted as an analyst.
+    pub(crate) fn could_read(&self, machine: MachineId) -> bool {
+        self.grants_to(machine).any(|grant| self.profile(grant).role == Role::Analyst)
+    }
+}
+
 fn latest(graph: &Graph, records: BTreeSet<Index>) -> Vec<Index> {
     let mut seen = Past::default();
     records.iter().for_each(|&index| seen.extend(graph.past(index)));
@@ -104,10 +111,17 @@ impl Roster {
         }
         let graph = self.graph();
         let Ok(seen) = graph.closure_of([generation].into_iter()) else { return false };
-        let can_read = |machine| graph.grants_to(machine).any(|it| graph.profile(it).role == Role::Analyst);
         let of_analysts =
-            graph.removals.iter().filter(|(target, _)| can_read(**target)).flat_map(|(_, all)| all);
+            graph.removals.iter().filter(|(target, _)| graph.could_read(**target)).flat_map(|(_, all)| all);
         of_analysts.chain(&graph.restatements).all(|&record| seen.contains(record))
+    }
+
+    /// The current analysts whose admission a generation had seen.
+    pub fn analysts_before(&self, generation: GenerationId) -> impl Iterator<Item = MachineId> {
+        let graph = self.graph();
+        let seen = graph.closure_of([generation].into_iter()).unwrap_or_default();
+        let analysts = self.analysts().map(|analyst| analyst.id);
+        analysts.filter(move |&id| graph.grants_to(id).any(|grant| seen.contains(grant.record)))
     }
 
     /// The analysts that are out, or are `leaving`.

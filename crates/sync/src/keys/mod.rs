@@ -49,7 +49,7 @@ const WRITES: Writes = Writes(());
 pub(crate) struct Keys {
     is_caught_up: bool,
     envelopes: Tree,
-    /// Whether none is of the current generation.
+    /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
     /// Empty, except on an archive.
     rewraps: Tree,
@@ -242,8 +242,7 @@ impl Keys {
         // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
         refile(&mut self.envelopes, cx.roster, &envelopes);
-        let is_lacking = |current| envelopes.iter().all(|envelope| envelope.generation() != current);
-        self.lacks_envelopes = cx.roster.current_generation().is_some_and(is_lacking);
+        self.lacks_envelopes = relay::are_any_lacking(cx.roster, &envelopes);
     }
 
     fn are_durable(&self) -> bool {

@@ -3,9 +3,9 @@
 //! Were that archive and the laptop then lost, the fleet would seal to a key that nobody has. So an archive that does
 //! not know two others to have them gives them to the gateway too, and one that lacks them asks its gateways.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_roster::{Record, Role};
+use blindmesh_roster::{Record, Role, Roster};
 use blindmesh_seal::{MachineId, Note, Subject};
 use bytes::Bytes;
 use minicbor::bytes::ByteVec;
@@ -18,44 +18,82 @@ use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{ConnId, Refusal};
 
-const RELAYED_FILE: &str = "envelopes";
+const RELAYED_FILE: &str = "envelopes-by-archive";
+/// Where an earlier version kept them, without their senders.
+const EARLIER_FILE: &str = "envelopes";
 
 /// The latest envelopes that a gateway was given. It can open none of them.
 #[derive(Default)]
 pub(crate) struct Relayed {
-    envelopes: Vec<ByteVec>,
+    /// By the archive that sent them, oldest first. One that floods us then pushes out only its own.
+    envelopes: BTreeMap<MachineId, Vec<ByteVec>>,
     /// The connection on which each archive last had them, so that none can spend our budget by asking again.
     given: BTreeMap<MachineId, ConnId>,
 }
 
 impl Relayed {
     pub fn load(cx: &mut Cx) -> Self {
-        Self { envelopes: cx.load_state(RELAYED_FILE), given: BTreeMap::new() }
+        let mut envelopes: BTreeMap<_, _> = cx.load_state(RELAYED_FILE);
+        if envelopes.is_empty() {
+            envelopes.insert(cx.me(), cx.load_state(EARLIER_FILE));
+        }
+        Self { envelopes, given: BTreeMap::new() }
     }
 
-    pub fn keep(&mut self, cx: &mut Cx, notes: Vec<Bytes>) -> Handled {
+    pub fn keep(&mut self, cx: &mut Cx, archive: MachineId, notes: Vec<Bytes>) -> Handled {
         if notes.len() > RELAYED_ENVELOPES {
             return Err(Refusal::TooMuch);
         }
-        for bytes in notes {
-            let note = Note::verify(cx.roster.mesh(), bytes).or(Err(Refusal::BadNote))?;
+        let verify = |bytes| Note::verify(cx.roster.mesh(), bytes).or(Err(Refusal::BadNote));
+        let notes: Vec<_> = notes.into_iter().map(verify).collect::<Result<_, _>>()?;
+        let theirs = self.envelopes.entry(archive).or_default();
+        for note in notes.iter().filter(|note| is_worth_relaying(cx, note)) {
             let bytes = ByteVec::from(note.bytes().to_vec());
-            if is_worth_relaying(cx, &note) && !self.envelopes.contains(&bytes) {
-                self.envelopes.push(bytes);
+            if !theirs.contains(&bytes) {
+                theirs.push(bytes);
                 self.given.clear();
             }
         }
-        self.envelopes.drain(..self.envelopes.len().saturating_sub(RELAYED_ENVELOPES));
+        self.make_room(cx);
         cx.save_state_if_changed(RELAYED_FILE, &self.envelopes);
         Ok(())
     }
 
+    /// Drops those of generations that are past, and then the oldest of whichever archive has sent the most.
+    fn make_room(&mut self, cx: &Cx) {
+        let is_wanted = |bytes: &ByteVec| {
+            let note = Note::parse_trusted(cx.roster.mesh(), Bytes::copy_from_slice(bytes));
+            note.is_ok_and(|note| is_worth_relaying(cx, &note))
+        };
+        self.envelopes.values_mut().for_each(|theirs| theirs.retain(is_wanted));
+        while self.distinct().len() > RELAYED_ENVELOPES
+            && let Some(most) = self.envelopes.values_mut().max_by_key(|theirs| theirs.len())
+        {
+            most.remove(0);
+        }
+        self.envelopes.retain(|_, theirs| !theirs.is_empty());
+    }
+
+    fn distinct(&self) -> BTreeSet<&[u8]> {
+        self.envelopes.values().flatten().map(|bytes| &bytes[..]).collect()
+    }
+
     pub fn give(&mut self, cx: &mut Cx, archive: Peer) {
-        if !self.envelopes.is_empty() && self.given.insert(archive.id, archive.conn) != Some(archive.conn) {
-            let envelopes = self.envelopes.iter().map(|it| Bytes::copy_from_slice(it)).collect();
+        let envelopes = Vec::from_iter(self.distinct().into_iter().map(Bytes::copy_from_slice));
+        if !envelopes.is_empty() && self.given.insert(archive.id, archive.conn) != Some(archive.conn) {
             cx.send(archive.conn, &Message::Envelopes(envelopes));
         }
     }
+}
+
+/// Whether an analyst for whom the current generation was minted has no envelope of it from a member. A hostile archive
+/// must not end our asking with a removed laptop's forgeries, nor with the one envelope whose laptop is lost.
+pub(super) fn are_any_lacking(roster: &Roster, envelopes: &[Note]) -> bool {
+    let Some(current) = roster.current_generation() else { return false };
+    let is_trusted = |author| roster.member(author).is_some() || author == roster.recovery_id();
+    let real = envelopes.iter().filter(|note| note.generation() == current && is_trusted(note.author()));
+    let granted = BTreeSet::from_iter(real.map(Note::subject));
+    roster.analysts_before(current).any(|recipient| !granted.contains(&Subject::Envelope { recipient }))
 }
 
 /// Its generation's record may still be on its way. But an archive must not push out new envelopes with old ones, or its own.

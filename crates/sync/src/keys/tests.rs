@@ -135,3 +135,40 @@ fn a_reseal_is_sealed_again_when_a_laptop_is_removed_and_does_not_grow_when_a_ga
         assert_eq!(reseals == first, is_same, "after {machine}'s removal");
     }
 }
+
+/// An envelope of the current generation, which differs for each number.
+fn envelope(kit: &Kit, author: &str, recipient: MachineId, number: u8) -> bytes::Bytes {
+    let (subject, generation) = (Subject::Envelope { recipient }, kit.roster.current_generation().unwrap());
+    let payload = vec![number; subject.payload_len()];
+    Note::sign(&signer(author), kit.roster.heads(), generation, subject, &payload).unwrap().bytes().clone()
+}
+
+#[test]
+fn an_archive_with_a_removed_laptops_key_cannot_push_out_the_envelopes_that_a_gateway_relays() {
+    let (mut kit, mut relayed) = (Kit::new(GATEWAYS[0]), Relayed::default());
+    kit.roster = after_a_removal().0.roster;
+    let real = envelope(&kit, ADMIN, id(ADMIN), 0);
+    relayed.keep(&mut kit.cx(), id(ARCHIVES[0]), vec![real.clone()]).unwrap();
+    for round in 0..2 {
+        let forged = (0..64).map(|number| envelope(&kit, "stolen", id(ADMIN), 64 * round + number)).collect();
+        relayed.keep(&mut kit.cx(), id(ARCHIVES[1]), forged).unwrap();
+        kit.store.commit().unwrap();
+        relayed = Relayed::load(&mut kit.cx());
+    }
+    let asker = kit.peer(ARCHIVES[2]);
+    relayed.give(&mut kit.cx(), asker);
+    assert!(matches!(&kit.sent(asker.conn)[..], [Message::Envelopes(given)] if given.contains(&real)));
+}
+
+#[test]
+fn nor_can_it_make_an_archive_stop_asking_for_them() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let (recovery, mesh) = (kit.roster.recovery_id(), kit.roster.mesh());
+    for (author, recipient, is_lacking) in
+        [("stolen", id(ADMIN), true), (ADMIN, recovery, true), (ADMIN, id(ADMIN), false)]
+    {
+        let note = Note::verify(mesh, envelope(&kit, author, recipient, 0)).unwrap();
+        keys.add_notes(&mut kit.cx(), &[note]).unwrap();
+        assert_eq!(keys.lacks_envelopes, is_lacking);
+    }
+}
