@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{MachineId, ObjectId, Signer};
 
 use crate::account::Machines;
+use crate::past::Past;
 use crate::trust::{Decisions, allowed, statements};
 use crate::view::View;
 use crate::{Deed, Error, Roster, Standing, Tip, Trust};
@@ -98,6 +99,48 @@ impl Roster {
         }
         for machine in &admitted - &admins {
             self.account_for_admission(&view, machine, &admins, &mut deeds);
+        }
+        deeds
+    }
+
+    /// What other admins had decided, and these have ended by removing them. Machines that are `returning` get theirs back.
+    ///
+    /// Here `removed` holds the machines whose admissions became void.
+    pub fn deeds_ended_by(&self, admins: &[MachineId], returning: &[MachineId]) -> Deeds {
+        let graph = self.graph();
+        let is_another_admin = |key| !admins.contains(&key) && graph.grants_to(key).any(|grant| grant.admin);
+        let of_admins =
+            graph.removals.iter().filter(|(key, _)| is_another_admin(**key)).flat_map(|(_, all)| all);
+        let theirs =
+            Past::from_iter(of_admins.copied().filter(|&it| admins.contains(&graph.record(it).author())));
+        if theirs.len() == 0 {
+            return Deeds::default();
+        }
+        let unharmed = View::ignoring(graph, &graph.all, theirs);
+        let harmed = self.view().reinstating(returning.iter().copied().collect());
+        let [with, without] = [&unharmed, &harmed].map(|view| {
+            Decisions::heeding(view, |admin| view.has_authority(admin) && !admins.contains(&admin))
+        });
+
+        let [hidden_with, hidden_without] =
+            [with.retracted(&unharmed), without.retracted(&harmed)].map(BTreeSet::from_iter);
+        let mut deeds = Deeds {
+            retracted: hidden_with.difference(&hidden_without).copied().collect(),
+            restored: hidden_without.difference(&hidden_with).copied().collect(),
+            ..Deeds::default()
+        };
+        for producer in graph.machines().map(Some).chain([None]) {
+            let ended = with.allowance(producer).filter(|&bytes| Some(bytes) != without.allowance(producer));
+            deeds.allowances.extend(ended.map(|bytes| (producer, bytes)));
+        }
+        for machine in graph.machines().filter(|it| !admins.contains(it) && !harmed.is_member(*it)) {
+            let change =
+                TrustChange { with: with.trusted(graph, machine), without: without.trusted(graph, machine) };
+            if !unharmed.is_member(machine) && change.with != change.without {
+                deeds.trust.insert(machine, change);
+            } else if unharmed.is_member(machine) && harmed.standing(machine) == Standing::Void {
+                deeds.removed.insert(machine);
+            }
         }
         deeds
     }

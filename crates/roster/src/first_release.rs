@@ -20,10 +20,11 @@ impl Roster {
 
 pub(crate) fn is_suited_by(view: &View<'_>) -> bool {
     let graph = view.graph;
+    // It would take a suspended gateway or archive for a member too, but neither has a key.
     let is_suspended = |&target: &MachineId| {
         let suffers =
             |effect| graph.removals_of(target).any(|removal| view.effect(removal, target) == effect);
-        suffers(Effect::Suspends) && !suffers(Effect::Removes)
+        graph.could_read(target) && suffers(Effect::Suspends) && !suffers(Effect::Removes)
     };
     !graph.has_misread_record && !graph.removals.keys().any(is_suspended)
 }

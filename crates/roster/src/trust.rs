@@ -13,7 +13,7 @@ use crate::account::Machines;
 use crate::graph::Graph;
 use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
-use crate::view::View;
+use crate::view::{Effect, View};
 use crate::{Deed, Record, Roster, Standing, Tip, Trust};
 
 /// Batches that a record names, and that were therefore saved before it was signed.
@@ -163,7 +163,11 @@ impl Decisions {
         if view.standing_removals(machine).any(is_heeded) || view.valid_grants_to(machine).next().is_none() {
             return;
         }
-        let mut removals = view.standing_removals(machine).filter(|&removal| view.is_authorised(removal));
+        // Whoever signed a suspension, what it names would be trusted without it.
+        let is_suspended =
+            view.standing_removals(machine).all(|it| view.effect(it, machine) == Effect::Suspends);
+        let mut removals =
+            view.standing_removals(machine).filter(|&it| is_suspended || view.is_authorised(it));
         let Some(first) = removals.next() else { return };
         let mut tips = tips_in(graph.record(first), machine).to_vec();
         for other in removals {

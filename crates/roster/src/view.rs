@@ -8,17 +8,17 @@ use std::rc::Rc;
 
 use blindmesh_seal::MachineId;
 
+use crate::Standing;
 use crate::account::Machines;
 use crate::graph::{Grant, Graph};
 use crate::past::{Index, Past};
-use crate::{Role, Standing};
 
 /// What a removal does to one of its targets.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effect {
     Removes,
-    /// A restatement left its author out, and had not seen it. It may be honest, and its target can read, so
-    /// that is out until an admin has looked.
+    /// A restatement left its author out, and had not seen it. It may be honest, so its target is out until an
+    /// admin has looked.
     Suspends,
     /// The same, but its target stays meanwhile.
     CastsDoubt,
@@ -162,9 +162,8 @@ impl<'a> View<'a> {
         if !unaware.clone().all(|&it| graph.lists(it, target)) {
             return Effect::Nothing;
         }
-        let can_read = || self.grants_to(target).any(|grant| graph.profile(grant).role == Role::Analyst);
         if unaware.all(|&it| !graph.record(it).is_version_1())
-            && self.can_be_suspended.get(target, || can_read() && !self.was_confirmed(target))
+            && self.can_be_suspended.get(target, || !self.was_confirmed(target))
         {
             Effect::Suspends
         } else {
@@ -173,7 +172,7 @@ impl<'a> View<'a> {
     }
 
     /// Whether a machine was let in by someone who knew of a removal of it, or was named by the recovery key
-    /// after a restatement. So a thief can suspend an analyst only once, and never the one that restates.
+    /// after a restatement. So a thief can suspend a machine only once, and never the one that restates.
     fn was_confirmed(&self, machine: MachineId) -> bool {
         let (graph, removals) = (self.graph, Past::from_iter(self.graph.removals_of(machine)));
         self.grants_to(machine).any(|grant| {

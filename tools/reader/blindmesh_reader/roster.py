@@ -155,7 +155,8 @@ class State:
         removals = self._standing_removals(machine)
         if not self._grants_among(self._believed, machine) or any(self._is_heeded(it.author) for it in removals):
             return set()
-        said = [set(removal.trusts[machine]) for removal in removals if removal.id in self._believed]
+        is_suspended = all(self._effect(removal, machine) == "suspends" for removal in removals)
+        said = [set(it.trusts[machine]) for it in removals if is_suspended or it.id in self._believed]
         return set.intersection(*said) if said else set()
 
     @cached_property
@@ -211,8 +212,7 @@ class State:
         if self._survives(removal, removal.author):
             return "removes"
         unaware = [r for r in self.restatements if not self.seen(removal, r)]
-        can_read = any(profile.role == Role.ANALYST for profile in self.profiles(machine))
-        if can_read and all(r.version == 2 and machine in r.grants for r in unaware) and not self._is_confirmed(machine):
+        if all(r.version == 2 and machine in r.grants for r in unaware) and not self._is_confirmed(machine):
             return "suspends"
         return None
 

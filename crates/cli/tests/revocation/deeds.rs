@@ -1,6 +1,6 @@
 //! What a stolen admin has signed ends with its removal, and the plan says so.
 
-use blindmesh_lab::harness::{Node, Result};
+use blindmesh_lab::harness::{Node, Result, Role};
 
 use crate::mesh::*;
 
@@ -78,5 +78,43 @@ fn a_gateway_that_a_former_admin_put_in_anothers_place_hides_no_version_without_
     assert!(names_the_honest_version()?);
     remove_the_laptop(admin, &["--keep-deeds"])?;
     assert!(!names_the_honest_version()?);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_whose_removal_a_restatement_had_not_seen_stays_out_until_it_is_kept() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, lost, gateway) = (&mesh["analyst-0"], &mesh["analyst-1"], &mesh["gateway-0"]);
+    gateway.put_replicated("level", b"old")?;
+    mesh.converge()?;
+    admin.stop();
+    lost.remove("gateway-0", &[])?;
+    for archive in mesh.of(Role::Archive) {
+        archive.wait_for("the removal", |status| status.roster.removed == 1)?;
+    }
+    lost.kill();
+    gateway.stop();
+    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes", OFFLINE])?;
+    admin.start()?;
+    admin.wait_for("the doubt", |status| status.has_alert("doubted_removal"))?;
+    assert!(out(admin)?.contains("gateway-0"));
+    assert_eq!(admin.get("gateway-0/level")?, b"old");
+
+    admin.output(admin.command(["keep", "gateway-0", "--yes"]))?;
+    gateway.start()?;
+    gateway.put_replicated("level", b"new")?;
+    assert_eq!(admin.get("gateway-0/level")?, b"new");
+    Ok(())
+}
+
+#[test]
+fn the_plan_names_the_deeds_that_a_thief_ended_by_removing_an_honest_admin() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 3)?;
+    let (admin, thief, honest) = (&mesh["analyst-0"], &mesh["analyst-1"], &mesh["analyst-2"]);
+    let wrong = mesh["gateway-0"].put_replicated("level", b"wrong")?.id.to_string();
+    honest.output(honest.command(["retract", &wrong]))?;
+    thief.remove("analyst-2", &[])?;
+    let plan = remove_the_laptop(admin, &[])?;
+    assert!(plan.contains("ended these") && plan.contains(&format!("{wrong}  gateway-0/level")), "{plan}");
     Ok(())
 }

@@ -31,6 +31,9 @@ pub struct DeedsOutline {
     pub altered: Vec<String>,
     /// The gateways that they put in others' places, each with the station that it writes under.
     pub replacements: Vec<(MachineName, StationName)>,
+    /// What other admins had decided, and they have ended by removing those. Its `removed` are the machines that became void.
+    #[serde(default)]
+    pub ended: Option<Box<DeedsOutline>>,
 }
 
 /// An object, or a whole growing file.
@@ -52,12 +55,21 @@ pub struct Retrusted {
 }
 
 impl Admin {
+    /// `ended` is what [`Roster::deeds_ended_by`] gives.
     pub(super) async fn outline_deeds(
         &self,
         roster: &Roster,
-        deeds: &Deeds,
+        (own, ended): (&Deeds, &Deeds),
         are_kept: bool,
     ) -> Result<DeedsOutline> {
+        let mut outline = self.outline(roster, own, are_kept).await?;
+        if *ended != Deeds::default() {
+            outline.ended = Some(Box::new(self.outline(roster, ended, false).await?));
+        }
+        Ok(outline)
+    }
+
+    async fn outline(&self, roster: &Roster, deeds: &Deeds, are_kept: bool) -> Result<DeedsOutline> {
         let Deeds {
             retracted,
             restored,
@@ -83,6 +95,7 @@ impl Admin {
                 .iter()
                 .map(|&it| (roster.name_of(it), roster.station_of(it).name))
                 .collect(),
+            ended: None,
         };
         for (&machine, TrustChange { with, without }) in trust {
             let (with, without) = (self.count(machine, with), self.count(machine, without));

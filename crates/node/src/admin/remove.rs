@@ -112,7 +112,8 @@ impl Admin {
         let machines = describe(&roster, [&leaving[..], &whom.staying].concat());
 
         let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
-        let deeds = self.outline_deeds(&roster, &deeds, removal.keep_deeds).await?;
+        let ended = roster.deeds_ended_by(&admins, &[]);
+        let deeds = self.outline_deeds(&roster, (&deeds, &ended), removal.keep_deeds).await?;
         let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds };
         let checks_within = (!removal.force).then_some(removal.timeout);
         Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, checks_within })

@@ -85,7 +85,8 @@ impl Admin {
         let stay = &whom.stay;
         let is_left_out = |machine: &MachineId| stay.binary_search(machine).is_err();
         let leaving: Vec<_> = roster.members().map(|member| member.id).filter(is_left_out).collect();
-        let mut deeds = roster.deeds_of(&[&leaving[..], &without].concat());
+        let admins = [&leaving[..], &without].concat();
+        let (mut deeds, ended) = (roster.deeds_of(&admins), roster.deeds_ended_by(&admins, stay));
         deeds.removed.retain(is_left_out);
         deeds.trust.retain(|machine, _| is_left_out(machine));
         let mut trusted = Vec::new();
@@ -97,7 +98,7 @@ impl Admin {
         after.restate(&recovery.signer(), stay, trusted.clone())?;
         let outline = RestatementOutline {
             losing_trust: losing_trust(&roster, &after, &trusted, &deeds),
-            deeds: self.outline_deeds(&roster, &deeds, asked.keep_deeds).await?,
+            deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
         self.add_landmarks(&mut trusted);

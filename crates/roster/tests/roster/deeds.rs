@@ -196,3 +196,18 @@ fn what_a_thief_signs_after_its_removal_is_not_believed_for_being_seen_by_a_late
     assert_eq!(ended.trusted(id("fake")), Some(Vec::new()));
     assert_eq!(ended.removes("a", "b").trusted(id("fake")), Some(Vec::new()));
 }
+
+#[test]
+fn what_a_thief_ends_by_removing_a_former_admin_again_is_accounted_for() {
+    let early = founded().enrols("a", Role::Gateway, "gauge");
+    let retired =
+        removes_trusting(&early, "c", "gauge", 5).enrols("c", Role::Gateway, "weir").removes("c", "c");
+    assert_eq!(retired.trusted(id("gauge")), Some(vec![tip(5)]));
+    assert_eq!(retired.deeds_ended_by(&[id("b")], &[]), Deeds::default());
+
+    let harmed = retired.and(&early.removes("b", "c"));
+    let ended = harmed.deeds_ended_by(&[id("b")], &[]);
+    let change = &ended.trust[&id("gauge")];
+    assert_eq!((&change.with[..], &change.without[..]), (&[tip(5)][..], &[][..]));
+    assert_eq!(Vec::from_iter(ended.removed), [id("weir")]);
+}

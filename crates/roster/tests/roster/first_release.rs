@@ -57,3 +57,10 @@ fn nor_does_an_admission_that_it_would_refuse_or_miss_or_take_for_a_reader() {
         assert!(!with(&roster, record.unwrap()).suits_first_release());
     }
 }
+
+#[test]
+fn a_suspended_gateway_does_not_stop_it_from_publishing() {
+    let before = founded().enrols("a", Role::Gateway, "gauge");
+    let suspended = before.restates("a c d gauge").and(&before.removes("b", "gauge"));
+    assert!(suspended.member(id("gauge")).is_none() && suspended.suits_first_release());
+}

@@ -44,7 +44,7 @@ fn a_removal_that_a_restatement_had_not_seen_is_never_silently_undone() {
     let before = founded().enrols("a", Role::Gateway, "gauge");
     let restated = before.restates_on("a", "b").mints("a");
     let roster = restated.and(&before.removes("b", "c").removes("b", "gauge").removes("b", "a"));
-    assert_eq!(members(&roster), "a d gauge");
+    assert_eq!(members(&roster), "a d");
     assert_eq!((roster.doubted(id("a")).len(), roster.current_generation()), (3, None));
     assert_eq!(roster.expels("a", "c").standing(id("c")), Standing::Removed);
 

@@ -8,31 +8,8 @@ use super::{MAX_NAMES_SHOWN, SEE_ALL};
 use crate::output::{COMMAND, count, number, paint, printable, size};
 
 pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
-    let DeedsOutline {
-        are_kept,
-        retracted,
-        restored,
-        trust,
-        allowances,
-        settled,
-        removed,
-        altered,
-        replacements,
-    } = deeds;
-    let mut ending = Vec::new();
-    show_objects(&mut ending, "retracted", "read by name again, with a warning", retracted, *are_kept)?;
-    show_objects(&mut ending, "brought back", "hidden again, with a warning", restored, *are_kept)?;
-    for Retrusted { with, without } in trust {
-        let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
-        writeln!(ending, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
-    }
-    for (producer, monthly_bytes) in allowances {
-        let whom = producer.as_deref().unwrap_or("every other machine");
-        writeln!(ending, "  They allowed {whom} {} a month.", size(*monthly_bytes))?;
-    }
-    if !settled.is_empty() {
-        writeln!(ending, "  They settled a contested name in favour of {}.", settled.join(", "))?;
-    }
+    let DeedsOutline { are_kept, removed, altered, replacements, ended, .. } = deeds;
+    let ending = decisions(deeds)?;
     if !ending.is_empty() {
         let heading = if *are_kept {
             "You keep these decisions of theirs, which now count as your own:"
@@ -51,8 +28,9 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
             "They removed these machines, which stay removed. To bring back one that a thief removed, run {restate}, which asks for the recovery phrase. To leave it out but read its data again, run {vouch}:"
         )?;
     }
-    for Tally { name, trusted, suspect, .. } in removed {
-        writeln!(out, "  {name}: {} trusted, {} suspect", count(*trusted, "object"), number(*suspect))?;
+    show_trust(out, removed)?;
+    if let Some(ended) = ended {
+        show_ended(out, ended)?;
     }
     for (name, station) in replacements {
         let remove = paint(COMMAND, format!("blindmesh remove {name}"));
@@ -69,6 +47,44 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// A line for each decision that counts only while its author is an admin.
+fn decisions(deeds: &DeedsOutline) -> io::Result<Vec<u8>> {
+    let DeedsOutline { are_kept, retracted, restored, trust, allowances, settled, .. } = deeds;
+    let mut lines = Vec::new();
+    show_objects(&mut lines, "retracted", "read by name again, with a warning", retracted, *are_kept)?;
+    show_objects(&mut lines, "brought back", "hidden again, with a warning", restored, *are_kept)?;
+    for Retrusted { with, without } in trust {
+        let (theirs, others) = (count(with.trusted, "object"), number(without.trusted));
+        writeln!(lines, "  They trusted {theirs} of {}. Without their word, it is {others}.", with.name)?;
+    }
+    for (producer, monthly_bytes) in allowances {
+        let whom = producer.as_deref().unwrap_or("every other machine");
+        writeln!(lines, "  They allowed {whom} {} a month.", size(*monthly_bytes))?;
+    }
+    if !settled.is_empty() {
+        writeln!(lines, "  They settled a contested name in favour of {}.", settled.join(", "))?;
+    }
+    Ok(lines)
+}
+
+fn show_ended(out: &mut dyn Write, ended: &DeedsOutline) -> io::Result<()> {
+    writeln!(
+        out,
+        "By removing other admins, they have ended these decisions of those admins, and --keep-deeds does not undo that. Make again any that should stand, with `vouch`, `retract`, `allow` or `readmit`:"
+    )?;
+    out.write_all(&decisions(ended)?)?;
+    if !ended.removed.is_empty() {
+        writeln!(out, "  They admitted these machines, which are now void:")?;
+    }
+    show_trust(out, &ended.removed)
+}
+
+fn show_trust(out: &mut dyn Write, machines: &[Tally]) -> io::Result<()> {
+    machines.iter().try_for_each(|Tally { name, trusted, suspect, .. }| {
+        writeln!(out, "  {name}: {} trusted, {} suspect", count(*trusted, "object"), number(*suspect))
+    })
 }
 
 fn show_objects(
