@@ -10,4 +10,4 @@
 
 **Cost.** A node that is lent goes online. `run` fails at once while it is lent, as it does beside `get --follow`.
 
-**Still open.** If `get` has the folder, and its `put` needs more than a minute after `get` has ended, that `put` fails, with an error. On Windows `get` cannot close its output, so `get | put` fails so if `get` is first.
+**Since then.** That fix left a `put` to fail if it needed a minute more than the `get`. [H43's fix](bug-H43-save-waits-behind-another-command.md) has replaced it: the node is no longer lent, for it belongs to no command.

@@ -88,9 +88,13 @@ struct Cli {
 
 /// Runs the command that the arguments give. The first is the program's name.
 pub fn main(arguments: Vec<OsString>) -> ExitCode {
-    let Err(error) = blindmesh_platform::process::on_full_stack(move || run(arguments)) else {
-        return ExitCode::SUCCESS;
-    };
+    let outcome = blindmesh_platform::process::on_full_stack(move || run(arguments));
+    let code = outcome.map_or_else(report, |()| ExitCode::SUCCESS);
+    local::see_off_others();
+    code
+}
+
+fn report(error: anyhow::Error) -> ExitCode {
     if error.is::<Unhealthy>() {
         return EXIT_UNHEALTHY.into();
     }

@@ -19,5 +19,5 @@ mod system;
 #[cfg_attr(not(target_os = "linux"), path = "elsewhere.rs")]
 mod linux;
 
-pub use system::{local, process};
+pub use system::{fork, local, process};
 pub use whole_file::WholeFile;

@@ -183,6 +183,8 @@ macro_rules! with_every_call {
             events::Follow,
             get::Read,
             get::Mirror,
+            crate::local::GoOnline,
+            crate::local::Hold,
             ls::List,
             members::Members,
             #[cfg(feature = "full")]
@@ -227,7 +229,7 @@ pub fn decoders() -> Vec<(&'static str, crate::fuzz::Decode)> {
 }
 
 impl Context {
-    /// Finds the running node, or else opens the folder for as long as the client is kept.
+    /// Finds the running node, or else holds one that stands in for it, for as long as the client is kept.
     pub fn client(&self) -> Result<Client> {
         Client::open(&self.folder)
     }

@@ -136,7 +136,7 @@ impl Call for Stations {
             node.role() != Role::Gateway,
             "a gateway knows nothing of stations: ask an archive or an analyst"
         );
-        let monitor = match &caller.monitor {
+        let monitor = match &caller.monitor() {
             Some(running) => running.clone(),
             None => Monitor::open(node).await,
         };
@@ -147,7 +147,7 @@ impl Call for Stations {
         if let Some((names, _)) = &self.0 {
             stations.retain(|view| names.contains(&view.station));
         }
-        caller.output.message(&Listing { stations, is_watching: caller.monitor.is_some() }).await
+        caller.output.message(&Listing { stations, is_watching: caller.monitor().is_some() }).await
     }
 }
 
@@ -156,7 +156,7 @@ impl Call for TestNotify {
     type Reply = ();
 
     async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {
-        caller.monitor.as_ref().ok_or(monitor::Error::NoTarget)?.send_test().await?;
+        caller.monitor().as_ref().ok_or(monitor::Error::NoTarget)?.send_test().await?;
         caller.output.message(&()).await
     }
 }

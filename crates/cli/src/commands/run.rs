@@ -14,12 +14,13 @@ use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::process;
 
 use super::Context;
-use crate::local::{self, Claim, Socket};
+use crate::local::{self, Beside, Claim, Socket};
 use crate::settings::Settings;
 use crate::{folder, logging};
 
-/// Time for a short command that has the folder to end.
+/// Time for a process that has the folder, and shares it with nobody, to end.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMAND_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "Any flag can also be a line of DIR/config.toml, such as: sync-interval = \"15m\"")]
@@ -43,6 +44,7 @@ impl Args {
         let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
+        wait_for_commands(&folder);
         let outcome = runtime.block_on(self.run_node(&folder, &claim));
         runtime.shutdown_background();
         outcome
@@ -85,7 +87,7 @@ impl Args {
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
         process::announce_ready();
         tokio::select! {
-            () = local::accept(socket, node.clone(), monitor) => {}
+            () = local::accept(socket, node.clone(), Beside::Run(monitor)) => {}
             closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
             () = stop_requested => {}
         }
@@ -133,6 +135,17 @@ fn claim(folder: &Folder) -> Result<Claim> {
     claimed.with_context(|| path.to_string())?.with_context(|| {
         format!("{path} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir")
     })
+}
+
+/// Returns once no node stands in for this one.
+fn wait_for_commands(folder: &Folder) {
+    let stand_in = Socket::of_stand_in(folder.path());
+    if stand_in.is_claimed() {
+        tracing::info!("waiting for the commands that are using this folder");
+    }
+    while stand_in.is_claimed() {
+        std::thread::sleep(COMMAND_RETRY);
+    }
 }
 
 /// Others dial the address in the roster, so its port is the one to listen on, on every interface.

@@ -37,6 +37,10 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let (client, began) = (context.client()?, Instant::now());
         let mut status = client.ask_within(&Report, Some(self.timeout))?;
+        if !client.is_running() {
+            // Another command may have taken the stand-in online.
+            status.engine.state = State::Stopped;
+        }
         while self.check && will_know_soon(&status) && began.elapsed() < self.timeout {
             thread::sleep(ASK_AGAIN);
             status = client.ask_within(&Report, Some(self.timeout))?;

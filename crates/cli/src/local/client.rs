@@ -7,22 +7,22 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use blindmesh_node::{Error, Folder};
+use blindmesh_node::Folder;
 use blindmesh_platform::local::Stream;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
-use super::host::Host;
-use super::{Call, Socket};
+use super::lease::Lease;
+use super::{Call, GoOnline, Socket};
 use crate::output::{printable, remark};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// How long to wait for a node that is starting, or for another command to let go of the folder.
-pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
-/// A longer wait for another command is explained.
+/// How long to wait for a node that is starting.
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// A longer wait for the folder is explained.
 const SILENT_WAIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(5);
 
@@ -35,7 +35,7 @@ enum Reach {
         socket: Socket,
         unused: Mutex<Option<Stream>>,
     },
-    Hosted(Host),
+    StandIn(Lease),
 }
 
 /// The node's reason for failing.
@@ -65,22 +65,23 @@ pub struct Receiver<R, S = Stream> {
 }
 
 impl Client {
-    /// Finds the running node, or else opens the folder until this is dropped.
+    /// Finds the running node, or else holds one that stands in for it until this is dropped.
     pub fn open(folder: &Folder) -> Result<Self> {
         let (mut folder, start) = (folder.clone(), Instant::now());
         let mut has_explained = false;
         loop {
-            if let Some(client) = Self::running(&folder)? {
-                return Ok(client);
+            // This comes first, since a `run` that is starting waits for it.
+            if let Some(lease) = Lease::join(&folder) {
+                return Ok(Self(Reach::StandIn(lease)));
             }
-            folder = crate::folder::unlock(&folder)?;
-            match Host::open(&folder) {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => ensure!(
-                    start.elapsed() < TIMEOUT,
-                    "another command still has {}: start `blindmesh run` to use several at once",
-                    folder.path().display()
-                ),
-                opened => return opened.map(|host| Self(Reach::Hosted(host))),
+            if !Socket::of_stand_in(folder.path()).is_claimed() {
+                if let Some(client) = Self::running(&folder)? {
+                    return Ok(client);
+                }
+                folder = crate::folder::unlock(&folder)?;
+                if let Some(lease) = Lease::open(&folder)? {
+                    return Ok(Self(Reach::StandIn(lease)));
+                }
             }
             if !has_explained && start.elapsed() > SILENT_WAIT {
                 remark(format!("Waiting for another command to finish with {}.", folder.path().display()))?;
@@ -114,15 +115,7 @@ impl Client {
     pub fn go_online(&self) -> Result<()> {
         match &self.0 {
             Reach::Running { .. } => Ok(()),
-            Reach::Hosted(host) => host.go_online(),
-        }
-    }
-
-    /// For a command that goes on until it is interrupted: lets other commands use its node meanwhile.
-    pub fn share(&mut self) -> Result<()> {
-        match &mut self.0 {
-            Reach::Running { .. } => Ok(()),
-            Reach::Hosted(host) => host.share(),
+            Reach::StandIn(_) => self.ask(&GoOnline),
         }
     }
 
@@ -146,26 +139,29 @@ impl Client {
 
     /// Makes a call that takes input. Feed it from one thread and read from another, or both may stall.
     pub fn converse<C: Call>(&self, call: &C) -> Result<(Sender, Receiver<C::Reply>)> {
-        let socket = self.connect()?;
-        let mut sender =
-            Sender { socket: BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?), is_refused: false };
-        sender
-            .message(&C::NAME)
-            .and_then(|()| sender.message(call))
-            .and_then(|()| sender.flush())
-            .map_err(cut)?;
-        Ok((sender, Receiver::new(BufReader::with_capacity(BUFFER_BYTES, socket))))
+        converse_on(self.connect()?, call)
     }
 
     fn connect(&self) -> Result<Stream> {
         match &self.0 {
-            Reach::Hosted(host) => host.connect(),
+            Reach::StandIn(lease) => lease.connect(),
             Reach::Running { socket, unused } => match unused.lock().take() {
                 Some(connection) => Ok(connection),
                 None => socket.connect()?.ok_or_else(|| cut(io::ErrorKind::ConnectionReset.into())),
             },
         }
     }
+}
+
+pub(super) fn converse_on<C: Call>(socket: Stream, call: &C) -> Result<(Sender, Receiver<C::Reply>)> {
+    let mut sender =
+        Sender { socket: BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?), is_refused: false };
+    sender
+        .message(&C::NAME)
+        .and_then(|()| sender.message(call))
+        .and_then(|()| sender.flush())
+        .map_err(cut)?;
+    Ok((sender, Receiver::new(BufReader::with_capacity(BUFFER_BYTES, socket))))
 }
 
 impl Sender {
@@ -311,7 +307,7 @@ fn parse<R: DeserializeOwned>(json: &[u8]) -> Result<R> {
     serde_json::from_slice(json).context(frame::out_of_step())
 }
 
-fn cut(error: io::Error) -> anyhow::Error {
+pub(super) fn cut(error: io::Error) -> anyhow::Error {
     match error.kind() {
         io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => {
             anyhow!("the node does not answer: is it frozen, or overloaded?")

@@ -1,96 +1,174 @@
-//! A node that one command opens for itself, because none is running.
+//! A node that stands in for `run`, for as long as any command holds it.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
-use blindmesh_platform::local::{self, Stream};
+use blindmesh_platform::fork;
+use blindmesh_platform::local::{self, Listener, Stream};
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, oneshot};
+use tokio::sync::OnceCell;
+use tokio::sync::watch::Sender;
+use tokio::time::timeout;
 
-use super::pipes::Guests;
-use super::{Claim, Socket};
+use super::server::Beside;
+use super::{Call, Caller, Claim};
 use crate::settings::Settings;
 
-/// The node, and the thread that drives it. Dropping this shuts both down.
+/// If the command that it was opened for has not come by then, that was killed, or will open another.
+const FIRST_HOLD: Duration = Duration::from_secs(2);
+
+/// The node, and the thread that drives it until the last command has let go.
 pub struct Host {
     node: Node,
     runtime: Handle,
-    network: Arc<Network>,
-    /// Set once other commands can use the node too.
-    claim: Option<Claim>,
-    driver: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    stand_in: Arc<StandIn>,
+    driver: JoinHandle<()>,
 }
 
-/// Its node's way to the peers, which is opened when it is first needed.
-pub struct Network {
-    options: NetOptions,
+/// What a [`Host`]'s calls share.
+pub struct StandIn {
+    /// Its way to the peers is opened when that is first needed.
+    network: NetOptions,
     started: OnceCell<()>,
+    holders: Sender<Holders>,
+    is_forked: bool,
 }
 
-impl Network {
-    pub async fn start(&self, node: &Node) -> Result<()> {
-        self.started.get_or_try_init(|| async { node.start(self.options.clone()).await.map(drop) }).await?;
-        Ok(())
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Holders {
+    Awaited,
+    Present(usize),
+    Gone { was_killed: bool },
 }
+
+/// Keeps a stand-in open until the caller ends its input. It replies once, and ends well unless this was the last.
+#[derive(Serialize, Deserialize)]
+pub struct Hold;
+
+/// Lets a stand-in reach its peers.
+#[derive(Serialize, Deserialize)]
+pub struct GoOnline;
 
 impl Host {
-    /// The folder must be unlocked.
-    pub fn open(folder: &Folder) -> Result<Self> {
+    /// The folder must be unlocked. With a claim, other commands can use the node too.
+    pub fn open(folder: &Folder, claim: Option<Claim>, is_forked: bool) -> Result<Self> {
         let settings = Settings::from_file(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
+        let listener = runtime.block_on(async { claim.as_ref().map(Claim::listen).transpose() });
+        // Where there can be no socket, a command's own node still serves that command.
+        let listener = if is_forked { listener? } else { listener.unwrap_or_default() };
         let node = runtime.block_on(Node::open(folder, settings.options()))?;
         watch::stand_in(&node);
 
-        let options = NetOptions { listen: None, ..settings.network() };
-        let (network, guests) = (Arc::new(Network { options, started: OnceCell::new() }), Guests::default());
-        node.spawn(guests.clone().serve(node.clone(), network.clone()));
-
-        let (handle, driven) = (runtime.handle().clone(), node.clone());
-        let (stop, stopped) = oneshot::channel();
-        let thread = thread::Builder::new().spawn(move || {
-            runtime.block_on(async {
-                // Nothing is ever sent: the signal is that the sender is dropped.
-                let _ = stopped.await;
-                guests.see_off().await;
-                driven.shutdown().await;
-            });
+        let network = NetOptions { listen: None, ..settings.network() };
+        let holders = Sender::new(Holders::Awaited);
+        let stand_in = Arc::new(StandIn { network, started: OnceCell::new(), holders, is_forked });
+        let (handle, driven, served) = (runtime.handle().clone(), node.clone(), stand_in.clone());
+        let driver = thread::Builder::new().spawn(move || {
+            runtime.block_on(served.serve(&driven, listener, claim));
             runtime.shutdown_background();
         })?;
-        Ok(Self { node, runtime: handle, network, claim: None, driver: Some((stop, thread)) })
-    }
-
-    pub fn go_online(&self) -> Result<()> {
-        self.runtime.block_on(self.network.start(&self.node))
-    }
-
-    /// Answers other commands, as `run` would, until this is dropped.
-    pub fn share(&mut self) -> Result<()> {
-        // If a `run` has the claim, it is waiting for the folder, and will say so when it gives up.
-        let Some(claim) = Socket::of(self.node.folder().path()).claim()? else { return Ok(()) };
-        let _entered = self.runtime.enter();
-        let listener = claim.listen().context("cannot make the local socket")?;
-        self.node.spawn(super::accept(listener, self.node.clone(), None));
-        self.claim = Some(claim);
-        Ok(())
+        Ok(Self { node, runtime: handle, stand_in, driver })
     }
 
     pub fn connect(&self) -> Result<Stream> {
         let (ours, theirs) = local::pair(&self.runtime)?;
-        self.runtime.spawn(super::answer(theirs, self.node.clone(), None));
+        self.runtime.spawn(super::answer(theirs, self.node.clone(), Beside::StandIn(self.stand_in.clone())));
         Ok(ours)
+    }
+
+    /// Returns once no command holds it, and it has shut down.
+    pub fn wait(self) {
+        // A panic there has been printed already.
+        let _ = self.driver.join();
     }
 }
 
-impl Drop for Host {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.driver.take() {
-            drop(stop);
-            // A panic there has been printed already.
-            let _ = thread.join();
+impl StandIn {
+    async fn serve(self: Arc<Self>, node: &Node, listener: Option<Listener>, claim: Option<Claim>) {
+        if let Some(listener) = listener {
+            node.spawn(super::accept(listener, node.clone(), Beside::StandIn(self.clone())));
         }
+        let mut holders = self.holders.subscribe();
+        if timeout(FIRST_HOLD, holders.wait_for(|it| *it != Holders::Awaited)).await.is_err() {
+            self.change(|it| if it == Holders::Awaited { Holders::Gone { was_killed: false } } else { it });
+        }
+        let last = holders.wait_for(|it| matches!(it, Holders::Gone { .. })).await.map(|it| *it);
+        // Killing a command must stop its work at once, as if the node were within it.
+        if self.is_forked && last.is_ok_and(|it| it == Holders::Gone { was_killed: true }) {
+            drop(claim);
+            fork::exit_at_once(0);
+        }
+        node.shutdown().await;
+    }
+
+    /// Says whether any command holds it afterwards.
+    fn change(&self, next: impl FnOnce(Holders) -> Holders) -> bool {
+        let mut is_held = false;
+        self.holders.send_modify(|holders| {
+            *holders = next(*holders);
+            is_held = matches!(holders, Holders::Present(_));
+        });
+        is_held
+    }
+
+    fn enter(&self) -> bool {
+        self.change(|holders| match holders {
+            Holders::Awaited => Holders::Present(1),
+            Holders::Present(count) => Holders::Present(count + 1),
+            gone @ Holders::Gone { .. } => gone,
+        })
+    }
+
+    fn leave(&self, was_killed: bool) -> bool {
+        self.change(|holders| match holders {
+            Holders::Present(count @ 2..) => Holders::Present(count - 1),
+            _ => Holders::Gone { was_killed },
+        })
+    }
+}
+
+impl Call for Hold {
+    const NAME: &str = "hold";
+    type Reply = ();
+
+    async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {
+        let stand_in = caller.stand_in().context("a running node needs no holding")?;
+        if stand_in.enter() {
+            let held: Result<_> = async {
+                caller.output.message(&()).await?;
+                caller.output.flush().await?;
+                Ok(caller.input.message::<()>().await?)
+            }
+            .await;
+            if stand_in.leave(held.is_err()) {
+                if stand_in.is_forked {
+                    // It may be that of the command which has just left.
+                    fork::close_stderr();
+                }
+                return Ok(());
+            }
+        }
+        // The caller sees the connection end once the node has shut down.
+        pending().await
+    }
+}
+
+impl Call for GoOnline {
+    const NAME: &str = "go-online";
+    type Reply = ();
+
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        if let Some(stand_in) = caller.stand_in() {
+            let start = || async { node.start(stand_in.network.clone()).await.map(drop) };
+            stand_in.started.get_or_try_init(start).await?;
+        }
+        caller.output.message(&()).await
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! A command has two halves. The one in the user's process reads files, asks questions and prints. The
 //! other, a [`Call`], runs beside the [`Node`]. If `blindmesh run` has the folder, they talk through its
-//! socket. If not, the command opens the node itself and they talk through a socket pair, so that there is
-//! one path to get right.
+//! socket. If not, the command opens a node that stands in for it, and that other commands share. They talk
+//! to that in the same way, so that there is one path to get right.
 
 mod client;
 mod frame;
 mod host;
-mod pipes;
+mod lease;
 mod server;
 mod socket;
 
@@ -18,8 +18,9 @@ use serde::de::DeserializeOwned;
 
 pub use client::{Client, Failure, Receiver, Sender};
 pub use frame::CHUNK_BYTES;
-pub use pipes::Piped;
-pub use server::{Caller, Input, Output, accept, answer};
+pub use host::{GoOnline, Hold};
+pub use lease::see_off_others;
+pub use server::{Beside, Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 
 /// The half of a command that runs beside the node. List each one in [`crate::commands::dispatch`].

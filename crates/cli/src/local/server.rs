@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufR
 
 use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
+use super::host::StandIn;
 #[cfg(not(feature = "full"))]
 use crate::left_out::Never as Monitor;
 
@@ -30,9 +32,18 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub struct Caller {
     pub input: Input,
     pub output: Output,
-    /// The one that `run` has started, if any.
-    #[cfg_attr(not(feature = "full"), expect(dead_code, reason = "its commands are left out"))]
-    pub monitor: Option<Monitor>,
+    beside: Beside,
+}
+
+/// What has the node open.
+#[derive(Clone)]
+pub enum Beside {
+    /// With the monitor that it has started, if any.
+    Run(
+        #[cfg_attr(not(feature = "full"), expect(dead_code, reason = "its commands are left out"))]
+        Option<Monitor>,
+    ),
+    StandIn(Arc<StandIn>),
 }
 
 /// What a caller sends.
@@ -49,21 +60,21 @@ pub struct Output {
 }
 
 /// Answers every call that comes.
-pub async fn accept(mut listener: Listener, node: Node, monitor: Option<Monitor>) {
+pub async fn accept(mut listener: Listener, node: Node, beside: Beside) {
     loop {
         match node.alerts().track_about(Fault::CannotAccept, "a command", listener.accept().await) {
-            Some(socket) => drop(tokio::spawn(answer(socket, node.clone(), monitor.clone()))),
+            Some(socket) => drop(tokio::spawn(answer(socket, node.clone(), beside.clone()))),
             None => tokio::time::sleep(ACCEPT_RETRY).await,
         }
     }
 }
 
 /// Answers one call.
-pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, monitor: Option<Monitor>) {
+pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, beside: Beside) {
     let mut caller = Caller {
         input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
-        monitor,
+        beside,
     };
     let outcome = async {
         let name: String = caller.input.message().await?.ok_or_else(frame::out_of_step)?;
@@ -76,6 +87,16 @@ pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, monitor: O
 }
 
 impl Caller {
+    /// The one that `run` has started, if any.
+    #[cfg(feature = "full")]
+    pub fn monitor(&self) -> Option<Monitor> {
+        if let Beside::Run(monitor) = &self.beside { monitor.clone() } else { None }
+    }
+
+    pub(super) fn stand_in(&self) -> Option<Arc<StandIn>> {
+        if let Beside::StandIn(stand_in) = &self.beside { Some(stand_in.clone()) } else { None }
+    }
+
     /// Reads the arguments of a call whose name has been read, and serves it.
     pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
         let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;

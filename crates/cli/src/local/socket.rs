@@ -1,10 +1,11 @@
-//! `DIR/run/`: the socket, and the lock that tells a `run` from a short command.
+//! `DIR/run/`: the socket of a `run` and the lock that says that it is alive, and the same for a node that stands in for one.
 //!
 //! Whoever can connect can read the dataset, so only the folder's owner may enter it.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,8 @@ pub struct Socket {
 pub struct Claim {
     folder: PathBuf,
     _lock: File,
+    /// If not, a fork may be listening under this claim.
+    has_listened: AtomicBool,
 }
 
 impl Socket {
@@ -31,12 +34,16 @@ impl Socket {
         Self { folder: dir.join("run") }
     }
 
+    pub fn of_stand_in(dir: &Path) -> Self {
+        Self { folder: dir.join("run").join("stand-in") }
+    }
+
     /// `None` if nothing listens.
     pub fn connect(&self) -> io::Result<Option<Stream>> {
         local::connect(&self.folder)
     }
 
-    /// Whether a `run` is alive, though it may not listen yet.
+    /// Whether its node is alive, though it may not listen yet.
     pub fn is_claimed(&self) -> bool {
         self.open_lock(|path| File::open(path))
             .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
@@ -52,17 +59,28 @@ impl Socket {
 
     /// `None` if another process has the claim.
     pub fn claim(&self) -> io::Result<Option<Claim>> {
+        self.claim_within(CLAIM_TIMEOUT)
+    }
+
+    /// The same, for one who will try again.
+    pub fn claim_now(&self) -> io::Result<Option<Claim>> {
+        self.claim_within(Duration::ZERO)
+    }
+
+    fn claim_within(&self, timeout: Duration) -> io::Result<Option<Claim>> {
         create_private_dir(&self.folder)?;
         let lock = self.open_lock(open_private)?;
         let start = Instant::now();
         loop {
             match lock.try_lock() {
                 Ok(()) => {
-                    return Ok(Some(Claim { folder: self.folder.clone(), _lock: lock }));
+                    return Ok(Some(Claim {
+                        folder: self.folder.clone(),
+                        _lock: lock,
+                        has_listened: false.into(),
+                    }));
                 }
-                Err(TryLockError::WouldBlock) if start.elapsed() < CLAIM_TIMEOUT => {
-                    thread::sleep(CLAIM_RETRY)
-                }
+                Err(TryLockError::WouldBlock) if start.elapsed() < timeout => thread::sleep(CLAIM_RETRY),
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 Err(TryLockError::Error(error)) => return Err(lacking("locks")(error)),
             }
@@ -73,6 +91,7 @@ impl Socket {
 impl Claim {
     /// Replaces whatever socket a killed node left. Call it within a runtime.
     pub fn listen(&self) -> io::Result<Listener> {
+        self.has_listened.store(true, Relaxed);
         self.remove_address();
         Listener::bind(&self.folder)
     }
@@ -85,6 +104,8 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.remove_address();
+        if self.has_listened.load(Relaxed) {
+            self.remove_address();
+        }
     }
 }

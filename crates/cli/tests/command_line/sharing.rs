@@ -4,9 +4,9 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
-use blindmesh_lab::harness::{Fleet, Launcher, Role, State, noise_bytes, side_by_side, wait_until};
+use blindmesh_lab::harness::{Fleet, Launcher, Node, Role, State, noise_bytes, side_by_side, wait_until};
 use serde_json::Value;
 
 use crate::{BINARY, assert_fails, run};
@@ -212,4 +212,43 @@ fn get_can_be_piped_into_put_with_no_node_running_whichever_has_the_folder_first
 
     let read = |name| node.command(["get", "--stale", name]).output().unwrap().stdout;
     assert!(read("analyst-0/put-first") == rows.repeat(2) && read("analyst-0/get-first") == rows[1..]);
+}
+
+/// Starts a `put` from a pipe, and returns once it has the node.
+fn put_under_way(node: &Node, name: &str) -> Child {
+    let mut put = node.command(["put", "--name", name, "-"]);
+    let mut put = put.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // More than a pipe holds.
+    put.stdin.as_mut().unwrap().write_all(&noise_bytes(7, 1 << 20)).unwrap();
+    put
+}
+
+#[test]
+fn a_command_neither_waits_for_nor_fails_with_one_that_had_the_folder_first() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    let [first, mut killed, last] = ["first", "killed", "last"].map(|name| put_under_way(node, name));
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    assert!(first.wait_with_output().unwrap().status.success());
+    assert!(last.wait_with_output().unwrap().status.success());
+    assert_eq!(node.ls().unwrap().len(), 2);
+}
+
+#[test]
+fn a_save_does_not_wait_behind_a_sync_that_waits_for_dark_archives() {
+    let fleet = Fleet::running(BINARY, 0, 3, 1).unwrap();
+    let node = &fleet["analyst-0"];
+    fleet.nodes().iter().for_each(|it| it.kill());
+    let mut sync = node.command(["sync"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let lock = fs::File::open(node.dir().join("lock")).unwrap();
+    let is_taken = || lock.try_lock().is_err() || lock.unlock().is_err();
+    wait_until("the sync to have the folder", || Ok(is_taken())).unwrap();
+
+    let saved = node.put("notes", b"1.42");
+    let (state, is_waiting) = (node.status().map(|it| it.state), sync.try_wait().unwrap().is_none());
+    sync.kill().unwrap();
+    sync.wait().unwrap();
+    saved.unwrap();
+    assert!(is_waiting && state.unwrap() == State::Stopped);
 }

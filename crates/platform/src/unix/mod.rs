@@ -1,6 +1,7 @@
 //! Linux and macOS.
 
 pub mod files;
+pub mod fork;
 pub mod local;
 pub mod process;
 

@@ -3,6 +3,7 @@
 #![allow(unsafe_code, reason = "the standard library has no way to ask for these")]
 
 pub mod files;
+pub mod fork;
 pub mod local;
 pub mod process;
 mod security;

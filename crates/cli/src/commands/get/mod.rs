@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::folder::Mirror;
 use super::{Context, usage};
 use crate::byte_range::ByteRange;
-use crate::local::{Call, Caller, Client, Piped, Receiver};
+use crate::local::{Call, Caller, Client, Receiver};
 use crate::output;
 use crate::selection::{Period, Selection};
 use crate::stale::StaleFlags;
@@ -83,12 +83,9 @@ impl Args {
         } else if !self.period.is_all_time() {
             return Err(usage("--since and --until choose files, so they need -r"));
         }
-        let mut client = context.client()?;
+        let client = context.client()?;
         if !self.raw && context.folder.role()? == Role::Analyst {
             client.go_online()?;
-        }
-        if self.follow {
-            client.share()?;
         }
         if !self.recursive {
             return self.get_one(&client, output);
@@ -113,7 +110,7 @@ impl Args {
         })?;
         let heading = replies.expect()?;
         let Some(path) = path else {
-            return copy(&mut replies, &mut Piped(io::stdout().lock()), &ProgressBar::hidden());
+            return copy(&mut replies, &mut io::stdout().lock(), &ProgressBar::hidden());
         };
         let cannot_write = || format!("cannot write {}", path.display());
         let mut file = WholeFile::create(path).with_context(cannot_write)?;

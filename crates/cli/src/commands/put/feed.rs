@@ -14,7 +14,7 @@ use walkdir::WalkDir;
 
 use super::Heading;
 use super::steady::Steady;
-use crate::local::{CHUNK_BYTES, Piped, Sender};
+use crate::local::{CHUNK_BYTES, Sender};
 use crate::output::{WARN, paint};
 
 /// Where objects come from.
@@ -103,13 +103,13 @@ impl Feed<'_, '_> {
         let within = |path: &Path| path.display().to_string();
         match source {
             Source::Stdin { name } => {
-                let input = Piped(io::stdin().lock());
+                let input = io::stdin().lock();
                 match process::stdin_as_file() {
                     Ok(file) => self.object(name, None, Steady::new(input, file)?, None),
                     Err(_) => self.object(name, None, input, None),
                 }
             }
-            Source::Tar(None) => self.tar(Piped(io::stdin().lock())).context("the tar stream"),
+            Source::Tar(None) => self.tar(io::stdin().lock()).context("the tar stream"),
             Source::Tar(Some(path)) => self.tar(File::open(path).with_context(|| within(path))?),
             Source::File { path, name } => self.file(path, name),
             Source::Folder { path, name } => self.folder(path, name),
@@ -132,7 +132,7 @@ impl Feed<'_, '_> {
         let mut send = || {
             let file = File::open(path)?;
             let written = file.metadata()?.modified()?.duration_since(UNIX_EPOCH).ok();
-            self.object(&object_name(name)?, written, Steady::new(Piped(&file), file.try_clone()?)?, None)
+            self.object(&object_name(name)?, written, Steady::new(&file, file.try_clone()?)?, None)
         };
         send().with_context(|| path.display().to_string())
     }
