@@ -14,5 +14,9 @@ While a running clone has the later era, its original's backlog is called lost u
 
 **Attacked.** The image had 20 of the backlog's 50 files, and sent them. The loss was told after one more save, and still after 40 more.
 
-**Still open.** A gateway that is wiped or put back, and has saved nothing since, has signed nothing that shows it. Its backlog is "on the way" until its next save. `recover read` does not tell of the loss once the positions are filled.
-Seeds 500807 and 501960 of `testing/together` still fail, since in both the gateway saves nothing more. It would have to say that it has given the hole up, and sign that: an unsigned report is any archive's to invent. That was not built.
+**The rest of it.** A gateway that was wiped or put back, and had saved nothing since, had signed nothing that showed it. Now its report has a signed *takeover*: its new era, and the positions that it has waiting
+(`publisher/account.rs`). A reader gives up what an earlier era left outside those. With nothing to send, the gateway visits once more to say so, and `sync` waits for that. A courier's file carries it too.
+`recover read` had its own, shorter reckoning of holes. Both now use `holes_of_log`.
+
+`a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last` and `recover_read_tells_of_a_dead_cards_backlog_whose_positions_an_image_has_filled` both fail with the program of 30c94f91.
+It costs about 100 bytes at each visit, from a wipe until the next batch is replicated, and always on a gateway that shifts. An archive of an earlier build drops the signature of such a report, so a loss in it only warns.

@@ -161,16 +161,8 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn done_before(&self, producer: MachineId) -> Option<u64> {
-        self.driver.with_engine(|engine, _| engine.done_before(producer))
-    }
-
-    fn has_signed_report(&self, producer: MachineId) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_signed_report(producer))
-    }
-
-    fn has_reported_loss(&self, producer: MachineId) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_reported_loss(producer))
+    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account {
+        self.driver.with_engine(|engine, _| engine.account_of(producer))
     }
 }
 

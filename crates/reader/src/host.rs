@@ -90,12 +90,8 @@ pub trait Logs: Member {
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted>;
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
-    /// The position before which a producer that has lost objects has said that it has nothing left to send.
-    fn done_before(&self, producer: MachineId) -> Option<u64>;
-    /// Whether a producer has said that it has lost objects, and has not yet written them off.
-    fn has_reported_loss(&self, producer: MachineId) -> bool;
-    /// Whether those two are the producer's own word, and not only an archive's.
-    fn has_signed_report(&self, producer: MachineId) -> bool;
+    /// What a producer has said of the holes in its log.
+    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account;
 }
 
 /// The sealed keys that this machine keeps, and those that it sends to others.

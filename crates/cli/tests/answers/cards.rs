@@ -443,3 +443,49 @@ fn a_start_gives_up_nothing_while_the_card_reads_nothing_at_all() -> Result<()> 
     assert!(read.stdout == b"1.61" && read.stderr.is_empty(), "{read:?}");
     Ok(())
 }
+
+#[test]
+fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_gives_it_up() -> Result<()> {
+    for is_given_up in [false, true] {
+        let fleet = mesh()?;
+        let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+        gateway.put_replicated("level.csv", b"older")?;
+        gateway.put("level.csv", b"newer")?;
+        let (log, later) = (outbox_log(gateway), fleet.root().join("later"));
+        let aside = log.with_file_name(format!("aside-{}", log.file_name().unwrap().display()));
+        fs::write(&later, b"1.42")?;
+        let with_bad_log = |args: &[&str]| {
+            let mut strace = Command::new("strace");
+            strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO"]);
+            strace.arg("-P").arg(&log).arg("-P").arg(&aside);
+            strace.args([BINARY, "--dir"]).arg(gateway.dir()).args(args).output()
+        };
+        let is_said = |words: &str| -> Result<bool> {
+            let read = attempt(analyst, &["get", "gateway-0/level.csv"])?;
+            let said = String::from_utf8_lossy(&read.stderr);
+            assert!(words == "lost" || !said.contains("lost"), "{said}");
+            Ok(read.status.code() == Some(UNHEALTHY) && said.contains(words))
+        };
+        if String::from_utf8_lossy(&with_bad_log(&["sync"])?.stderr).starts_with("strace:") {
+            blindmesh_links::skip_test("strace cannot trace here");
+            return Ok(());
+        }
+        wait_until("its report", || is_said("held up"))?;
+
+        // The log has a hole too, once something has gone past it.
+        assert!(with_bad_log(&["put", later.to_str().unwrap()])?.status.success());
+        with_bad_log(&["sync"])?;
+        assert!(analyst.get("gateway-0/later").is_ok() && is_said("held up")?);
+
+        if is_given_up {
+            with_bad_log(&["write-off"])?;
+            gateway.sync()?;
+            wait_until("the loss", || is_said("lost"))?;
+        } else {
+            gateway.sync()?;
+            let read = || attempt(analyst, &["get", "gateway-0/level.csv"]);
+            wait_until("the cure", || read().map(|read| read.stdout == b"newer" && read.stderr.is_empty()))?;
+        }
+    }
+    Ok(())
+}

@@ -414,6 +414,76 @@ fn backlog_that_died_with_a_card_stays_lost_while_an_image_of_that_card_fills_it
     Ok(())
 }
 
+/// Kills the gateway once its newest object has overtaken a long backlog.
+fn overtake_a_backlog(mesh: &Fleet) -> Result<()> {
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let photos = (0..100).map(|number| (format!("photo-{number}"), hex::encode(noise_bytes(number, 90_000))));
+    gateway.put_many(&[], photos, drop)?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    gateway.kill();
+    gateway.set_flags([""; 0]);
+    assert!(answer(analyst, &["ls"])?.1.contains("on the way"));
+    Ok(())
+}
+
+#[test]
+fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Result<()> {
+    for how in ["wiped", "put back", "wiped, with no link"] {
+        let mesh = mesh()?;
+        let (gateway, analyst, stick) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("stick"));
+        gateway.put_replicated("old", b"1.21")?;
+        let image = Image::of(gateway)?;
+        overtake_a_backlog(&mesh)?;
+        let last_card = Image::of(gateway)?;
+        if how == "put back" {
+            image.restore(gateway)?
+        } else {
+            gateway.wipe()?
+        }
+        if how == "wiped, with no link" {
+            gateway.set_flags(OFFLINE);
+            for (from, to) in [(analyst, gateway), (gateway, analyst)] {
+                fs::remove_file(&stick).ok();
+                answer(from, &["export", stick.to_str().unwrap()])?;
+                attempt(to, &["import", "--timeout", "1s", stick.to_str().unwrap()])?;
+            }
+        } else {
+            gateway.sync()?;
+        }
+        wait_until(how, || Ok(answer(analyst, &["ls"])?.1.contains("was removed or wiped")))?;
+        assert!(!answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
+        answer(analyst, &["write-off"])?;
+        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+
+        gateway.set_flags([""; 0]);
+        gateway.put_replicated("later", b"1.57")?;
+        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+        last_card.restore(gateway)?;
+        gateway.sync()?;
+        assert_eq!(answer(analyst, &["get", "gateway-0/old"])?, ("1.21".into(), String::new()), "{how}");
+    }
+    Ok(())
+}
+
+#[test]
+fn recover_read_tells_of_a_dead_cards_backlog_whose_positions_an_image_has_filled() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.put_replicated("old", b"1.21")?;
+    let image = Image::of(gateway)?;
+    overtake_a_backlog(&mesh)?;
+    image.restore(gateway)?;
+    gateway.put_many(&[], (0..110).map(|number| (format!("row-{number}"), b"1.57")), drop)?;
+    gateway.sync()?;
+    mesh["archive-0"].stop();
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("1 object of gateway-0"), "{said}");
+    Ok(())
+}
+
 #[test]
 fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_way() -> Result<()> {
     let mesh = mesh()?;

@@ -128,7 +128,7 @@ impl Reader {
         };
         pins.make_durable().await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
-        let of_archives = self.demand().accept(doubts.without(&[Absence::Lost, Absence::Reported]))?;
+        let of_archives = self.demand().accept(doubts.without(&Absence::UNSENT))?;
         let mut doubts = doubts.for_listing();
         doubts.extend(pins.without_copy(missed, !of_archives.may_hide_replicated())?);
         Ok(Answer { value: (), doubts })

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, EraId, MachineId};
+use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
 use blindmesh_store::Run;
 
-use crate::whole::{Fate, Hole, doubts_about, holes_of_log, holes_short_of_trust};
+use super::shelf::Shelf;
+use crate::whole::{Fate, Hole, Log, doubts_about, holes_of_log, holes_short_of_trust};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -61,15 +62,19 @@ impl Chains {
     }
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
-    pub fn doubts(mut self, roster: &Roster, last_era: impl Fn(&Run) -> Option<EraId>) -> Doubts {
-        let why = |hole: &Hole| if hole.fate == Fate::Lost { Absence::Lost } else { Absence::NotInFolder };
+    pub fn doubts(mut self, roster: &Roster, shelf: &Shelf) -> Doubts {
+        let why = |hole: &Hole| match hole.fate {
+            Fate::Lost => Absence::Lost,
+            Fate::HeldUp => Absence::HeldUp,
+            _ => Absence::NotInFolder,
+        };
         let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
         for machine in roster.machines() {
             self.runs.entry(machine.id).or_default();
         }
         for (producer, mut runs) in self.runs {
             runs.sort_unstable();
-            let mut holes = holes_of_log(&runs, roster.member(producer).is_none(), &last_era);
+            let mut holes = holes_of_log(&Shelved(shelf, &runs), &runs, roster.member(producer).is_none());
             holes.extend(holes_short_of_trust(roster, producer, &runs));
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
@@ -77,5 +82,34 @@ impl Chains {
             doubts.extend(Absent::doubt(roster, producer, Absence::NotInFolder, positions, &runs));
         }
         doubts
+    }
+}
+
+/// A producer's runs in the folder. What cannot be read of them only leaves more files in doubt.
+struct Shelved<'a>(&'a Shelf, &'a [Run]);
+
+impl Shelved<'_> {
+    fn batch(&self, id: BatchId) -> Option<Batch> {
+        self.0.batch(id).ok().flatten()
+    }
+}
+
+impl Log for Shelved<'_> {
+    fn has(&self, batch: BatchId, _: u64) -> bool {
+        self.batch(batch).is_some()
+    }
+
+    fn batches_at(&self, position: u64) -> Vec<Batch> {
+        let backwards = |run: &Run| std::iter::successors(self.batch(run.tip), |it| self.batch(it.prev()?));
+        let runs = self.1.iter().filter(|run| run.positions().contains(&position));
+        runs.filter_map(|run| backwards(run).find(|batch| batch.first() <= position)).collect()
+    }
+
+    fn last_era(&self, run: &Run) -> Option<EraId> {
+        Some(self.batch(run.tip)?.era()?.id)
+    }
+
+    fn capsule(&self, id: CapsuleId) -> Option<Capsule> {
+        self.0.capsule(id).ok().flatten()
     }
 }

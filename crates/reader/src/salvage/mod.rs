@@ -217,8 +217,7 @@ impl Salvage {
             chains.keep_nameless(|batch| !is_out(batch.producer) || trusted.contains(&batch.id));
             chains.keep_runs(|producer, run| Ok(!is_out(producer) || self.has_any_of(run, trusted)?))?;
         }
-        // An era that cannot be read only leaves more files in doubt.
-        Ok(chains.doubts(&self.roster, |run| Some(self.shelf.batch(run.tip).ok()??.era()?.id)))
+        Ok(chains.doubts(&self.roster, &self.shelf))
     }
 
     fn has_any_of(&self, run: &Run, batches: &BTreeSet<BatchId>) -> Result<bool> {

@@ -78,6 +78,10 @@ pub enum Absence {
     OnTheirWay,
     /// The same, and it has since been removed or wiped. Had it sent in order, nothing would have shown that.
     Abandoned,
+    /// Their producer's disk failed to read them, and it has not given them up.
+    HeldUp,
+    /// The same, by its report. Its log does not show that yet.
+    ReportedHeldUp,
     /// They rotted on their producer before it could send them.
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
@@ -98,6 +102,13 @@ pub enum Absence {
     Sealed,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
+}
+
+impl Absence {
+    /// The reasons that say that a producer's disk failed before it had sent them.
+    pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
+    /// Those of them that only its report shows.
+    pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
 }
 
 /// All the doubts about one answer.
@@ -149,7 +160,7 @@ impl Doubt {
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
-                Absence::OnTheirWay | Absence::NoCopy => "unsent",
+                Absence::OnTheirWay | Absence::HeldUp | Absence::ReportedHeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
@@ -384,9 +395,13 @@ impl Display for Absent {
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         f.write_str(match why {
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
+            Absence::HeldUp | Absence::ReportedHeldUp => {
+                "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \
+                 its older files may be short, or an old version, so read again later. Only if that disk is beyond \
+                 cure, run `blindmesh write-off` on your laptop."
+            }
             Absence::Lost | Absence::Reported => {
-                "lost, unless its disk reads them again: it damaged them, or failed to read them, before they were \
-                 sent. What it can read later will still come. Any of its older files may be short, or an old \
+                "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
                  version. To accept that and read them, run `blindmesh write-off` on your laptop."
             }
             Absence::Rumoured => {

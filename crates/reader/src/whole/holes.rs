@@ -1,8 +1,9 @@
 //! Holes in a producer's log, and what each means.
 //!
 //! A gateway sends its newest objects first, in a batch that names the one before it, which is yet to come.
-//! After objects that rotted in its outbox there is no such batch to name. So the batch after a hole says
-//! whether the hole is backlog or a loss. A thief can sign a batch anywhere, so what is suspect says nothing.
+//! After objects that its disk failed to read there is no such batch to name. So the batch after a hole says
+//! whether the hole is backlog. That it is lost takes the gateway's word too: a signed report, or a batch of a later
+//! disk. A thief can sign a batch anywhere, so what is suspect says nothing.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +11,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, EraId, MachineId, ONE_OUTBOX};
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
-use blindmesh_sync::Vanished;
+use blindmesh_sync::wire::Takeover;
+use blindmesh_sync::{Account, Vanished};
 
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
@@ -36,10 +38,22 @@ pub(crate) enum Fate {
     Backlog,
     /// It is backlog that will never come: that of a machine that is out, or of a disk that has been wiped.
     Abandoned,
-    /// Its producer went on without it.
+    /// Its producer went on without it, and has not given it up.
+    HeldUp,
+    /// Its producer went on without it, for good.
     Lost,
     /// An archive says that it is lost, and has no signature of its producer to show for that.
     Rumoured,
+}
+
+/// The batches of one producer that are at hand.
+pub(crate) trait Log {
+    /// Whether it has this batch, which would end at `end`.
+    fn has(&self, batch: BatchId, end: u64) -> bool;
+    fn batches_at(&self, position: u64) -> Vec<Batch>;
+    /// The era of a run's last batch. If that has rotted, the run only counts as an earlier one.
+    fn last_era(&self, run: &Run) -> Option<EraId>;
+    fn capsule(&self, id: CapsuleId) -> Option<Capsule>;
 }
 
 /// Each loss, by its producer and its first position.
@@ -66,12 +80,77 @@ fn end_short_of(runs: &[Run], position: u64) -> Option<u64> {
     ends.max().filter(|&end| end < position)
 }
 
-/// The holes of a log. `last_era` gives the era of a run's last batch.
-pub(crate) fn holes_of_log(
-    runs: &[Run],
-    is_out: bool,
-    last_era: impl Fn(&Run) -> Option<EraId>,
-) -> Vec<Hole> {
+/// The holes of a log, as far as its batches tell.
+pub(crate) fn holes_of_log(log: &impl Log, runs: &[Run], is_out: bool) -> Vec<Hole> {
+    let mut holes = holes_among_outboxes(runs, is_out, |run| log.last_era(run));
+    if !is_out && holes.iter().any(|hole| hole.fate == Fate::Lost) {
+        let latest = runs.iter().filter_map(|run| log.last_era(run)).max();
+        for hole in holes.iter_mut().filter(|hole| hole.fate == Fate::Lost) {
+            // The disk that went on may yet read them. The first release, which has no eras, kept nothing.
+            if era_after(log, hole).is_some_and(|era| Some(era) >= latest) {
+                hole.fate = Fate::HeldUp;
+            }
+        }
+    }
+    for start in runs.iter().filter(|run| is_left_behind(log, run, runs)).map(|run| run.start) {
+        // The other disk is filling the same positions, so only the last is sure to be this one's.
+        holes.retain(|hole| hole.positions.end != start);
+        holes.push(Hole { positions: start - 1..start, fate: Fate::Abandoned, next_outbox: Some(start) });
+    }
+    holes
+}
+
+/// The era of the disk that went on after a hole.
+fn era_after(log: &impl Log, hole: &Hole) -> Option<EraId> {
+    log.batches_at(hole.positions.end).iter().filter_map(era_of).max()
+}
+
+fn era_of(batch: &Batch) -> Option<EraId> {
+    batch.era().map(|era| era.id)
+}
+
+/// Whether a run overtook a backlog that has not come, and a copy of its disk has since gone on from before that.
+fn is_left_behind(log: &impl Log, run: &Run, runs: &[Run]) -> bool {
+    let Some((base, before)) = run.base.zip(run.start.checked_sub(1)) else { return false };
+    if log.has(base, run.start) {
+        return false;
+    }
+    let era = log.last_era(run);
+    let mut earlier =
+        runs.iter().filter(|it| it.start < run.start && run.start.saturating_sub(it.end) < ONE_OUTBOX);
+    let is_led_up_to = |first: &Batch| log.batches_at(before).iter().any(|it| may_follow(log, first, it));
+    era.is_some()
+        && earlier.any(|other| log.last_era(other) > era)
+        && !log.batches_at(run.start).iter().filter(|first| first.prev() == Some(base)).any(is_led_up_to)
+}
+
+/// Whether a batch's disk may have saved an earlier one's objects. A copy sends those too, in batches of its own.
+fn may_follow(log: &impl Log, batch: &Batch, earlier: &Batch) -> bool {
+    let life = earlier.dot().life;
+    era_of(earlier) <= era_of(batch)
+        || life == batch.dot().life
+        || log.capsule(batch.capsule()).is_some_and(|it| it.after().iter().any(|dot| dot.life == life))
+}
+
+/// Gives up the holes that earlier disks left, as far as the one that has taken over does not have their objects.
+fn take_over(log: &impl Log, holes: &mut Vec<Hole>, Takeover { era, waiting }: Takeover) {
+    let mut still_to_come = Vec::new();
+    for hole in holes.iter_mut().filter(|hole| matches!(hole.fate, Fate::Backlog | Fate::HeldUp)) {
+        let Range { start, end } = hole.positions;
+        if waiting.overlaps(&(end - 1..end)) || era_after(log, hole) >= Some(era) {
+            continue;
+        }
+        if waiting.overlaps(&hole.positions) {
+            still_to_come.push(Hole { positions: start..waiting.end, ..hole.clone() });
+            hole.positions.start = waiting.end;
+        }
+        hole.fate = if hole.fate == Fate::Backlog { Fate::Abandoned } else { Fate::Lost };
+    }
+    holes.extend(still_to_come);
+}
+
+/// The holes between runs. `last_era` gives the era of a run's last batch.
+fn holes_among_outboxes(runs: &[Run], is_out: bool, last_era: impl Fn(&Run) -> Option<EraId>) -> Vec<Hole> {
     let mut holes: Vec<_> = holes_in(runs).collect();
     if !holes.is_empty() {
         let present = present_outbox(runs, last_era);
@@ -84,6 +163,55 @@ pub(crate) fn holes_of_log(
         }
     }
     holes
+}
+
+/// What a member's reports make of a hole.
+fn fate_by_word(hole: &Hole, earlier: Account, latest: Account) -> Fate {
+    let is_kept = [earlier, latest].iter().flat_map(|it| it.kept).any(|kept| kept.overlaps(&hole.positions));
+    let distance = earlier.done_before.and_then(|done| done.checked_sub(hole.positions.end));
+    let is_passed = distance.is_some_and(|distance| distance < ONE_OUTBOX);
+    match hole.fate {
+        Fate::HeldUp | Fate::Lost if is_kept => Fate::HeldUp,
+        Fate::HeldUp if latest.is_signed && latest.done_before.is_some() && latest.kept.is_none() => {
+            Fate::Lost
+        }
+        Fate::HeldUp if latest.is_signed && is_passed => Fate::Lost,
+        // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
+        Fate::Backlog | Fate::Abandoned if is_passed && is_kept => Fate::HeldUp,
+        Fate::Backlog | Fate::Abandoned if is_passed => reported_loss(latest),
+        fate => fate,
+    }
+}
+
+fn reported_loss(account: Account) -> Fate {
+    if account.is_signed { Fate::Lost } else { Fate::Rumoured }
+}
+
+/// Until it sends something later, only its report tells of a loss at the end of a producer's log. Its alert ends with
+/// a `write-off` there, but it goes on saying how far it is done.
+fn hole_at_the_end(
+    runs: &[Run],
+    holes: &[Hole],
+    is_out: bool,
+    earlier: Account,
+    latest: Account,
+) -> Option<Hole> {
+    let explains = |hole: &Hole| [Fate::Lost, Fate::HeldUp, reported_loss(latest)].contains(&hole.fate);
+    let end_of_log = || runs.iter().map(|run| run.end).max().unwrap_or(0);
+    let (end, is_kept) = match earlier.done_before.and_then(|done| Some((end_short_of(runs, done)?, done))) {
+        Some((end, done)) => {
+            (end, [earlier, latest].iter().flat_map(|it| it.kept).any(|it| it.overlaps(&(end..done))))
+        }
+        None if latest.has_alert && !holes.iter().any(explains) => (end_of_log(), latest.kept.is_some()),
+        None => return None,
+    };
+    let fate = match (is_out, is_kept) {
+        // The report of a machine that is out may be a thief's, so it only warns.
+        (true, _) => Some(Fate::Abandoned).filter(|_| latest.has_alert)?,
+        (false, true) => Fate::HeldUp,
+        (false, false) => reported_loss(latest),
+    };
+    Some(Hole { positions: end..end + 1, fate, next_outbox: None })
 }
 
 /// Where a record trusts more of a machine that is out than these runs reach.
@@ -114,6 +242,28 @@ fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Opt
     eras.max().map(|(_, start, end)| start..end)
 }
 
+/// A producer's log, as this node lists it.
+struct Listed<'a>(&'a Losses, MachineId);
+
+impl Log for Listed<'_> {
+    fn has(&self, batch: BatchId, end: u64) -> bool {
+        self.0.logs.batches_at(self.1, end - 1).iter().any(|it| it.id == batch)
+    }
+
+    fn batches_at(&self, position: u64) -> Vec<Batch> {
+        let batches = self.0.logs.batches_at(self.1, position).into_iter();
+        batches.filter_map(|batch| self.0.store.batch(&batch).ok()).collect()
+    }
+
+    fn last_era(&self, run: &Run) -> Option<EraId> {
+        self.batches_at(run.end - 1).iter().find(|batch| batch.id() == run.tip).and_then(era_of)
+    }
+
+    fn capsule(&self, id: CapsuleId) -> Option<Capsule> {
+        self.0.keys.capsule(&id).ok().flatten()
+    }
+}
+
 /// Finds what this node's own list shows to be missing from each producer's log.
 pub(super) struct Losses {
     store: Arc<dyn Store>,
@@ -126,27 +276,30 @@ impl Losses {
         Self { store: host.clone(), logs: host.clone(), keys: host.clone() }
     }
 
-    /// How far each producer has said that it is done. Take this before the archives are asked: a later report may
+    /// What each producer has said of its holes. Take this before the archives are asked: a later report may
     /// count objects that came after their answers, which would then pass for lost.
-    pub fn done_before(&self, prefix: &str) -> BTreeMap<MachineId, u64> {
+    pub fn accounts(&self, prefix: &str) -> BTreeMap<MachineId, Account> {
         let producers = producers_under(&self.logs.roster(), prefix).into_iter();
-        producers.filter_map(|producer| Some((producer, self.logs.done_before(producer)?))).collect()
+        producers.map(|producer| (producer, self.logs.account_of(producer))).collect()
     }
 
     pub fn holes(
         &self,
         producers: &BTreeSet<MachineId>,
-        done_before: &BTreeMap<MachineId, u64>,
+        accounts: &BTreeMap<MachineId, Account>,
     ) -> Vec<Doubt> {
         let (written_off, mut doubts) = (LazyCell::new(|| self.written_off()), Vec::new());
         for &producer in producers {
-            let (runs, holes) = self.log_of(producer, done_before.get(&producer).copied());
+            let (runs, holes) = self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
+            let is_at_end = |hole: &Hole| runs.iter().all(|run| run.end <= hole.positions.start);
             let why = |hole: &Hole| match hole.fate {
                 _ if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
                 Fate::Backlog => Absence::OnTheirWay,
+                Fate::HeldUp if is_at_end(hole) => Absence::ReportedHeldUp,
+                Fate::HeldUp => Absence::HeldUp,
                 Fate::Abandoned => Absence::Abandoned,
                 Fate::Rumoured => Absence::Rumoured,
-                Fate::Lost if runs.iter().all(|run| run.end <= hole.positions.start) => Absence::Reported,
+                Fate::Lost if is_at_end(hole) => Absence::Reported,
                 Fate::Lost => Absence::Lost,
             };
             if !holes.is_empty() {
@@ -156,78 +309,21 @@ impl Losses {
         doubts
     }
 
-    /// A producer's runs, and their holes. It has reported that it has nothing left to send before `done_before`.
-    fn log_of(&self, producer: MachineId, done_before: Option<u64>) -> (Vec<Run>, Vec<Hole>) {
-        let has_reported = self.logs.has_reported_loss(producer);
-        let reported = if self.logs.has_signed_report(producer) { Fate::Lost } else { Fate::Rumoured };
+    /// A producer's runs, and their holes. `earlier` is what it had said before the archives were asked.
+    fn log_of(&self, producer: MachineId, earlier: Account) -> (Vec<Run>, Vec<Hole>) {
+        let (log, latest) = (Listed(self, producer), self.logs.account_of(producer));
         let runs = self.logs.trusted_runs(producer);
         let is_out = self.logs.roster().member(producer).is_none();
-        let mut holes = holes_of_log(&runs, is_out, |run| self.last_era(producer, run));
-        for start in runs.iter().filter(|run| self.is_left_behind(producer, run, &runs)).map(|run| run.start)
-        {
-            // The other disk is filling the same positions, so only the last is sure to be this one's.
-            holes.retain(|hole| hole.positions.end != start);
-            holes.push(Hole { positions: start - 1..start, fate: Fate::Abandoned, next_outbox: Some(start) });
+        let mut holes = holes_of_log(&log, &runs, is_out);
+        if !is_out {
+            // A later word may leave out what it has replicated since the archives answered.
+            let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
+            takeover.into_iter().for_each(|takeover| take_over(&log, &mut holes, takeover));
+            holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
         }
-        // If the end of a backlog rots after newer objects have overtaken it, no batch is left to show that.
-        for hole in &mut holes {
-            let distance = done_before.and_then(|done| done.checked_sub(hole.positions.end));
-            if !is_out && hole.fate != Fate::Lost && distance.is_some_and(|distance| distance < ONE_OUTBOX) {
-                hole.fate = reported;
-            }
-        }
-        // Until it sends something later, only its report tells of a loss at the end of its log. Its alert ends with a
-        // `write-off` there, but it goes on saying how far it is done. The report of a machine that is out may be a
-        // thief's, so it only warns.
-        let mut lost_from = done_before.and_then(|done| end_short_of(&runs, done));
-        if has_reported
-            && lost_from.is_none()
-            && holes.iter().all(|hole| ![Fate::Lost, reported].contains(&hole.fate))
-        {
-            lost_from = Some(runs.iter().map(|run| run.end).max().unwrap_or(0));
-        }
-        if let Some(end) = lost_from
-            && (has_reported || !is_out)
-        {
-            let fate = if is_out { Fate::Abandoned } else { reported };
-            holes.push(Hole { positions: end..end + 1, fate, next_outbox: None });
-        }
+        holes.extend(hole_at_the_end(&runs, &holes, is_out, earlier, latest));
         holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
         (runs, holes)
-    }
-
-    /// Whether a run overtook a backlog that has not come, and a copy of its disk has since gone on from before that.
-    fn is_left_behind(&self, producer: MachineId, run: &Run, runs: &[Run]) -> bool {
-        let Some((base, before)) = run.base.zip(run.start.checked_sub(1)) else { return false };
-        if self.logs.batches_at(producer, before).iter().any(|batch| batch.id == base) {
-            return false;
-        }
-        let era = self.last_era(producer, run);
-        let mut earlier =
-            runs.iter().filter(|it| it.start < run.start && run.start.saturating_sub(it.end) < ONE_OUTBOX);
-        era.is_some()
-            && earlier.any(|other| self.last_era(producer, other) > era)
-            && !self.batches_at(producer, run.start).filter(|first| first.prev() == Some(base)).any(|first| {
-                self.batches_at(producer, before).any(|earlier| self.may_follow(&first, &earlier))
-            })
-    }
-
-    /// Whether a batch's disk may have saved an earlier one's objects. A copy sends those too, in batches of its own.
-    fn may_follow(&self, batch: &Batch, earlier: &Batch) -> bool {
-        let (life, era) = (earlier.dot().life, |batch: &Batch| batch.era().map(|era| era.id));
-        let capsule = || self.keys.capsule(&batch.capsule()).ok().flatten();
-        era(earlier) <= era(batch)
-            || life == batch.dot().life
-            || capsule().is_some_and(|capsule| capsule.after().iter().any(|dot| dot.life == life))
-    }
-
-    /// If a run's last batch has rotted, it only counts as an earlier one.
-    fn last_era(&self, producer: MachineId, run: &Run) -> Option<EraId> {
-        Some(self.batches_at(producer, run.end - 1).find(|batch| batch.id() == run.tip)?.era()?.id)
-    }
-
-    fn batches_at(&self, producer: MachineId, position: u64) -> impl Iterator<Item = Batch> {
-        self.logs.batches_at(producer, position).into_iter().filter_map(|batch| self.store.batch(&batch).ok())
     }
 
     /// The objects that the archives lost before this node had listed them.
@@ -255,12 +351,14 @@ impl Losses {
     pub fn write_off(&self) -> Result<u64> {
         let (mut known, mut objects) = (self.written_off(), 0);
         for producer in producers_under(&self.logs.roster(), "") {
-            let (_, holes) = self.log_of(producer, self.logs.done_before(producer));
-            for Hole { positions, .. } in holes.into_iter().filter(|hole| hole.fate != Fate::Backlog) {
+            let (_, holes) = self.log_of(producer, self.logs.account_of(producer));
+            for Hole { positions, fate, .. } in holes.into_iter().filter(|hole| hole.fate != Fate::Backlog) {
                 let is_new = known.insert((producer, positions.start));
                 if is_new {
                     objects += positions.end - positions.start;
                 }
+                // An image that saves into these positions leaves only the last to stand for them.
+                known.extend((fate == Fate::Abandoned).then_some((producer, positions.end - 1)));
             }
         }
         if objects > 0 {
@@ -319,7 +417,8 @@ mod tests {
         let far = start + 2 * ONE_OUTBOX;
         let runs = [(0..5, None), (start..far, None), (far + 5..far + 6, SOME)];
         let runs = runs.map(|(at, base)| Run { start: at.start, end: at.end, base, tip });
-        let holes = holes_of_log(&runs, false, |run| Some(EraId { number: (run.start > 0).into(), tag: 0 }));
+        let holes =
+            holes_among_outboxes(&runs, false, |run| Some(EraId { number: (run.start > 0).into(), tag: 0 }));
         let backlog = Hole { positions: far..far + 5, fate: Fate::Backlog, next_outbox: None };
         assert_eq!(holes, [backlog]);
     }

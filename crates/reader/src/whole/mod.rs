@@ -29,7 +29,7 @@ use tokio::time::timeout;
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::Losses;
-pub(crate) use self::holes::{Fate, Hole, doubts_about, holes_of_log, holes_short_of_trust};
+pub(crate) use self::holes::{Fate, Hole, Log, doubts_about, holes_of_log, holes_short_of_trust};
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;
@@ -124,7 +124,7 @@ impl Checker {
     }
 
     async fn check_once(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
-        let done_before = self.losses.done_before(prefix);
+        let accounts = self.losses.accounts(prefix);
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
@@ -136,7 +136,7 @@ impl Checker {
         }
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        doubts.extend(self.losses.holes(&producers, &done_before));
+        doubts.extend(self.losses.holes(&producers, &accounts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contest_over(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));

@@ -95,6 +95,14 @@ impl Outbox {
         aside.into_iter().map(|log| log.number..self.end_of(log)).filter(|span| !span.is_empty()).collect()
     }
 
+    /// From the first to the last position that could not be read, or that waits in a log that is set aside.
+    pub fn kept(&self) -> Option<Range<u64>> {
+        let SetAside { strays, unread, .. } = self.aside();
+        let mut kept = if strays + unread > 0 { self.spans_set_aside() } else { RangeSet::new() };
+        kept.extend(self.view.lock().unread().iter().cloned());
+        Some(kept.first()?.start..kept.last()?.end)
+    }
+
     /// Whether any of these positions could not be read at the last try, or may be in a log that is set aside.
     pub fn is_in_doubt(&self, positions: Range<u64>) -> bool {
         !positions.is_empty() && self.spans_set_aside().overlaps(&positions) || self.is_unread(positions)

@@ -72,23 +72,22 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
-    /// the position in the log at which the outbox begins.
+    /// the position in the log at which the outbox begins. `word` has what it says of holes.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outbox: &Outbox,
         waiting_from: Option<u64>,
-        done_before: Option<u64>,
+        word: Report,
     ) -> Option<Report> {
         self.watch(now, outbox);
-        let report = self.describe(now, faults, outbox, waiting_from, done_before);
+        let report = self.describe(now, faults, outbox, waiting_from, word);
         let told = self.told.get_or_insert(report);
         let is_news =
             self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
         (self.has_saved_since_report, told.faults) = (false, faults);
-        let is_due =
-            is_news || !faults.is_empty() || report.backlog.is_some() || report.done_before.is_some();
+        let is_due = is_news || !faults.is_empty() || report.backlog.is_some() || report.tells_of_holes();
         if is_due {
             *told = report;
         }
@@ -102,7 +101,7 @@ impl Reporter {
         faults: Faults,
         outbox: &Outbox,
         waiting_from: Option<u64>,
-        done_before: Option<u64>,
+        word: Report,
     ) -> Report {
         let backlog = waiting_from.map(|first| Backlog {
             first,
@@ -116,8 +115,7 @@ impl Reporter {
             spared_kb: kb(self.costs.spared),
             backlog,
             budget_kb: self.costs.budget.map(kb),
-            done_before,
-            signature: None,
+            ..word
         }
     }
 }
@@ -149,8 +147,8 @@ mod tests {
     fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
-        let told =
-            [well, ill, ill, well].map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, None));
+        let told = [well, ill, ill, well]
+            .map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, Report::default()));
         assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
         assert!(!reporter.wants_visit(Now::ZERO, well));
     }
@@ -158,12 +156,12 @@ mod tests {
     #[test]
     fn an_alert_that_flaps_causes_few_visits_and_is_never_left_standing() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, None, None);
+        reporter.report(Now::ZERO, Faults::default(), &outbox, None, Report::default());
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, None, None);
+                reporter.report(now, faults.into_iter().collect(), &outbox, None, Report::default());
                 visits += 1;
             }
             assert!(!reporter.has_untold_cure(faults.into_iter().collect()));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{Domain, EraId, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -26,8 +26,45 @@ pub struct Report {
     #[n(5)] pub budget_kb: Option<u32>,
     /// If its outbox has ever lost anything: the position before which it has nothing left to send.
     #[n(6)] pub done_before: Option<u64>,
-    /// Of its `faults` and `done_before`. Only a loss that is signed may stop a read.
+    /// Of its `faults` and `done_before`, and of the two fields below. Only a loss that is signed may stop a read.
     #[n(7)] pub signature: Option<Signature>,
+    /// Where it has objects that it has not sent in their turn, and has not given up.
+    #[n(8)] pub kept: Option<Span>,
+    /// If its disk has followed another, and its log may not show that.
+    #[n(9)] pub takeover: Option<Takeover>,
+}
+
+/// Positions in a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Span {
+    /// The first.
+    #[n(0)] pub start: u64,
+    /// The one after the last.
+    #[n(1)] pub end: u64,
+}
+
+impl Span {
+    /// Whether it has any of these.
+    pub fn overlaps(&self, positions: &Range<u64>) -> bool {
+        self.start.max(positions.start) < self.end.min(positions.end)
+    }
+}
+
+impl From<Range<u64>> for Span {
+    fn from(Range { start, end }: Range<u64>) -> Self {
+        Self { start, end }
+    }
+}
+
+/// A disk's word that it will fill no hole that an earlier era left, but with what it has waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Takeover {
+    /// The era that it has begun.
+    #[n(0)] pub era: EraId,
+    /// All that it has yet to replicate lies here.
+    #[n(1)] pub waiting: Span,
 }
 
 impl Report {
@@ -36,14 +73,31 @@ impl Report {
         Self { signature: Some(signer.sign(Domain::Loss, &self.troubles())), ..self }
     }
 
-    /// The same, less any signature that is not this author's.
+    /// Whether it bears on the holes in its author's log.
+    pub(crate) fn tells_of_holes(&self) -> bool {
+        self.of_holes() != (None, None, None)
+    }
+
+    pub(crate) fn of_holes(&self) -> (Option<u64>, Option<Span>, Option<Takeover>) {
+        (self.done_before, self.kept, self.takeover)
+    }
+
+    /// The same, less any signature that is not this author's, and less what counts only with one.
     pub(crate) fn checked(self, mesh: MeshId, author: MachineId) -> Self {
         let is_good = |it: &Signature| it.verify(mesh, author, Domain::Loss, &self.troubles()).is_ok();
-        Self { signature: self.signature.filter(is_good), ..self }
+        match self.signature.filter(is_good) {
+            Some(_) => self,
+            None => Self { signature: None, kept: None, takeover: None, ..self },
+        }
     }
 
     fn troubles(&self) -> Vec<u8> {
-        minicbor::to_vec((self.faults, self.done_before)).expect("a Vec takes any write")
+        // Earlier builds sign and check the shorter form.
+        let bytes = match self.of_holes() {
+            (done_before, None, None) => minicbor::to_vec((self.faults, done_before)),
+            (done_before, kept, takeover) => minicbor::to_vec((self.faults, done_before, kept, takeover)),
+        };
+        bytes.expect("a Vec takes any write")
     }
 }
 
@@ -108,9 +162,9 @@ impl RelayedReport {
         self.report.is_some_and(|report| report.signature.is_some())
     }
 
-    /// Its `done_before`, if the gateway has signed that.
-    pub(crate) fn signed_loss(&self) -> Option<u64> {
-        self.report.filter(|_| self.is_gateways_word())?.done_before
+    /// Its report, if that tells of holes and the gateway has signed it.
+    pub(crate) fn word_on_holes(&self) -> Option<Report> {
+        self.report.filter(|report| self.is_gateways_word() && report.tells_of_holes())
     }
 
     fn signed_bytes(&self) -> Vec<u8> {

@@ -149,8 +149,10 @@ impl List {
     fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
         let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
         match self.view {
-            View::Objects if has_whole_folders => doubts.without(&[Absence::Reported, Absence::Sealed]),
-            View::Objects => doubts.without(&[Absence::Reported]),
+            View::Objects if has_whole_folders => {
+                doubts.without(&Absence::REPORTED).without(&[Absence::Sealed])
+            }
+            View::Objects => doubts.without(&Absence::REPORTED),
             _ => doubts,
         }
     }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::wire::{Backlog, Message, RelayedReport, Report};
+use crate::wire::{Backlog, Message, RelayedReport, Report, Span, Takeover};
 use crate::{ConnId, Now};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
@@ -48,6 +48,29 @@ pub struct GatewayReport {
     pub spared: u64,
 }
 
+/// What a producer has said of the holes in its log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Account {
+    /// If it has lost objects, or cannot read some: the position before which it has nothing left to send, but
+    /// what is `kept`. Unlike the absence of a backlog, that stays true however old the report is.
+    pub done_before: Option<u64>,
+    /// Whether it has yet to write those off.
+    pub has_alert: bool,
+    /// Whether those two are its own word, and not only an archive's. The two below always are.
+    pub is_signed: bool,
+    /// As in its [`Report`].
+    pub kept: Option<Span>,
+    /// As in its [`Report`].
+    pub takeover: Option<Takeover>,
+}
+
+impl Account {
+    pub(crate) fn of(report: &Report, has_alert: bool, is_signed: bool) -> Self {
+        let (done_before, kept, takeover) = report.of_holes();
+        Self { done_before, has_alert, is_signed, kept, takeover }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Reports {
     gateways: BTreeMap<MachineId, Visits>,
@@ -75,8 +98,8 @@ impl Heard {
         self.visit.report.map(|report| report.faults).unwrap_or_default()
     }
 
-    fn troubles(&self) -> (Faults, Option<u64>) {
-        (self.faults(), self.visit.report.and_then(|report| report.done_before))
+    fn troubles(&self) -> impl PartialEq {
+        (self.faults(), self.visit.report.unwrap_or_default().of_holes())
     }
 
     /// Of two with one stamp, the one with more alerts wins, and then the one whose age is known.
@@ -111,13 +134,17 @@ impl Visits {
         self.latest().map(Heard::faults).unwrap_or_default()
     }
 
-    fn done_before(&self) -> Option<u64> {
-        self.reported?.visit.report?.done_before
+    fn report(&self) -> Report {
+        self.reported.and_then(|heard| heard.visit.report).unwrap_or_default()
     }
 
-    fn has_loss_beyond(&self, position: u64) -> bool {
-        let is_signed = self.reported.is_some_and(|heard| heard.visit.is_gateways_word());
-        is_signed && self.done_before().is_some_and(|done| position < done && done - position < ONE_OUTBOX)
+    /// Whether the gateway has signed a later word on its holes than this, which it made when its outbox began at `front`.
+    fn outdates(&self, report: &Report, front: u64) -> bool {
+        let Some(ours) = self.reported.and_then(|heard| heard.visit.word_on_holes()) else { return false };
+        let reach = report.done_before.unwrap_or(front.saturating_sub(1));
+        let rank = |takeover: Takeover| (takeover.era, takeover.waiting.start);
+        ours.done_before.is_some_and(|done| reach < done && done - reach < ONE_OUTBOX)
+            || ours.takeover.zip(report.takeover).is_some_and(|(ours, theirs)| rank(ours) > rank(theirs))
     }
 
     fn saved_ago_s(&self, now: Now) -> Option<u64> {
@@ -182,9 +209,8 @@ impl Reports {
     pub fn on_carried(&mut self, cx: &mut Cx, gateway: MachineId, report: Report, front: u64) {
         let report = report.checked(cx.roster.mesh(), gateway);
         let known = self.gateways.get(&gateway).copied().unwrap_or_default();
-        let reach = report.done_before.unwrap_or(front.saturating_sub(1));
-        let is_stale = known.has_loss_beyond(reach);
-        let is_of_loss = report.done_before.is_some() || known.faults().contains(Fault::SavedLost);
+        let is_stale = known.outdates(&report, front);
+        let is_of_loss = report.tells_of_holes() || known.faults().contains(Fault::SavedLost);
         if report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
@@ -244,9 +270,12 @@ impl Reports {
     /// and the laptop holds on to it until it hears it back.
     fn take_relayed(&mut self, cx: &Cx, from: MachineId, visit: RelayedReport) {
         let known = self.gateways.entry(visit.gateway).or_default();
-        let is_current_loss = visit.signed_loss().is_some_and(|done| !known.has_loss_beyond(done));
+        let front = |report: Report| report.takeover.map_or(0, |it| it.waiting.start);
+        let is_current_loss = visit.word_on_holes().is_some_and(|it| !known.outdates(&it, front(it)));
         let is_carried_by = |laptop: MachineId, visit: &RelayedReport| {
-            visit.heard_by == Some(laptop) && visit.signed_loss().is_some() && !is_archive(cx.roster, laptop)
+            visit.heard_by == Some(laptop)
+                && visit.word_on_holes().is_some()
+                && !is_archive(cx.roster, laptop)
         };
         if known.reported.is_some_and(|ours| is_carried_by(cx.me(), &ours.visit)) {
             if is_current_loss {
@@ -267,7 +296,7 @@ impl Reports {
     fn take(&mut self, now: Now, visit: RelayedReport) {
         let (heard, visits) =
             (Heard { visit, learned_at: now }, self.gateways.entry(visit.gateway).or_default());
-        let (faults, done_before) = (visits.faults(), visits.done_before());
+        let (faults, of_holes) = (visits.faults(), visits.report().of_holes());
         let kept = if visit.report.is_some() { &mut visits.reported } else { &mut visits.silent };
         let is_news = kept.is_none_or(|kept| kept.rank() < heard.rank());
         let is_overruled =
@@ -275,7 +304,7 @@ impl Reports {
         if is_news {
             *kept = Some(heard);
         }
-        if visits.faults() != faults || visits.done_before() != done_before {
+        if visits.faults() != faults || visits.report().of_holes() != of_holes {
             self.next_relay = now;
             self.unsaved_since.get_or_insert(now);
             self.unrelayed.insert(visit.gateway);
@@ -313,10 +342,9 @@ impl Reports {
         reported.map(|(&gateway, _)| gateway)
     }
 
-    /// The position before which a gateway that has lost objects has nothing left to send. Unlike the absence of a
-    /// backlog, that stays true however old the report is.
+    /// The position before which a gateway that has lost objects has nothing left to send.
     pub fn done_before(&self, gateway: MachineId) -> Option<u64> {
-        self.gateways.get(&gateway)?.done_before()
+        self.gateways.get(&gateway)?.report().done_before
     }
 
     /// Whether what we know of a gateway's losses has its own signature.
@@ -325,10 +353,15 @@ impl Reports {
         heard.is_some_and(|heard| heard.visit.is_gateways_word())
     }
 
+    pub fn account(&self, gateway: MachineId) -> Account {
+        let visits = self.gateways.get(&gateway).copied().unwrap_or_default();
+        Account::of(&visits.report(), visits.faults().contains(Fault::SavedLost), self.is_signed(gateway))
+    }
+
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
         let visits = self.gateways.get(&gateway)?;
         let latest = visits.latest()?;
-        let figures = visits.reported.and_then(|heard| heard.visit.report).unwrap_or_default();
+        let figures = visits.report();
         let backlog = latest.visit.report.and_then(|report| report.backlog);
         let listed = store.runs(Shelf::Listed, gateway);
         let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, listed));

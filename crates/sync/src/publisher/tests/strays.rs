@@ -67,6 +67,21 @@ fn a_backlog_that_could_not_be_read_is_sent_at_its_old_positions_once_it_can_be(
 }
 
 #[test]
+fn syncs_during_read_errors_do_not_put_off_the_next_try_for_long() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    gateway.kit.disk.fail_all_reads(true);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    for _ in 0..20 {
+        gateway.publisher.flights.strays_mut().hurry(&mut gateway.kit.cx());
+        gateway.run_for(conn, 1);
+    }
+    gateway.kit.disk.fail_all_reads(false);
+    gateway.run_for(conn, 20);
+    assert_eq!(gateway.outbox.unread(), 0);
+}
+
+#[test]
 fn a_moment_of_read_errors_is_waited_out_with_no_write_to_the_card() {
     let mut gateway = Gateway::new();
     let (start, id) = (gateway.outbox.end(), gateway.save(100));

@@ -1,0 +1,66 @@
+//! What a producer says of the holes in its log. Only it can know whether one is on its way, held up, or lost.
+
+use super::Publisher;
+use crate::cx::Cx;
+use crate::wire::{Report, Span, Takeover};
+use crate::{Account, Fault, Faults};
+
+impl Publisher {
+    /// An analyst knows this of itself before it has reported it.
+    pub fn account(&self) -> Account {
+        Account::of(&self.word_on_holes(), self.outbox().lost_not_written_off() > 0, true)
+    }
+
+    /// A report with nothing but that.
+    pub fn word_on_holes(&self) -> Report {
+        let (outbox, lineage) = (self.flights.outbox(), self.flights.lineage());
+        // A job may be reading meanwhile, and what it finds or loses then must not pass for given up.
+        let was_kept = self.outbox().kept();
+        let done_before = (self.outbox().lost() > 0).then(|| self.waiting_from().unwrap_or(outbox.end()));
+        let kept = self.outbox().kept().or(was_kept).map(|span| outbox.in_log(span).into());
+        let waiting = || Span { start: self.unlanded().start, end: outbox.end() };
+        let takeover = lineage.unshown_era().map(|era| Takeover { era, waiting: waiting() });
+        Report { done_before, kept, takeover, ..Report::default() }
+    }
+
+    /// The report for a courier's file.
+    pub fn report_for_courier(&self, cx: &Cx, faults: Faults) -> Report {
+        let (waiting_from, word) = (self.waiting_from(), self.word_on_holes());
+        self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word).signed(cx.signer)
+    }
+
+    pub(super) fn report(&mut self, cx: &Cx) -> Option<Report> {
+        self.told = self.word_on_holes();
+        // The alerts are from the last tick, and this one would pass for a loss that nothing explains.
+        let has_loss = self.told.done_before.is_some() && self.outbox().lost_not_written_off() > 0;
+        let stands = |fault: &Fault| *fault != Fault::SavedLost || has_loss;
+        let faults = self.faults.unwrap_or_default().iter().filter(stands).collect();
+        if self.faults.is_none() && !self.told.tells_of_holes() {
+            return None;
+        }
+        let (waiting_from, outbox) = (self.waiting_from(), self.flights.outbox().unshifted());
+        let report = self.reporter.report(cx.now, faults, outbox, waiting_from, self.told)?;
+        // A signature costs radio bytes, so only a word on holes has one.
+        Some(if report.tells_of_holes() { report.signed(cx.signer) } else { report })
+    }
+
+    /// Whether readers need a visit to learn something that neither a batch nor a change of alerts will show them.
+    pub(super) fn owes_word(&self) -> bool {
+        let word = self.word_on_holes();
+        let era = |word: Report| word.takeover.map(|it| it.era);
+        let has_taken_over = era(word) > era(self.told) && self.unreplicated() == 0;
+        has_taken_over || self.outbox().rotted() > 0 && word.kept.is_some() != self.told.kept.is_some()
+    }
+
+    /// The same, or that visit has yet to be welcomed.
+    pub(super) fn is_word_unheard(&self) -> bool {
+        let is_visiting = self.session.as_ref().is_some_and(|session| session.is_visiting_since(0));
+        self.owes_word() || is_visiting && self.told.tells_of_holes()
+    }
+
+    /// What is known to be lost is not waiting, even before the cutter has come to it.
+    fn waiting_from(&self) -> Option<u64> {
+        let is_waiting = self.unreplicated() > 0 && self.outbox().pending() > 0;
+        is_waiting.then(|| self.flights.outbox().cursor().position)
+    }
+}
