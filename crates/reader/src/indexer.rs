@@ -422,6 +422,7 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
     let has_life = batch.items().all(|item| item.label_version != LabelVersion::One);
     Arrival {
         batch: batch.reference(),
+        prev: batch.prev(),
         era: batch.era(),
         capsule: batch.capsule(),
         link: has_life.then(|| (life_of(batch.capsule()), batch.first_link())),

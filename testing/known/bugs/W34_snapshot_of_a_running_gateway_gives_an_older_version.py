@@ -1,17 +1,17 @@
-"""A running gateway is put back from a snapshot that has its memory, gathers rows a few times with no link, and then
-saves a name again. Its original had gathered many rows at once, and then saved that name.
-A read gives the original's older bytes, with exit 0 and no word.
+"""A running gateway is put back from a snapshot that has its memory, and saves a name again. Its original had saved one
+object, which rotted, and then that name. A read gives the original's older bytes, with exit 0 and no word.
 
 Right: the later bytes, or a warning. Two processes are given one chain here, as a snapshot would, by giving both the
-same random bytes for their first save only. (--control: they are not. )
+same random bytes and time for their first save only. (--control: they are not. )
 """
 
+import os
 import shutil
 import signal
 import time
 
 from ..links import Link
-from ..mesh import Mesh, append, preload, rows, wipe
+from ..mesh import Mesh, preload, wipe
 from ..outcome import FAULT, is_honest, said, verdict
 
 SHIM = r"""
@@ -19,7 +19,13 @@ SHIM = r"""
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *at) {
+    if (clock || access(getenv("SAME_WHILE"), F_OK)) return syscall(SYS_clock_gettime, clock, at);
+    *at = (struct timespec){atol(getenv("SAME_TIME"))};
+    return 0;
+}
 ssize_t getrandom(void *bytes, size_t len, unsigned flags) {
     if (access(getenv("SAME_WHILE"), F_OK)) return syscall(SYS_getrandom, bytes, len, flags);
     memset(bytes, 7, len);
@@ -28,15 +34,15 @@ ssize_t getrandom(void *bytes, size_t len, unsigned flags) {
 """
 
 with Mesh() as mesh:
-    (gauge,), folder, link = mesh.usual(), mesh.folder(), Link()
+    (gauge,), link = mesh.usual(), Link()
     flag, image = mesh.root / "flag", mesh.root / "image"
     gauge.put("first", b"first", "--wait")
     shutil.copytree(gauge.dir / "data", image)
-    gauge.env = preload(mesh, SHIM) | {"SAME_WHILE": str(flag)}
+    gauge.env = preload(mesh, SHIM) | {"SAME_WHILE": str(flag), "SAME_TIME": str(int(time.time()))}
 
     def come_to_the_snapshot():
         link.cut()
-        gauge.start("--proxy", link.url, "--watch", folder, "--watch-interval", "100ms")
+        gauge.start("--proxy", link.url)
         time.sleep(1)
         if FAULT:
             flag.touch()
@@ -44,22 +50,20 @@ with Mesh() as mesh:
         flag.unlink(missing_ok=True)
 
     come_to_the_snapshot()
-    for row in range(15):
-        append(folder / "level.csv", rows(row, row))
+    gauge.put("photo", os.urandom(50_000))
     gauge.put("rating.txt", b"older")
+    with open(max((gauge.dir / "data/outbox").glob("0*")), "r+b") as log:
+        log.seek(30_000)
+        log.write(bytes(16))
     link.up = True
-    gauge.call("sync")
+    gauge.call("sync", check=False)
+    mesh.until_reads("gauge/rating.txt", b"older")
     gauge.stop(signal.SIGKILL)
     wipe(gauge)
     shutil.copytree(image, gauge.dir / "data")
-    (folder / "level.csv").unlink()
     come_to_the_snapshot()
-    for row in range(0, 6, 2):
-        append(folder / "level.csv", rows(row, row))
-        append(folder / "level.csv", rows(row + 1, row + 1))
-        gauge.call("export", mesh.root / f"stick-{row}")
     gauge.put("rating.txt", b"later")
     link.up = True
     gauge.call("sync")
     run = mesh.read("gauge/rating.txt")
-    verdict(is_honest(run, b"later"), said(run), is_race=True)
+    verdict(is_honest(run, b"later"), said(run))

@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter, defaultdict
+from itertools import groupby
 
 _START_OF_2020_NS = 1577836800 * 10**9
 _DAY_NS = 86400 * 10**9
@@ -10,8 +11,8 @@ _DAY_NS = 86400 * 10**9
 class History:
     """What one producer's capsules and batches show of its lives."""
 
-    def __init__(self, batches, proved, chains):
-        """`proved` are the batches all of whose labels opened."""
+    def __init__(self, batches, proved, chains, whole_files):
+        """`proved` are the batches all of whose labels opened, and `whole_files` the ids of the objects that are no parts."""
         batches_at = Counter(at for batch in batches for at in range(batch.first, batch.end))
         self._overlapped = {
             at
@@ -31,9 +32,33 @@ class History:
         for (life, link), objects in saved.items():
             if len(objects) > 1:
                 self._split_at[life] = min(link, self._split_at.get(life, link))
+        self._replaced = set()
+        lives = defaultdict(list)
+        for batch in (batch for batch in proved if not batch.has_old_labels):
+            lives[batch.capsule[:8]].append(batch)
+        for life, its_batches in lives.items():
+            self._find_replaced(life, its_batches, whole_files)
         for life, count in Counter(capsule[:8] for capsule in {batch.capsule for batch in batches}).items():
             if count > 1:
                 self._after[life], self._split_at[life] = [], 0
+
+    def _find_replaced(self, life, batches, whole_files):
+        objects = sorted(
+            ((it.first_link + n, it.first + n, item.id, it.id) for it in batches for n, item in enumerate(it.items)),
+            reverse=True,
+        )
+        if life not in self._split_at and len({it[:2] for it in objects}) > len({it[0] for it in objects}):
+            return
+        slack = {it.id: it.first_link - it.first for it in batches}
+        gone_on_from = {it.prev for it in batches if it.prev in slack and slack[it.prev] != slack[it.id]}
+        replaced, least = [], 2**64
+        for link, same_link in groupby(objects, key=lambda it: it[0]):
+            same_link = list(same_link)
+            replaced += [(link, id, batch) for _, position, id, batch in same_link if least <= position]
+            least = min(least, *(position for _, position, _, _ in same_link))
+        self._replaced |= {(life, link + 1) for link, _, _ in replaced}
+        if any(id in whole_files or batch in gone_on_from for _, id, batch in replaced):
+            self._split_at[life] = min(replaced[-1][0], self._split_at.get(life, 2**16))
 
     def conflicts(self, latest, versions, settled, begins_with):
         """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes.
@@ -41,7 +66,8 @@ class History:
         `settled` are the retracted parts of its file.
         """
         if not latest.era:
-            return []
+            further = [it for it in versions if 0 < it.position - latest.position < 2**28 and not _is_same_file(it, latest)]
+            return sorted(further, key=lambda it: it.position)[-1:]
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
         past = self._past([it.dot for it in [latest, *same]], True)
@@ -50,8 +76,8 @@ class History:
         def conflicts(other):
             if not other.dot:
                 return False
-            is_same_file = other.label.part and latest.label.part and other.label.part.file == latest.label.part.file
-            has_other_rows = is_same_file and not self._is_in(own, other) and not begins_with(other)
+            is_own = self._is_in(own, other) and other.dot[:2] not in self._replaced
+            has_other_rows = _is_same_file(other, latest) and not is_own and not begins_with(other)
             return has_other_rows or not (other in same or self._is_in(past, other))
 
         old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
@@ -101,6 +127,10 @@ class History:
 
 def _is_dated_later(other, latest):
     return _START_OF_2020_NS <= latest.label.time_ns < other.label.time_ns < time.time_ns() + _DAY_NS
+
+
+def _is_same_file(one, other):
+    return one.label.part and other.label.part and one.label.part.file == other.label.part.file
 
 
 def _is_same(one, other):

@@ -80,8 +80,9 @@ class Dataset:
         self._opened = defaultdict(int)
         self.objects = self._read_objects(chains, batches, places)
         proved = [batch for batch in batches.values() if self._opened[batch.id] == len(batch.items)]
+        whole_files = {o.item.id for o in self.objects if not o.label.part}
         self._histories = {
-            id: History(*([batch for batch in some if batch.producer == id] for some in (batches.values(), proved)), chains)
+            id: History(*([it for it in some if it.producer == id] for some in (batches.values(), proved)), chains, whole_files)
             for id in self._producers
         }
         self._versions = defaultdict(list)

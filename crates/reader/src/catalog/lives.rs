@@ -7,29 +7,32 @@ use blindmesh_seal::{Dot, Life, MachineId};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, params};
 
-use super::Arrival;
-use super::eras::Overlap;
-use super::hashes::{self, Entry};
+use super::hashes::Entry;
+use super::{Arrival, forks};
 use crate::versions::{History, Story};
 use crate::{Error, Result};
 
 /// The history that was last read, by its revision. Names are read in order, so one is enough.
 pub(super) type LastHistory = Mutex<Option<(i64, Arc<History>)>>;
 
-/// Adds what a batch shows of its life. `split_at` is what [`first_disputed_link`] made of it.
+/// Adds what a batch shows of its life. It is in `batches` by now, and `unwritten` are part of the index by hash.
 pub(super) fn note_batch(
     db: &Connection,
     producer: i64,
     arrival: &Arrival,
-    split_at: Option<u32>,
+    unwritten: &[Entry],
 ) -> Result<()> {
     let (Some(era), Some((life, link))) = (arrival.era, arrival.link) else { return Ok(()) };
     let known = story(db, producer, life)?;
     let is_new = known.is_none();
     let mut story = known.unwrap_or_default();
     story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|_| !arrival.sealed));
+    let goes_on = story.goes_on_with(arrival.batch.first, link);
     story.note_batch(era.id, arrival.batch.positions(), link + arrival.batch.count);
-    story.split_at = story.split_at.into_iter().chain(split_at).min();
+    // A thief can claim any link, and cannot make an object open under one that was used before the theft.
+    if !goes_on && arrival.is_open() {
+        forks::review(db, producer, arrival, &mut story, unwritten)?;
+    }
     if story.places.len() > 1 {
         // A disk that shifts its positions may have signed the same objects again, in another era and elsewhere.
         let mut update = db.prepare_cached(
@@ -46,69 +49,6 @@ pub(super) fn note_batch(
         db.prepare_cached("UPDATE producers SET lives = lives + ?, revision = random() WHERE number = ?")?;
     revise.execute(params![is_new, producer])?;
     Ok(())
-}
-
-/// The first link that this batch, and one that overlaps it, give to different objects of one life. One process never
-/// does that, so a running process was copied. `unwritten` are part of the index by hash.
-///
-/// Different objects at one *position* show less: an image may send the held rows that its original gathered.
-pub(super) fn first_disputed_link(
-    db: &Connection,
-    arrival: &Arrival,
-    others: &[Overlap],
-    unwritten: &[Entry],
-) -> Result<Option<u32>> {
-    // A thief can claim any link, and cannot make an object open under one that was used before the theft.
-    let Some((life, link)) = arrival.link.filter(|_| arrival.is_open()) else { return Ok(None) };
-    let mut disputed = Vec::new();
-    for other in others {
-        let Some((_, their_link)) = other.link.filter(|&(theirs, _)| theirs == life.cast_signed()) else {
-            continue;
-        };
-        let is_agreed = |at: u32| -> Result<bool> {
-            let prefix = hashes::prefix(&arrival.objects[(at - link) as usize].id);
-            let is_it =
-                |it: &Entry| (it.prefix, it.batch, it.item) == (prefix, other.number, at - their_link);
-            Ok(hashes::find(db, prefix)?.iter().chain(unwritten).any(is_it))
-        };
-        let shared =
-            link.max(their_link)..(link + arrival.batch.count).min(their_link.saturating_add(other.count));
-        // Two copies that have parted never agree again, so honest twins cost one look.
-        let mut first = shared.end;
-        while first > shared.start && !is_agreed(first - 1)? {
-            first -= 1;
-        }
-        if first < shared.end {
-            disputed.push(first);
-        } else if shared.is_empty() {
-            disputed.extend(first_link_of_no_held_row(db, (arrival, link), (other, their_link))?);
-        }
-    }
-    Ok(disputed.into_iter().min())
-}
-
-/// Of two batches that give the same positions different links of one life, the one with the earlier links should have
-/// only rows there, which the other has gathered. If it has anything else, gives its link at the first shared position.
-fn first_link_of_no_held_row(
-    db: &Connection,
-    (arrival, link): (&Arrival, u32),
-    (other, their_link): (&Overlap, u32),
-) -> Result<Option<u32>> {
-    let from = arrival.batch.first.max(other.first);
-    let index = |first| u32::try_from(from - first).unwrap_or(u32::MAX);
-    let (ours, theirs) = (index(arrival.batch.first), index(other.first));
-    if link < their_link {
-        let mut labels =
-            arrival.objects.iter().skip(ours as usize).filter_map(|object| object.label.as_ref());
-        return Ok(labels.any(|label| label.part.is_none()).then_some(link + ours));
-    }
-    // No index leads from a batch to its objects, so this looks through its station's.
-    let mut select = db.prepare_cached(
-        "SELECT 1 FROM objects WHERE name >= ?1 AND name < rtrim(?1, '/') || '0'
-        AND batch = ?2 AND position >= ?3 AND file IS NULL",
-    )?;
-    let has_any = select.exists(params![arrival.station.name.prefix(), other.number, from])?;
-    Ok(has_any.then_some(their_link.saturating_add(theirs)))
 }
 
 pub(super) fn history(db: &Connection, last: &LastHistory, producer: MachineId) -> Result<Arc<History>> {
