@@ -391,3 +391,17 @@ fn an_old_write_off_hides_no_new_loss_after_the_cursor_is_lost() {
     producer.outbox.forget_read_ahead();
     assert_eq!((producer.ids().len(), producer.outbox.lost_not_written_off()), (2, 1));
 }
+
+#[test]
+fn a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[10, 20_000]).unwrap();
+    let (path, end) = (producer.log_path(), producer.outbox.end());
+    producer.disk.spoil_sector("outbox/cursor", 0);
+    producer.disk.fail_reads(&path, Some((0, std::io::ErrorKind::InvalidData)));
+    let producer = producer.restart(1);
+    assert_eq!(producer.outbox.end(), end);
+
+    producer.disk.fail_reads(&path, None);
+    assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
+}
