@@ -10,6 +10,10 @@
 
 **Cost.** One more batch for each export that has no receipts yet. `data/files` gains `exported`.
 
-**Still open.** A backlog that needs a cover gets a new one from each process, so exports with no node running still fork after a laptop's removal. A log that has forked 32 times already is not mended.
+**The rest of it.** A backlog that needed a cover got a new one at each export, so the log still forked after a laptop's removal. The outbox now keeps each covered batch that it has exported, with its cover (`outbox/covers.rs`).
+The next export repeats it, if it is the same cut and no further removal has made that cover stale. The file has a seal, so it is overwritten and deleted when its objects are released.
+`an_export_repeats_the_covers_of_those_before_it_until_another_laptop_is_removed` finds another parcel with the program of 30c94f91.
 
-**Attacked.** With a laptop removed and no node running, the 33rd file was refused, and the archive raised `fork_refused`. That is the open part, and `testing/known` now plays it.
+It costs the card each such batch's page, and a capsule, until its receipts come. A card too full for that still exports, under a new cover. A log that has forked 32 times already is not mended.
+
+**Attacked.** With a laptop removed and no node running, the 33rd file was refused, and the archive raised `fork_refused`.

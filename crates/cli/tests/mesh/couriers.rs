@@ -304,6 +304,33 @@ fn an_export_repeats_the_batches_of_those_before_it_and_so_forks_no_log() -> Res
 }
 
 #[test]
+fn an_export_repeats_the_covers_of_those_before_it_until_another_laptop_is_removed() -> Result<()> {
+    let mut fleet = enrolled(1, 3)?;
+    fleet.enrol(Role::Analyst, 2)?;
+    let (gateway, admin) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put("level.csv", b"1.42")?;
+    let first_parcel = || -> Result<Vec<u8>> {
+        let mut entries = entries(&export(&fleet, "gateway-0", &[])?)?.into_iter();
+        Ok(entries.find(|it| matches!(it, Entry::Parcel(_))).expect("it has a backlog").to_bytes())
+    };
+    let mut earlier = first_parcel()?;
+    start_all_but_gateways(&fleet)?;
+    for laptop in ["analyst-1", "analyst-2"] {
+        admin.remove(laptop, &[])?;
+        import(gateway, &export(&fleet, "analyst-0", &[])?)?;
+        let covered = first_parcel()?;
+        gateway.put("status.txt", laptop.as_bytes())?;
+        assert!(covered != earlier && covered == first_parcel()?, "after the removal of {laptop}");
+        earlier = covered;
+    }
+    // Their seals go with the objects.
+    round_trip(&fleet, "analyst-0")?;
+    let outbox = gateway.data_dir().join("outbox");
+    assert_eq!(files_under(&outbox), [outbox.join("cursor")]);
+    Ok(())
+}
+
+#[test]
 fn a_courier_takes_what_is_set_aside_and_its_receipts_clear_that() -> Result<()> {
     let (fleet, ids) = field_site()?;
     let outbox = fleet["gateway-0"].data_dir().join("outbox");

@@ -149,12 +149,17 @@ impl Export<'_> {
             return Ok(after);
         }
         let prev = before.prev.filter(|_| before.position == positions.start);
-        if let Some((batch, parcel)) =
-            self.courier.unless_embargoed(|engine, _| engine.sign_for_export(cut, prev)).await?
-        {
+        let (reading, keeping) = (outbox.clone(), outbox.clone());
+        let earlier = blocking(move || reading.covered(positions.start)).await;
+        let sign = |engine: &mut Engine, _| engine.sign_for_export(cut, prev, earlier.clone());
+        if let Some((batch, cover, parcel)) = self.courier.unless_embargoed(sign).await? {
+            after.prev = Some(batch.id());
+            if let Some(cover) = cover {
+                // A full card must still be able to export.
+                blocking(move || keeping.keep_covered(positions.start, &batch, &cover)).await.ok();
+            }
             self.write(&Entry::Parcel(parcel)).await?;
             self.done.objects += positions.end - positions.start;
-            after.prev = Some(batch);
         }
         Ok(after)
     }

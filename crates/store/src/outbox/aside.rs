@@ -123,6 +123,17 @@ impl Outbox {
         })
     }
 
+    pub(super) fn may_be_stray(&self, position: u64) -> bool {
+        let last = self
+            .gate
+            .lock()
+            .aside
+            .iter()
+            .rfind(|(log, _)| log.number <= position)
+            .map(|(&log, &it)| (log, it));
+        last.is_some_and(|(log, it)| position < it.strays_end.min(self.end_of(log)))
+    }
+
     pub(super) fn set_aside(&self, log: LogName, verdict: &Verdict) {
         tracing::warn!(%log, "a file of the outbox is set aside, since not all of it is known to be replicated");
         let mut gate = self.gate.lock();
@@ -147,6 +158,7 @@ impl Outbox {
                 tracing::warn!(%error, "a file that was set aside could not be cleared; that is tried again");
             }
         }
+        self.drop_spent_covers();
     }
 
     fn review_log(&self, log: LogName, cursor: &mut CursorFile, gives_up: bool) -> Result<()> {

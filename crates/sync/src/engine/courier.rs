@@ -1,7 +1,7 @@
 //! The routes for a courier's files: out of the publisher, and into it or the holder.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchId};
+use blindmesh_seal::{Batch, BatchId, Capsule};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
@@ -79,8 +79,16 @@ impl Engine {
     }
 
     /// The moment of publishing, for a courier. `None` on an archive, which publishes nothing.
-    pub fn sign_for_export(&mut self, cut: &Cut, prev: Option<BatchId>) -> Option<(BatchId, Parcel)> {
-        self.side.with_publisher(|it| Some(it.sign_for_export(cx!(self), cut, prev)))
+    ///
+    /// `earlier` is a batch and its cover from an earlier export. It leaves again if it is this very cut, and still safe.
+    /// A new cover is given too, to be kept for that.
+    pub fn sign_for_export(
+        &mut self,
+        cut: &Cut,
+        prev: Option<BatchId>,
+        earlier: Option<(Batch, Capsule)>,
+    ) -> Option<(Batch, Option<Capsule>, Parcel)> {
+        self.side.with_publisher(|it| Some(it.sign_for_export(cx!(self), cut, prev, earlier)))
     }
 
     /// Lets go of the objects that three receipts show to be replicated, and says how many they were.
