@@ -32,7 +32,12 @@ With the separate cures of L03, L04 and L11 taken out, real gateways lost nothin
 **Cost.** Each log is read twice, mostly from the cache. Each bad sector holds up sending for three seconds. A gateway whose card was too full for its own copy asks again about part of a log after a restart.
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
-**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`. So do large bodies that were released, if neither copy of the cursor can be read. That now takes lasting damage to both the cursor's pages, and then nothing on the card says how far it had come.
+**Put back in the simulator.** It never held rows or met a courier, so it could not find L02 to L04. `--mishaps` now plays each. It finds `rest-on-damage` (L02). It finds `release-held-rows` (L03) and `keep-twin-logs` (L04) together with
+`trust-the-cursor`, and with the gate in place neither loses anything. It has no shifts, so L11 rests on the experiment above.
+
+**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`.
+That note was in only one of the cursor's pages, and is now in both, for one more page written at each save: `a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap`. What is left takes lasting damage to both, or a kill between a save and its note,
+and then a start that cannot read that log. So do large bodies that were released count as rot, if neither copy of the cursor can be read. Beginning a new outbox would leave no gap, but readers would then forget a true loss at the old one's end.
 
 **Attacked.** Six random runs on real processes and a card whose reads fail in spells, with kills, couriers and large bodies, from folders of the last two releases with backlogs. None lost an object. But a spell of seven seconds
 across a start made it give up its cursor, which was intact. Three runs ended with a false loss that stopped every read of the station, and one with a false conflict. Hence the wait above, with which those four runs, and three more, ended with nothing wrong. It is what

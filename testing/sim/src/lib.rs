@@ -15,6 +15,7 @@ mod line;
 #[cfg(test)]
 mod long_copies;
 mod machine;
+mod mishaps;
 mod network;
 #[cfg(test)]
 mod scenes;
@@ -30,6 +31,7 @@ use std::time::Duration;
 
 pub use erasure::run_erasure;
 pub use ledger::Violation;
+pub use mishaps::run_mishaps;
 pub use theft::{run_eclipse, run_siege, run_theft};
 use world::World;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Chain, Encryptor, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Signer};
+use blindmesh_seal::{Capsule, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Signer};
 use blindmesh_store::disk::Snapshot;
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::{Config, Engine, Now};
@@ -124,6 +124,16 @@ impl Machine {
 
     /// Saves objects with one fsync, as `put` does.
     pub fn save(&mut self, plaintexts: &[Vec<u8>], dice: &mut Rng) -> blindmesh_store::Result<Vec<ObjectId>> {
+        self.save_by(plaintexts, dice, |outbox, capsule, saved| outbox.save(capsule, saved).map(drop))
+    }
+
+    /// The same, but `write` puts them into the outbox.
+    pub fn save_by(
+        &mut self,
+        plaintexts: &[Vec<u8>],
+        dice: &mut Rng,
+        write: impl FnOnce(&Outbox, &Capsule, &[Saved]) -> blindmesh_store::Result<()>,
+    ) -> blindmesh_store::Result<Vec<ObjectId>> {
         let (mesh, me, mut entropy) = (self.signer.mesh(), self.id(), entropy(dice));
         let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else {
             return Ok(Vec::new());
@@ -152,7 +162,7 @@ impl Machine {
             };
             saved.push(Saved { item: sealed.item, link, record, body });
         }
-        outbox.save(chain.capsule(), &saved)?;
+        write(outbox, chain.capsule(), &saved)?;
         outbox.note_trail();
         Ok(saved.iter().map(|saved| saved.item.id).collect())
     }

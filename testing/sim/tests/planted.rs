@@ -57,6 +57,26 @@ fn a_cursor_that_slips_loses_nothing_unless_the_gate_trusts_it() {
 }
 
 #[test]
+fn saves_that_rest_on_a_damaged_capsule_are_caught() {
+    let violation = first_violation("rest-on-damage", &["--mishaps"]);
+    assert!(violation.starts_with("seed "), "{violation}");
+}
+
+/// Each of these was once so: receipts that released held rows, and two logs with one number.
+#[test]
+fn a_slip_in_numbering_that_is_put_back_loses_nothing_unless_the_gate_trusts_the_cursor() {
+    for slip in ["release-held-rows", "keep-twin-logs"] {
+        let violation = first_violation(&format!("{slip},trust-the-cursor"), &["--mishaps"]);
+        assert!(violation.starts_with("seed "), "{slip}: {violation}");
+        let summary = first_violation(slip, &["--mishaps", "--seeds=60"]);
+        assert!(summary.trim_end().ends_with(": 0 failed"), "{slip}: {summary}");
+    }
+    // It is the slips that are found, and not the want of a gate.
+    let summary = first_violation("trust-the-cursor", &["--mishaps", "--seeds=60"]);
+    assert!(summary.trim_end().ends_with(": 0 failed"), "{summary}");
+}
+
+#[test]
 fn a_seal_that_is_not_erased_is_caught() {
     let violation = first_violation("keep-old-seals", &["--erasure"]);
     assert!(violation.contains(": revoked: "), "{violation}");

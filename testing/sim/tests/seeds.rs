@@ -40,6 +40,15 @@ fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
 }
 
 #[test]
+fn no_mishap_of_an_outbox_loses_a_later_save() {
+    for seed in 0..60 {
+        if let Err(violation) = blindmesh_sim::run_mishaps(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --mishaps --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn the_handbook_ends_every_theft() {
     for seed in [720, 1024, 1157, 9163, 32943].into_iter().chain(2_000..4_000) {
         if let Err(violation) = blindmesh_sim::run_theft(seed, false) {
