@@ -10,6 +10,8 @@
 
 **Cost.** An archive that is suspended does not count that time as silence.
 
-**Still open.** A laptop does not do this, since its steady clock stops while it sleeps, and days of sleep look like a jump. It needs a clock that runs on, from each of three systems.
+**Attacked.** On an archive, jumps of 440 days on, 3,400 back and 2,960 on left the station sending. But one that is restarted before its clock is put right mends none of its last process's times, and calls the station overdue.
 
-**Attacked.** On an archive, jumps of 440 days on, 3,400 back and 2,960 on left the station sending. But one that is restarted before its clock is put right mends none of its last process's times, and calls the station overdue. The README lists that.
+**Second fix.** The steady clock is now one that runs on in a sleep (`steady_time`), and is read every second. So a sleep shows as a gap between two readings, and a jump with no gap is a clock that was set. Laptops now mend their times too. A jump forward moves the times of earlier processes as well. If those were right, that only puts an alert off, by at most the station's limit.
+The tests are `a_laptop_whose_clock_is_put_right_takes_that_for_no_silence` and `a_clock_that_is_put_right_after_a_restart_is_no_silence_either`. Without it, the station is overdue in both. No test puts a machine to sleep.
+A suspended archive now counts that time as silence again, after it has synced. A clock that is set while no node runs, or while it is paused, looks just like time that has passed.

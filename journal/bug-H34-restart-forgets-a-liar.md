@@ -16,4 +16,10 @@ The refused one is kept, and `notify_failed` stands, so it may arrive out of ord
 
 **Still open.** The other parts of H34, which the README lists.
 
-**Attacked.** A command that fails because its link is down looks like one that refuses a message. When it recovered in the middle of a round, an alert's return overtook its end, so the last word was "No longer so". The README lists that as H44.
+**Attacked.** A command that fails because its link is down looks like one that refuses a message. When it recovered in the middle of a round, an alert's return overtook its end, so the last word was "No longer so". That is H44.
+
+**`cloned` and `fork_refused`** were only in memory too. The first is now in `data/files/eras`, with the time at which `data` was made, so that a copy of the files does not bring it back. An image of the whole card does, until `write-off`.
+The second is in `data/files/forks-refused`, until that producer's next batch is taken. `an_image_does_not_bring_back_the_alert_about_a_clone_that_has_gone` and `a_gateway_that_forks_its_log_until_it_is_refused_is_noticed_and_can_be_cured` now restart the node, and both failed.
+
+**A gateway's alert that outlasted its cure.** An archive welcomed the visit that told of the cure, and passed it on a moment later. If it lost power between the two, the alert stood for an hour. It now passes the news on first.
+`the_end_of_a_gateways_alert_outlives_the_archive_that_was_told_of_it` failed without that.

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
 use blindmesh_roster::Role;
@@ -105,6 +105,12 @@ impl Folder {
     /// All the rest. Without it, the node is the same machine with an empty disk.
     pub fn data_dir(&self) -> PathBuf {
         self.root.join("data")
+    }
+
+    /// When the data folder was made, or 0 if the file system does not say.
+    pub(crate) fn data_made_ns(&self) -> u64 {
+        let made = self.data_dir().metadata().and_then(|it| it.created()).ok();
+        made.and_then(|it| it.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()).unwrap_or(0)
     }
 
     pub(crate) fn index_path(&self) -> PathBuf {

@@ -134,6 +134,10 @@ fn a_gateway_that_forks_its_log_until_it_is_refused_is_noticed_and_can_be_cured(
     wait_for_alert(gateway, "batch_refused")?;
     wait_for_alert(analyst, "gateway_batch_refused")?;
     assert!(wait_for_alert(&mesh["archive-0"], "fork_refused")?.contains("gateway-0"));
+    gateway.stop();
+    mesh["archive-0"].stop();
+    mesh["archive-0"].start()?;
+    assert!(mesh["archive-0"].status()?.has_alert("fork_refused"), "a restart has ended it");
 
     gateway.wipe()?;
     gateway.put_replicated("day-33", b"1.42")?;

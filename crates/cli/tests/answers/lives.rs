@@ -314,6 +314,9 @@ fn an_image_does_not_bring_back_the_alert_about_a_clone_that_has_gone() -> Resul
         gateway.put_replicated("config", b"the original's")?;
     }
     assert!(gateway.status()?.has_alert("cloned"));
+    gateway.stop();
+    gateway.start()?;
+    assert!(gateway.sync()?.has_alert("cloned"), "a restart has ended it");
     let image = Image::of(gateway)?;
     gateway.output(gateway.command(["write-off"]))?;
     image.restore(gateway)?;

@@ -236,27 +236,68 @@ fn a_message_that_is_always_refused_holds_up_no_other() -> Result<()> {
 }
 
 #[test]
-fn an_archive_whose_clock_is_put_right_takes_that_for_no_silence() -> Result<()> {
+fn a_message_that_is_taken_late_is_followed_by_what_is_true_now() -> Result<()> {
     let mesh = mesh()?;
-    let (archive, clock) = (&mesh["archive-0"], mesh.root().join("clock"));
-    set_clock_by_file(archive, &clock, "-40d")?;
-    notify(archive, "command:true", "0s")?;
-    wait_until_watching(archive)?;
+    let (archive, told, mended) = (&mesh["archive-0"], mesh.root().join("told"), mesh.root().join("mended"));
+    let wanted = format!("$(test -e {} || echo 'No longer so')", mended.display());
+    notify(archive, &format!("command:head -n 1 | grep \"{wanted}\" >> {}", told.display()), "0s")?;
+    expect(archive, &["gateway-0", "--within", "1s"])?;
+    wait_for_alert(archive, "notify_failed")?;
+    expect(archive, &["gateway-0", "--as-usual"])?;
+    wait_until("its end", || Ok(fs::read_to_string(&told)?.contains("gateway-0")))?;
+    fs::write(mended, "")?;
+    wait_until("the late message, and its end again", || {
+        let told = fs::read_to_string(&told)?;
+        Ok(told.contains("Alert: ")
+            && told.lines().last().is_some_and(|line| line.starts_with("No longer so")))
+    })
+}
+
+fn assert_a_clock_that_is_put_right_is_no_silence(name: &str, is_restarted: bool) -> Result<()> {
+    let mesh = mesh()?;
+    let (node, clock) = (&mesh[name], mesh.root().join("clock"));
+    set_clock_by_file(node, &clock, "-40d")?;
+    notify(node, "command:true", "0s")?;
+    wait_until_watching(node)?;
     mesh["gateway-0"].put_replicated("level.csv", b"1.42")?;
-    wait_until("its data", || Ok(station(archive, "gateway-0")?["state"] == "sending"))?;
+    wait_until("its data", || Ok(station(node, "gateway-0")?["state"] == "sending"))?;
+    if is_restarted {
+        wait_until("its note of the data", || {
+            let saved: Value = serde_json::from_slice(&fs::read(node.dir().join("monitor/stations.json"))?)?;
+            let last_data = saved["by_name"]["gateway-0"]["last_data"].as_u64();
+            Ok(last_data.is_some() && last_data < saved["looked_at"].as_u64())
+        })?;
+        node.stop();
+        node.start()?;
+    }
     fs::write(clock.with_extension("new"), "+0d")?;
     fs::rename(clock.with_extension("new"), clock)?;
     wait_until("a look by the right clock", || {
-        let saved: Value = serde_json::from_slice(&fs::read(archive.dir().join("monitor/stations.json"))?)?;
+        let saved: Value = serde_json::from_slice(&fs::read(node.dir().join("monitor/stations.json"))?)?;
         Ok(saved["looked_at"].as_u64() > Some(UNIX_EPOCH.elapsed().unwrap().as_secs() - 86_400))
     })?;
     let mut state = Value::Null;
     wait_until("a verdict", || {
-        state = station(archive, "gateway-0")?["state"].take();
+        state = station(node, "gateway-0")?["state"].take();
         Ok(state != "not_known")
     })?;
     assert_eq!(state, "sending");
     Ok(())
+}
+
+#[test]
+fn an_archive_whose_clock_is_put_right_takes_that_for_no_silence() -> Result<()> {
+    assert_a_clock_that_is_put_right_is_no_silence("archive-0", false)
+}
+
+#[test]
+fn a_laptop_whose_clock_is_put_right_takes_that_for_no_silence() -> Result<()> {
+    assert_a_clock_that_is_put_right_is_no_silence("analyst-0", false)
+}
+
+#[test]
+fn a_clock_that_is_put_right_after_a_restart_is_no_silence_either() -> Result<()> {
+    assert_a_clock_that_is_put_right_is_no_silence("archive-0", true)
 }
 
 /// A node that starts takes a while to call an archive dark again. That must not pass for the alert's end.

@@ -45,6 +45,14 @@ impl Message {
         Self { began, ended, ..Self::new(node, now, &some_of(&headlines, 3), &text) }
     }
 
+    /// What it says.
+    pub fn news(&self) -> News {
+        let by_code = |changes: &[Change]| {
+            changes.iter().map(|it| (it.code.clone(), it.names.iter().cloned().collect())).collect()
+        };
+        News { began: by_code(&self.began), ended: by_code(&self.ended) }
+    }
+
     pub fn test(node: &str, now: u64) -> Self {
         Self::new(node, now, "a test", "This is a test. Alerts, and their ends, will reach you in this way.")
     }

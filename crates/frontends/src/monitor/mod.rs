@@ -17,7 +17,7 @@ mod target;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use blindmesh_node::{Fault, Node, Role, State, Status};
+use blindmesh_node::{Fault, Node, State, Status};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -73,6 +73,7 @@ struct Shared {
     node: Node,
     is_watching: bool,
     notify: Option<Notify>,
+    clock: Mutex<Clock>,
     disks: Mutex<Disks>,
     stations: Mutex<Stations>,
     /// What the file holds. Whoever changes the stations holds this, so that saves keep their order.
@@ -86,6 +87,7 @@ impl Shared {
             node: node.clone(),
             is_watching: false,
             notify: None,
+            clock: Mutex::new(Clock::new()),
             disks: Mutex::new(saved::load(node, DISKS_FILE).await),
             saved: stations.clone().into(),
             stations: stations.into(),
@@ -99,6 +101,7 @@ impl Monitor {
         let monitor = Self(Arc::new(Shared { notify, is_watching: true, ..Shared::load(node).await }));
         monitor.raise_alert();
         node.spawn(monitor.clone().watch());
+        node.spawn(monitor.clone().read_clock());
         if let Some(notify) = &monitor.0.notify {
             node.spawn(monitor.clone().tell(notify.clone()));
         }
@@ -143,8 +146,15 @@ impl Monitor {
         Ok(notify.deliver(&Message::test(self.0.node.name(), unix_now())).await?)
     }
 
+    async fn read_clock(self) {
+        loop {
+            self.0.clock.lock().read();
+            sleep(clock::READ_EVERY).await;
+        }
+    }
+
     async fn watch(self) {
-        let (node, mut clock, mut saved_at) = (&self.0.node, Clock::new(), None::<Instant>);
+        let (node, mut saved_at) = (&self.0.node, None::<Instant>);
         loop {
             // A laptop that was shut has heard nothing. Before it blames a station, it asks the archives.
             let sightings = stations::sight(node);
@@ -157,7 +167,7 @@ impl Monitor {
             }
             let status = node.status();
             if is_in_touch(&status) {
-                self.look_at_stations(is_any_falling_due, &mut clock, &mut saved_at).await;
+                self.look_at_stations(is_any_falling_due, &mut saved_at).await;
                 self.look_at_disks(&status).await;
             }
             sleep(LOOK_EVERY).await;
@@ -165,20 +175,20 @@ impl Monitor {
     }
 
     /// A change of verdict is saved before anyone is told of it, so that a crash cannot take it back.
-    async fn look_at_stations(&self, has_synced: bool, clock: &mut Clock, saved_at: &mut Option<Instant>) {
+    async fn look_at_stations(&self, has_synced: bool, saved_at: &mut Option<Instant>) {
         let mut saved = self.0.saved.lock().await;
         let mut stations = self.0.stations.lock().clone();
         let sightings = stations::sight(&self.0.node);
-        let (now, jump) = clock.read();
-        // On a laptop, days of sleep look just like a jump.
-        if let Some(jump) = jump.filter(|_| self.0.node.role() != Role::Analyst) {
-            stations.allow_for(jump);
-        }
+        let (now, jumps) = {
+            let mut clock = self.0.clock.lock();
+            (clock.read(), clock.take_jumps())
+        };
+        jumps.iter().for_each(|&jump| stations.allow_for(jump));
         stations.observe(&sightings, now);
         if has_synced {
             stations.mark_overdue(&sightings, now);
         }
-        let is_urgent = jump.is_some() || !stations.overdue().eq(saved.overdue());
+        let is_urgent = !jumps.is_empty() || !stations.overdue().eq(saved.overdue());
         let is_time = saved_at.is_none_or(|at| at.elapsed() > SAVE_EVERY);
         if (is_urgent || is_time) && saved::save_or_alert(&self.0.node, STATIONS_FILE, &stations).await {
             (*saved, *saved_at) = (stations.clone(), Some(Instant::now()));

@@ -67,6 +67,20 @@ impl Standing {
         Self(standing)
     }
 
+    /// What has to be said after some old news, so that the last word is this.
+    pub fn correct(&self, old: News) -> News {
+        let mut news = News::default();
+        for (code, names) in old.began {
+            news.ended.extend(added(&self.0.get(&code).cloned(), &Some(names)).map(|names| (code, names)));
+        }
+        for (code, names) in old.ended {
+            let again =
+                self.0.get(&code).map(|now| now & &names).filter(|it| !it.is_empty() || names.is_empty());
+            news.began.extend(again.map(|names| (code, names)));
+        }
+        news
+    }
+
     /// Keeps what was told and may only seem to have ended. The monitor saves its own verdicts, so those are sure.
     pub fn keep_unsure(&mut self, told: &Self) {
         for (code, names) in told.0.iter().filter(|(code, _)| *code != Fault::NoData.code()) {

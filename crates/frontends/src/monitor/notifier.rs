@@ -1,6 +1,7 @@
 //! Getting each message delivered, in order, however often the target fails or this node restarts.
 //!
-//! Only a message that the target refuses is overtaken.
+//! Only a message that the target refuses is overtaken. If it is taken later, another puts right whatever it says that is
+//! no longer so.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -48,6 +49,21 @@ pub struct Notifier {
 struct Messages {
     told: Standing,
     waiting: VecDeque<Message>,
+    /// How many of the first that wait have been overtaken.
+    #[serde(default)]
+    overtaken: usize,
+}
+
+impl Messages {
+    fn on_delivered(&mut self, index: usize, node: &str) {
+        let Some(message) = self.waiting.remove(index) else { return };
+        let is_late = index < self.overtaken;
+        self.overtaken = if is_late { self.overtaken - 1 } else { index };
+        let correction = self.told.correct(message.news());
+        if is_late && correction != News::default() {
+            self.waiting.push_back(Message::of(correction, node, unix_now()));
+        }
+    }
 }
 
 impl Notify {
@@ -98,7 +114,7 @@ impl Notifier {
         match self.notify.deliver(message).await {
             Ok(()) => {
                 tracing::info!(id = message.id, title = message.title, "sent a message");
-                self.messages.waiting.remove(self.refused);
+                self.messages.on_delivered(self.refused, self.node.name());
                 (self.is_saved, self.retry_after) = (false, FIRST_RETRY);
                 self.save().await;
                 if self.refused == 0 {

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use sd_notify::NotifyState;
@@ -126,4 +127,20 @@ pub fn close_stdout() -> io::Result<()> {
     // SAFETY: both descriptors are open, and the second stays so.
     let replaced = unsafe { libc::dup2(std::os::fd::AsRawFd::as_raw_fd(&nowhere), libc::STDOUT_FILENO) };
     if replaced < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// A clock that cannot be set, and runs on while the machine sleeps. Its zero is arbitrary.
+#[allow(unsafe_code, reason = "the standard library's steady clock stops in a sleep")]
+pub fn steady_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+    // SAFETY: a `timespec` is plain numbers, and the call writes to nothing else.
+    let time = unsafe {
+        let mut time: libc::timespec = std::mem::zeroed();
+        libc::clock_gettime(CLOCK, &raw mut time);
+        time
+    };
+    Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec.try_into().unwrap_or(0))
 }

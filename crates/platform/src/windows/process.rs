@@ -7,8 +7,9 @@ use std::os::windows::io::AsHandle;
 use std::os::windows::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 use std::{io, panic, thread};
 
 use tokio::signal::windows::{ctrl_break, ctrl_c, ctrl_close, ctrl_shutdown};
@@ -101,4 +102,10 @@ pub fn raise_file_limit() {}
 
 pub fn file_limit() -> u64 {
     u64::MAX
+}
+
+/// The standard library's steady clock runs on in a sleep here.
+pub fn steady_time() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
 }

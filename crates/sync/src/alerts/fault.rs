@@ -56,6 +56,9 @@ faults! {
     NotReplicating = 10, "not_replicating",
         "archives answer, but none of them gets this machine's data to three copies, so it stays on this machine",
         "Run `blindmesh status` on an archive. At least three must be running, have room, and be able to reach each other.";
+    NoProgress = 63, "no_progress",
+        "an archive is in reach, and yet this machine's sending or fetching has got no further for ten minutes",
+        "Deal with any other alert first, here and on an archive. If there is none, keep the node's log and restart it. Nothing is deleted meanwhile.";
     OtherVersion = 52, "other_version",
         "some machines run a release that cannot talk to this one",
         "Upgrade the older of the two. Whatever it has saved is kept, and is sent afterwards.";

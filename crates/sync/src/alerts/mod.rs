@@ -10,8 +10,8 @@
 mod fault;
 mod reporter;
 mod reports;
-
 mod setbacks;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -25,6 +25,7 @@ pub(crate) use reports::{Reports, faults_said_of};
 
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;
+pub(crate) use stall::{Progress, Stall};
 
 /// One entry of `alerts` in `status`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ impl Engine {
     pub fn dial_answered(&mut self, now: Now, dial: DialId) {
         self.now = now;
         if let Some(peer) = self.dialler.on_answered(now, dial) {
+            self.backstop.on_link(now);
             self.side.with_publisher(|it| it.on_dial_answered(cx!(self), peer));
         }
     }

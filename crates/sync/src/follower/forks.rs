@@ -3,7 +3,7 @@
 //! Beyond two bounds its further forks are declined. Archives then differ in which of them they have,
 //! and nobody waits for that to end. Once it is out, what is trusted of it is always taken, and is all that digests compare.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, MachineId};
@@ -12,18 +12,31 @@ use blindmesh_store::{Run, Shelf, Store};
 use crate::cx::Cx;
 use crate::limits::{RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 
-/// The producers of which we have declined a fork since we started, and whether it was their latest batch.
+const FILE: &str = "forks-refused";
+
 #[derive(Default)]
-pub(super) struct ForkLimits(BTreeMap<MachineId, bool>);
+pub(super) struct ForkLimits {
+    /// The producers of which we have declined a fork since we started.
+    declined: BTreeSet<MachineId>,
+    /// Those whose latest batch was declined, even before that.
+    refused: BTreeSet<MachineId>,
+}
 
 impl ForkLimits {
-    pub fn contains(&self, producer: MachineId) -> bool {
-        self.0.contains_key(&producer)
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.refused = cx.load_state(FILE);
     }
 
-    /// Those whose latest batch was declined.
+    pub fn save(&self, cx: &mut Cx) {
+        cx.save_state_if_changed(FILE, &self.refused);
+    }
+
+    pub fn contains(&self, producer: MachineId) -> bool {
+        self.declined.contains(&producer)
+    }
+
     pub fn refused(&self) -> impl Iterator<Item = MachineId> {
-        self.0.iter().filter(|(_, is_latest)| **is_latest).map(|(&producer, _)| producer)
+        self.refused.iter().copied()
     }
 
     pub fn forks_endlessly(&mut self, cx: &Cx, batch: &Batch) -> bool {
@@ -35,8 +48,11 @@ impl ForkLimits {
         let is_one_too_many = runs.len() >= RUNS_PER_PRODUCER && !runs.iter().any(joins);
         let is_endless = (is_one_too_many || is_crowded(runs, batch))
             && !cx.store.contains(Shelf::Listed, &batch.reference());
-        if is_endless || self.contains(batch.producer()) {
-            self.0.insert(batch.producer(), is_endless);
+        if is_endless {
+            self.declined.insert(batch.producer());
+            self.refused.insert(batch.producer());
+        } else {
+            self.refused.remove(&batch.producer());
         }
         is_endless
     }

@@ -82,6 +82,12 @@ impl Transfer {
         self.arriving(conn).next().is_some()
     }
 
+    /// The most that has come of any one parcel that is being fetched.
+    pub fn furthest_fetch(&self) -> u64 {
+        let fetched = self.inbound.keys().filter_map(|&conn| self.staged(conn, Lane::Bulk));
+        fetched.map(|staged| staged.offset).max().unwrap_or(0)
+    }
+
     pub fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
         matches!(self.staged(conn, lane), Some(Staged { contents: Contents::Large { .. }, .. }))
     }

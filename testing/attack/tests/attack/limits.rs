@@ -22,7 +22,7 @@ fn with_small_allowance(archives: &[Who]) -> Ring {
     ring
 }
 
-fn has_alert(ring: &mut Ring, who: Who, code: &str) -> bool {
+pub fn has_alert(ring: &mut Ring, who: Who, code: &str) -> bool {
     let now = ring.now;
     ring.engine(who).status(now).alerts.iter().any(|alert| alert.code == code)
 }

@@ -284,11 +284,11 @@ impl Reports {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, followers: &[ConnId]) {
+    pub fn tick(&mut self, cx: &mut Cx, followers: impl FnOnce(&Cx) -> Vec<ConnId>) {
         if !self.unrelayed.is_empty() && cx.now >= self.next_relay {
             self.next_relay = cx.now + GATHER_FOR;
-            let unrelayed = std::mem::take(&mut self.unrelayed);
-            send(cx, followers, unrelayed.iter().filter_map(|gateway| self.gateways.get(gateway)));
+            let (unrelayed, followers) = (std::mem::take(&mut self.unrelayed), followers(cx));
+            send(cx, &followers, unrelayed.iter().filter_map(|gateway| self.gateways.get(gateway)));
         }
         if self.unsaved_since.is_some_and(|since| cx.now >= since + GATHER_FOR) {
             self.save(cx);

@@ -34,7 +34,7 @@ impl Node {
     /// What it sends its follower in the next ten seconds.
     fn news(&mut self) -> Vec<RelayedReport> {
         self.kit.advance(Duration::from_secs(10));
-        self.reports.tick(&mut self.kit.cx(), &[self.follower]);
+        self.reports.tick(&mut self.kit.cx(), |_| vec![self.follower]);
         let relayed = |message| if let Message::Reports(relayed) = message { relayed } else { Vec::new() };
         self.kit.sent(self.follower).into_iter().flat_map(relayed).collect()
     }

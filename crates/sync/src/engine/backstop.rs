@@ -1,0 +1,69 @@
+//! The alert that needs no cause to be known: saved data, a repair or a catch-up gets no further while a link is up.
+
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+
+use crate::alerts::{Progress, Stall};
+use crate::follower::Arrears;
+use crate::limits::IDLE_HOUSEKEEPING;
+use crate::{Engine, Fault, Now};
+
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A link counts as up for this long after an archive has answered, since a node that fails waits before it dials again.
+const LINK_LINGERS: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Backstop {
+    sending: Stall,
+    fetching: Stall,
+    arrears: Arrears,
+    looked_at: Now,
+    linked_until: Now,
+}
+
+impl Backstop {
+    /// An archive, or at least its host, has answered.
+    pub fn on_link(&mut self, now: Now) {
+        self.linked_until = now + LINK_LINGERS;
+    }
+
+    pub fn alert(&self) -> Option<String> {
+        let what = match (self.sending.is_stalled(), self.fetching.is_stalled()) {
+            (true, _) => "saved data is waiting",
+            (_, true) => "it has yet to catch up",
+            _ => return None,
+        };
+        Some(format!("{}: {what}", Fault::NoProgress.cause()))
+    }
+}
+
+impl Engine {
+    pub(super) fn look_for_stalls(&mut self) {
+        if self.conns.archives().next().is_some() {
+            self.backstop.on_link(self.now);
+        }
+        let since = self.backstop.looked_at;
+        if self.now < since + LOOK_EVERY {
+            return;
+        }
+        // A longer time than that was a pause of this process.
+        let linked_for =
+            self.now.min(self.backstop.linked_until).saturating_sub(since).min(IDLE_HOUSEKEEPING);
+        let is_member = self.roster.member(self.me()).is_some();
+        let sending = self.side.with_publisher(|it| it.progress(cx!(self))).filter(|_| is_member);
+        let fetching = self.progress_of_fetching().filter(|_| is_member);
+        self.backstop.sending.note(sending, linked_for);
+        self.backstop.fetching.note(fetching, linked_for);
+        self.backstop.looked_at = self.now;
+    }
+
+    /// `None` if there is nothing to fetch, or if the index has first to be made.
+    fn progress_of_fetching(&mut self) -> Option<Progress> {
+        if self.role == Role::Gateway || self.frugal || self.store.is_indexing() {
+            return None;
+        }
+        let parts = self.backstop.arrears.count(cx!(self), &self.follower);
+        (parts > 0 || !self.is_caught_up()).then(|| Progress { parts, bytes: self.transfer.furthest_fetch() })
+    }
+}
