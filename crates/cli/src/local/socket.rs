@@ -41,7 +41,7 @@ impl Socket {
     }
 
     pub fn of_stand_in(dir: &Path) -> Self {
-        Self { folder: dir.join("run").join("stand-in") }
+        Self { folder: stand_in::in_use(&Self::of(dir).folder.join("stand-in"), is_spoilt) }
     }
 
     /// `None` if nothing listens.
