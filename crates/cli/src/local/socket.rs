@@ -1,15 +1,17 @@
-//! `DIR/run/`: the socket, and the lock that tells a `run` from a short command.
+//! `DIR/run/`: the socket of a `run` and the lock that says that it is alive, and the same for a node that stands in for one.
 //!
 //! Whoever can connect can read the dataset, so only the folder's owner may enter it.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use blindmesh_platform::files::{create_private_dir, is_bad_inode, lacking, open_private};
 use blindmesh_platform::local::{self, ADDRESS_FILE, Listener, Stream};
+use blindmesh_platform::stand_in;
 
 /// Time for a node that was just killed to let go of its claim, or a command to finish asking about it.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,11 +26,22 @@ pub struct Socket {
 pub struct Claim {
     folder: PathBuf,
     _lock: File,
+    /// If not, a fork may be listening under this claim.
+    has_listened: AtomicBool,
+}
+
+/// A folder does for its own lock, but a socket has to be replaced.
+fn is_spoilt(folder: &Path) -> bool {
+    stand_in::has_bad_inode(&folder.join(ADDRESS_FILE))
 }
 
 impl Socket {
     pub fn of(dir: &Path) -> Self {
-        Self { folder: dir.join("run") }
+        Self { folder: stand_in::in_use(&dir.join("run"), is_spoilt) }
+    }
+
+    pub fn of_stand_in(dir: &Path) -> Self {
+        Self { folder: stand_in::in_use(&Self::of(dir).folder.join("stand-in"), is_spoilt) }
     }
 
     /// `None` if nothing listens.
@@ -36,7 +49,7 @@ impl Socket {
         local::connect(&self.folder)
     }
 
-    /// Whether a `run` is alive, though it may not listen yet.
+    /// Whether its node is alive, though it may not listen yet.
     pub fn is_claimed(&self) -> bool {
         self.open_lock(|path| File::open(path))
             .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
@@ -52,17 +65,28 @@ impl Socket {
 
     /// `None` if another process has the claim.
     pub fn claim(&self) -> io::Result<Option<Claim>> {
+        self.claim_within(CLAIM_TIMEOUT)
+    }
+
+    /// The same, for one who will try again.
+    pub fn claim_now(&self) -> io::Result<Option<Claim>> {
+        self.claim_within(Duration::ZERO)
+    }
+
+    fn claim_within(&self, timeout: Duration) -> io::Result<Option<Claim>> {
         create_private_dir(&self.folder)?;
         let lock = self.open_lock(open_private)?;
         let start = Instant::now();
         loop {
             match lock.try_lock() {
                 Ok(()) => {
-                    return Ok(Some(Claim { folder: self.folder.clone(), _lock: lock }));
+                    return Ok(Some(Claim {
+                        folder: self.folder.clone(),
+                        _lock: lock,
+                        has_listened: false.into(),
+                    }));
                 }
-                Err(TryLockError::WouldBlock) if start.elapsed() < CLAIM_TIMEOUT => {
-                    thread::sleep(CLAIM_RETRY)
-                }
+                Err(TryLockError::WouldBlock) if start.elapsed() < timeout => thread::sleep(CLAIM_RETRY),
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 Err(TryLockError::Error(error)) => return Err(lacking("locks")(error)),
             }
@@ -73,6 +97,7 @@ impl Socket {
 impl Claim {
     /// Replaces whatever socket a killed node left. Call it within a runtime.
     pub fn listen(&self) -> io::Result<Listener> {
+        self.has_listened.store(true, Relaxed);
         self.remove_address();
         Listener::bind(&self.folder)
     }
@@ -85,6 +110,8 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.remove_address();
+        if self.has_listened.load(Relaxed) {
+            self.remove_address();
+        }
     }
 }

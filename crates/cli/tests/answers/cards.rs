@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::process::{Command, Stdio};
 
 use crate::field::*;
@@ -178,6 +178,56 @@ fn verify_counts_a_batch_whose_bodies_alone_were_cut_off() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that() -> Result<()> {
+    for harm in ["halved segment", "emptied keys", "no segment and no index", "zeroed batch", "zeroed bodies"]
+    {
+        let fleet = mesh()?;
+        let (archive, data) = (&fleet["archive-0"], fleet["archive-0"].data_dir());
+        for number in 0..4 {
+            fleet["gateway-0"].put_replicated(&number.to_string(), &noise_bytes(number, 9000))?;
+        }
+        // So that the index has none of them.
+        fleet.of(Role::Archive).for_each(|archive| archive.kill());
+        let newest = |folder| files_under(&data.join(folder)).into_iter().max().expect("a log");
+        let open = |folder| fs::File::options().write(true).open(newest(folder));
+        match harm {
+            "halved segment" => open("segments")?.set_len(newest("segments").metadata()?.len() / 2)?,
+            "emptied keys" => open("keys")?.set_len(0)?,
+            "zeroed batch" => open("segments")?.write_all_at(&[0; 512], 0)?,
+            "zeroed bodies" => open("segments")?.write_all_at(&[0; 4096], 4096)?,
+            _ => [newest("segments"), data.join("index.db")].iter().try_for_each(fs::remove_file)?,
+        }
+        assert_eq!(rescue(&fleet, archive)?, Some(UNHEALTHY), "{harm}");
+        assert!(archive.status()?.has_alert("damaged"), "{harm}");
+        assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY, "{harm}");
+
+        fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+        archive.wait_for("its repair", |status| status.objects.held == 4 && !status.has_alert("damaged"))?;
+        assert_eq!(exit_code(archive, &["verify"])?, 0, "{harm}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_archives_data_is_left_alone_under_a_producers_identity() -> Result<()> {
+    let fleet = mesh()?;
+    let archive = &fleet["archive-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    archive.stop();
+    let keys = || files_under(&archive.data_dir().join("keys")).iter().flat_map(fs::read).collect::<Vec<_>>();
+    let before = keys();
+    for producer in ["gateway-0", "analyst-0"].map(|name| &fleet[name]) {
+        fs::remove_dir_all(producer.data_dir())?;
+        fs::rename(archive.data_dir(), producer.data_dir())?;
+        let verify = attempt(producer, &["verify"])?;
+        fs::rename(producer.data_dir(), archive.data_dir())?;
+        assert!(keys() == before, "its seals have changed");
+        assert!(String::from_utf8_lossy(&verify.stderr).contains("an archive's"), "{verify:?}");
+    }
+    Ok(())
+}
+
 /// Runs `recover read` on an archive's folder, into the fleet's `rescued`, and gives its exit code.
 fn rescue(fleet: &Fleet, archive: &Node) -> Result<Option<i32>> {
     let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
@@ -250,14 +300,16 @@ fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     Ok(())
 }
 
-/// Gives each of a stopped node's files a bad inode in turn, on a copy of its folder, and runs it.
+/// Gives each of a stopped node's files and folders a bad inode in turn, on a copy of its folder, and runs it.
 fn with_each_file_unreadable(
     node: &Node,
     is_left_out: fn(&str) -> bool,
     check: impl Fn() -> Result<()>,
 ) -> Result<()> {
     fs::remove_file(node.dir().join("run/socket")).ok();
-    let (image, files) = (Image::of(node)?, files_under(node.dir()));
+    let (image, mut files) = (Image::of(node)?, files_under(node.dir()));
+    let folders = fs::read_dir(node.data_dir())?.flatten().map(|entry| entry.path());
+    files.extend(folders.filter(|path| path.is_dir()).chain([node.dir().join("run")]));
     for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
         eprintln!("with a bad inode for {}", file.display());
         image.restore(node)?;
@@ -265,9 +317,73 @@ fn with_each_file_unreadable(
         card.spoil_inode(file).expect("the disk is mounted");
         node.start()?;
         check()?;
+        let alerts = node.status()?.alerts;
+        let name = file.file_name().expect("it has one").to_string_lossy();
+        let is_told = alerts.iter().any(|it| it.code == "disk_errors" && it.message.contains(&*name));
+        // The store's own alert says when such a file has been mended.
+        assert!(is_told || file.parent().is_some_and(|folder| folder.ends_with("large")), "{alerts:?}");
         node.kill();
     }
     Ok(())
+}
+
+#[test]
+fn a_laptop_starts_sends_reads_and_pins_whichever_other_file_has_a_bad_inode() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42")?;
+    analyst.start()?;
+    assert_eq!(exit_code(analyst, &["pin", "gateway-0/"])?, 0);
+    analyst.kill();
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    analyst.put("note", b"dry")?;
+    analyst.set_flags([""; 0]);
+    // That leaves the databases' logs.
+    analyst.kill();
+    with_each_file_unreadable(analyst, is_backlog, || {
+        assert_eq!(analyst.get("gateway-0/level.csv")?, b"1.42");
+        analyst.output(analyst.plain_command(["pin", "gateway-0/"]))?;
+        assert_eq!(analyst.sync()?.objects.unreplicated, 0);
+        analyst.output(analyst.plain_command(["unpin", "--all"])).map(drop)
+    })
+}
+
+#[test]
+fn each_role_starts_and_sends_its_backlog_whichever_other_file_fails_every_read() -> Result<()> {
+    let mut fleet = mesh()?;
+    let archive = fleet.enrol(Role::Archive, 1)?.remove(0);
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    analyst.sync()?;
+    gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
+    assert_eq!(exit_code(analyst, &["pin", "gateway-0/"])?, 0);
+    archive.sync()?;
+    for node in [gateway, analyst, &archive] {
+        let backlog = (node.name() != archive.name()).then(|| node.put("note", b"dry")).transpose()?;
+        let (image, files) = (Image::of(node)?, files_under(node.dir()));
+        for file in files.iter().filter(|file| !is_backlog(&file.to_string_lossy())) {
+            image.restore(node)?;
+            // So that a new file which takes its name can be read.
+            let bad = fleet.root().join("bad");
+            fs::rename(file, &bad)?;
+            symlink(&bad, file)?;
+            let mut strace = Command::new("strace");
+            strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO", "-P"]);
+            let sync = strace.arg(bad).args([BINARY, "--dir"]).arg(node.dir()).arg("sync").output()?;
+            let complaint = String::from_utf8_lossy(&sync.stderr);
+            if complaint.starts_with("strace:") {
+                blindmesh_links::skip_test("strace cannot trace here");
+                return Ok(());
+            }
+            assert!(sync.status.success() || complaint.contains("pins is damaged"), "{file:?}: {complaint}");
+            assert!(backlog.is_none() || node.status()?.objects.unreplicated == 0, "{file:?}");
+        }
+    }
+    Ok(())
+}
+
+fn is_backlog(path: &str) -> bool {
+    path.contains("/outbox") && !path.ends_with("/cursor")
 }
 
 #[test]
@@ -278,14 +394,10 @@ fn a_gateway_starts_and_sends_its_backlog_whichever_other_file_has_a_bad_inode()
     gateway.put_replicated("photo", &noise_bytes(0, MIB))?;
     gateway.stop();
     let backlog = gateway.put("level.csv", b"1.42")?.id;
-    with_each_file_unreadable(
-        gateway,
-        |path| path.contains("/outbox/") && !path.ends_with("/cursor"),
-        || {
-            assert_eq!(gateway.sync()?.objects.unreplicated, 0);
-            wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
-        },
-    )
+    with_each_file_unreadable(gateway, is_backlog, || {
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+        wait_until("the backlog", || Ok(fleet["archive-0"].get_raw(backlog).is_ok()))
+    })
 }
 
 #[test]
@@ -441,5 +553,51 @@ fn a_start_gives_up_nothing_while_the_card_reads_nothing_at_all() -> Result<()> 
     gateway.put_replicated("level.csv", b"1.61")?;
     let read = attempt(&fleet["analyst-0"], &["get", "gateway-0/level.csv"])?;
     assert!(read.stdout == b"1.61" && read.stderr.is_empty(), "{read:?}");
+    Ok(())
+}
+
+#[test]
+fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_gives_it_up() -> Result<()> {
+    for is_given_up in [false, true] {
+        let fleet = mesh()?;
+        let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+        gateway.put_replicated("level.csv", b"older")?;
+        gateway.put("level.csv", b"newer")?;
+        let (log, later) = (outbox_log(gateway), fleet.root().join("later"));
+        let aside = log.with_file_name(format!("aside-{}", log.file_name().unwrap().display()));
+        fs::write(&later, b"1.42")?;
+        let with_bad_log = |args: &[&str]| {
+            let mut strace = Command::new("strace");
+            strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO"]);
+            strace.arg("-P").arg(&log).arg("-P").arg(&aside);
+            strace.args([BINARY, "--dir"]).arg(gateway.dir()).args(args).output()
+        };
+        let is_said = |words: &str| -> Result<bool> {
+            let read = attempt(analyst, &["get", "gateway-0/level.csv"])?;
+            let said = String::from_utf8_lossy(&read.stderr);
+            assert!(words == "lost" || !said.contains("lost"), "{said}");
+            Ok(read.status.code() == Some(UNHEALTHY) && said.contains(words))
+        };
+        if String::from_utf8_lossy(&with_bad_log(&["sync"])?.stderr).starts_with("strace:") {
+            blindmesh_links::skip_test("strace cannot trace here");
+            return Ok(());
+        }
+        wait_until("its report", || is_said("held up"))?;
+
+        // The log has a hole too, once something has gone past it.
+        assert!(with_bad_log(&["put", later.to_str().unwrap()])?.status.success());
+        with_bad_log(&["sync"])?;
+        assert!(analyst.get("gateway-0/later").is_ok() && is_said("held up")?);
+
+        if is_given_up {
+            with_bad_log(&["write-off"])?;
+            gateway.sync()?;
+            wait_until("the loss", || is_said("lost"))?;
+        } else {
+            gateway.sync()?;
+            let read = || attempt(analyst, &["get", "gateway-0/level.csv"]);
+            wait_until("the cure", || read().map(|read| read.stdout == b"newer" && read.stderr.is_empty()))?;
+        }
+    }
     Ok(())
 }

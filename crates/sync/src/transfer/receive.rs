@@ -82,6 +82,12 @@ impl Transfer {
         self.arriving(conn).next().is_some()
     }
 
+    /// The most that has come of any one parcel that is being fetched.
+    pub fn furthest_fetch(&self) -> u64 {
+        let fetched = self.inbound.keys().filter_map(|&conn| self.staged(conn, Lane::Bulk));
+        fetched.map(|staged| staged.offset).max().unwrap_or(0)
+    }
+
     pub fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
         matches!(self.staged(conn, lane), Some(Staged { contents: Contents::Large { .. }, .. }))
     }
@@ -285,12 +291,12 @@ impl Transfer {
     }
 
     pub fn on_capsule(&mut self, cx: &Cx, conn: ConnId, keyed: Keyed) -> Handled {
-        let capsule = Capsule::parse(cx.roster.mesh(), keyed.capsule).or(Err(Refusal::BadCapsule))?;
+        let capsule = Capsule::parse(cx.roster.mesh(), keyed.capsule.clone()).or(Err(Refusal::BadCapsule))?;
         let waiting = &mut self.inbound.entry(conn).or_default().capsules;
         if waiting.len() == WAITING_CAPSULES {
             waiting.pop_front();
         }
-        waiting.push_back((capsule, keyed.rewraps));
+        waiting.push_back((capsule, keyed.notes().collect()));
         Ok(())
     }
 }
