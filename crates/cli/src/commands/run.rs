@@ -43,6 +43,10 @@ impl Args {
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
         wait_for_commands(&folder);
+        if role == Role::Gateway {
+            // Opening a full roster takes twice its size for a moment.
+            process::shed_code();
+        }
         let outcome = runtime.block_on(self.run_node(&folder, &claim));
         runtime.shutdown_background();
         outcome

@@ -675,17 +675,36 @@ fn retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_wit
     Ok(())
 }
 
+#[test]
+fn many_uploads_at_once_fit_a_gateway() -> Result<()> {
+    const UPLOADS: &str = "import os
+from concurrent.futures import ThreadPoolExecutor
+body = os.urandom(3 << 20)
+list(ThreadPoolExecutor(32).map(lambda _: s3.put_object(**file, Body=body), range(32)))";
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.set_flags(["--s3=0"]);
+    gateway.start()?;
+    with_s3(gateway, UPLOADS)?;
+    let own = kib_of(gateway, "VmHWM:")?.saturating_sub(kib_of(gateway, "RssFile:")?);
+    assert!(own <= 12 << 10, "they took {own} KiB");
+    Ok(())
+}
+
+/// A number from the kernel's account of a running node.
+fn kib_of(node: &Node, field: &str) -> Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.pid().expect("it runs")))?;
+    let number = status.split(field).nth(1).and_then(|rest| rest.split_whitespace().next());
+    Ok(number.and_then(|it| it.parse().ok()).expect("the kernel gives it"))
+}
+
 /// A release's code leaves a gateway more than 12 of its 32 MiB. A test build has more code, so that is left out here.
 #[test]
 fn fifty_thousand_watched_files_fit_a_gateway() -> Result<()> {
     const FILES: u64 = 50_000;
     let (fleet, folder) = (mesh()?, tempfile::tempdir_in("/dev/shm")?);
     let gateway = &fleet["gateway-0"];
-    let own_kib = || -> Result<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", gateway.pid().expect("it runs")))?;
-        let number = status.split("RssAnon:").nth(1).and_then(|rest| rest.split_whitespace().next());
-        Ok(number.and_then(|it| it.parse().ok()).expect("the kernel gives it"))
-    };
+    let own_kib = || kib_of(gateway, "RssAnon:");
     watch(gateway, folder.path(), &OFFLINE)?;
     let at_rest = own_kib()?;
     gateway.stop();

@@ -11,7 +11,7 @@ use crate::field::{MIB, wait_for_alert, wait_for_no_alert};
 use crate::forger::{Forger, junk, made_up};
 use crate::mesh::*;
 
-const RELEASE_AT_REST_BYTES: u64 = 18 * MIB as u64;
+const RELEASE_CODE_BYTES: u64 = 20 * MIB as u64;
 
 /// Lets the thief forge, and hands its records to the archives. `analyst-0` is shut meanwhile.
 fn flooded(forge: impl FnOnce(&mut Forger, Heads)) -> Result<Mesh> {
@@ -92,13 +92,18 @@ fn nothing_is_published_under_more_concurrent_removals_than_heads_can_name() -> 
     assert_new_objects_are_closed_to(&mesh, &["analyst-1"])
 }
 
+/// A test build has more code than a release. So its own is left out, and the most that a release maps is put in its place.
 fn peak_bytes(node: &Node) -> u64 {
-    Usage::of(node.pid().unwrap()).unwrap().peak_rss_kib << 10
+    let pid = node.pid().unwrap();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let code = status.split("RssFile:").nth(1).and_then(|rest| rest.split_whitespace().next());
+    let (peak, code) =
+        (Usage::of(pid).unwrap().peak_rss_kib << 10, code.unwrap().parse::<u64>().unwrap() << 10);
+    if cfg!(debug_assertions) { peak.saturating_sub(code) + RELEASE_CODE_BYTES } else { peak }
 }
 
 /// Fills the roster with a chain of these deeds, and ends the outage as the alert says.
 fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
-    let at_rest = peak_bytes(&Mesh::running(1, 3, 1)?["gateway-0"]);
     let mesh = flooded(|forger, heads| {
         (0..count).fold(heads, |past, number| forger.sign(&past, deed(number)));
     })?;
@@ -109,10 +114,6 @@ fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
     assert_publishes_nothing(gateway)?;
     for _life in 0..2 {
         let peak = peak_bytes(gateway);
-        let growth = peak - at_rest;
-        println!("{} MiB at rest, and {} more with a full roster", at_rest >> 20, growth >> 20);
-        // A test build has more code, so it is judged as if it rested where a release does.
-        let peak = if cfg!(debug_assertions) { RELEASE_AT_REST_BYTES + growth } else { peak };
         assert!(peak < 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
         gateway.stop();
         gateway.start()?;

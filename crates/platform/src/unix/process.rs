@@ -105,6 +105,16 @@ pub fn share_one_heap() {
     }
 }
 
+/// Once glibc has seen a large block freed, it keeps all such in its heap, where their holes stay part of the process.
+pub fn give_back_large_blocks() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "there is no safe way to ask this of glibc once the process has started")]
+    // SAFETY: `mallopt` takes no pointer, and locks what it changes.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 64 << 10);
+    }
+}
+
 /// Unmaps the pages of the program and its libraries that it has used so far. Those that it needs again come back by themselves.
 ///
 /// Code is most of a gateway's memory, and Linux keeps all that was ever near a page that ran, even if only at the start.

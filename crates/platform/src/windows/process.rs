@@ -98,6 +98,9 @@ pub fn forbid_core_dumps() -> io::Result<()> {
 
 pub fn share_one_heap() {}
 
+/// Its heap does so by itself.
+pub fn give_back_large_blocks() {}
+
 /// Windows trims a process by itself.
 pub fn shed_code() {}
 
