@@ -113,8 +113,8 @@ def replicated_objects_are_never_lost(history):
             yield f"{saved} is on no archive"
 
 
-def disagreements(statuses, removed):
-    """Why these statuses, by machine, are not those of a converged mesh."""
+def disagreements(statuses, removed, others):
+    """Why these statuses, by machine, are not those of a converged mesh. `others` are of gateways that are yet to settle."""
     if not all(statuses.values()):
         yield f"no status from {[name for name, status in statuses.items() if not status]}"
         return
@@ -125,16 +125,22 @@ def disagreements(statuses, removed):
     for name, status in statuses.items():
         counts = status["objects"]
         is_whole = status["role"] != "archive" or counts["held"] == counts["known"]
-        is_calm = all(alert["code"] == "below_three" for alert in status["alerts"])
+        is_calm = all(alert["code"] == "below_three" or _is_uncured(alert, others) for alert in status["alerts"])
         is_done = status["state"] == "ready" and not counts["unreplicated"] and not status["access"]["to_rewrap"]
         if not (is_whole and is_calm and is_done and status["roster"]["removed"] == len(removed)):
             yield f"{name} is not at rest: {status}"
 
 
+def _is_uncured(alert, others):
+    """Whether each gateway that the alert names still has it."""
+    names, code = alert.get("gateways", []), alert["code"].removeprefix("gateway_")
+    return bool(names) and all(has_alert(others.get(name), code) for name in names)
+
+
 @check
 def members_converge(history):
     for settled in history.all("settled"):
-        yield from disagreements(settled["statuses"], history.removed)
+        yield from disagreements(settled["statuses"], history.removed, settled.get("others", {}))
     for settled in history.all("settled", who="fleet"):
         if {status["objects"]["known"] for status in settled["statuses"].values() if status} != {len(history.survivors)}:
             yield f"the archives hold {len(history.survivors)} objects, which is not what all report"

@@ -261,6 +261,13 @@ class Run:
             for gateway in set(machines).intersection(self.fleet.rotting):
                 if has_alert(statuses[gateway.name], "saved_lost"):
                     self.clients.write_off(gateway)
-            if time.monotonic() > deadline or not any(disagreements(statuses, self.fleet.removed)):
-                return self.record.note("settled", who=who, statuses=statuses)
+            others = self._statuses_of_those_named(statuses)
+            if time.monotonic() > deadline or not any(disagreements(statuses, self.fleet.removed, others)):
+                return self.record.note("settled", who=who, statuses=statuses, others=others)
             time.sleep(0.5)
+
+    def _statuses_of_those_named(self, statuses):
+        """Of the other gateways, those of which an alert tells."""
+        alerts = (alert for status in statuses.values() if status for alert in status["alerts"])
+        names = {name for alert in alerts for name in alert.get("gateways", [])} - statuses.keys()
+        return {it.name: self.clients.status(it) for it in self.fleet.members() if it.name in names}

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from .disk import Disk, can_mount
 from .history import History
-from .judge import CHECKS, NO_MATCH, NOT_FOUND, judge
+from .judge import CHECKS, NO_MATCH, NOT_FOUND, disagreements, judge
 from .loggers import REWRITTEN, STEADY
 from .options import parse_options
 from .packets import Line, PacketLinks
@@ -163,6 +163,14 @@ class SmallRun(unittest.TestCase):
 
     def test_the_thiefs_attack_does_open_earlier_objects(self):
         self.assertTrue(any(Forgery(self.entries).disk["stolen"].values()))
+
+    def test_a_gateways_alert_may_stand_elsewhere_only_while_the_gateway_has_it(self):
+        settled = Forgery(self.entries).history.all("settled", who="backbone")[0]
+        statuses, removed = settled["statuses"], History(self.entries).removed
+        next(iter(statuses.values()))["alerts"].append({"code": "gateway_disk_full", "gateways": ["gateway-x"]})
+        for alerts, is_breach in [([{"code": "disk_full"}], False), ([], True)]:
+            others = {**settled["others"], "gateway-x": {"alerts": alerts}}
+            self.assertEqual(any(disagreements(statuses, removed, others)), is_breach)
 
     def test_every_check_can_fail(self):
         for check in CHECKS:

@@ -43,7 +43,7 @@ WORDS = {
     "which this machine has not fetched yet": [OFFLINE],
     "on the way from it": [SENDING],
     "it was removed or wiped": [ABANDONED],
-    "it damaged them": [ROTTED],
+    "damaged them": [ROTTED],
     "lost, and written off": [ABANDONED, ROTTED],
     "has a gap": [GAP],
     "has suspect parts": [GAP],
