@@ -33,6 +33,7 @@ NOT_DRAWN = {
     "allow --sync-timeout": "It only bounds a wait.",
     "vouch --sync-timeout": "It only bounds a wait.",
     "retract --sync-timeout": "It only bounds a wait.",
+    "settle --sync-timeout": "It only bounds a wait.",
     "recover join --sync-timeout": "It only bounds a wait.",
     "recover keys --sync-timeout": "It only bounds a wait.",
 }

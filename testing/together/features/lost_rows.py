@@ -1,5 +1,8 @@
 """Loggers that only ever append, and whose files lose rows all the same: to a power cut, or to `--watch-delete`."""
 
+import re
+
+from .. import ways
 from ..model import Disk, Producer, Station
 from ..settle import catch_up
 from ..story import only_if, wait_until
@@ -10,7 +13,7 @@ NAME = "flow.csv"
 
 
 class LostRows(Feature):
-    draws = ["run --watch-delete --watch-finished-after"]
+    draws = ["run --watch-delete --watch-finished-after", "settle --undo"]
 
     def after_enrolling(self, dice):
         """The gateway that deletes has a station to itself, since the model must know when each file goes."""
@@ -25,7 +28,10 @@ class LostRows(Feature):
 
     @step(2.5)
     def cut_the_power(self, dice):
-        """The logger goes on from what is left, before its gateway is back."""
+        """The logger goes on from what is left, before its gateway is back.
+
+        A row is always left. With none, and no reboot, the file is just what a logger leaves that empties it.
+        """
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["no card"])
         only_if(mesh.can_replicate(gateway) and gateway.is_running)
         gateway.station.only_added_to.add(f"{gateway.station.name}/{NAME}")
@@ -33,7 +39,7 @@ class LostRows(Feature):
             log(mesh, gateway, NAME, mesh.rows(dice, dice.choice([2, 5, 400])))
             catch_up(mesh, gateway)
         rows = gateway.disk.files[NAME].data.splitlines(keepends=True)
-        kept = b"".join(rows[: dice.randrange(len(rows))])
+        kept = b"".join(rows[: dice.randrange(2, len(rows))])
         with mesh.stopped(gateway, kill=True):
             write_file(mesh, gateway, NAME, kept + mesh.rows(dice, dice.choice([1, 5, 400])), in_place=True)
         self._read(gateway, NAME, dice)
@@ -55,4 +61,14 @@ class LostRows(Feature):
 
     def _read(self, gateway, name, dice):
         catch_up(self.mesh, gateway)
-        self.reads.every_way(dice.choice(self.mesh.analysts), f"{gateway.station.name}/{name}")
+        reader, name = dice.choice(self.mesh.analysts), f"{gateway.station.name}/{name}"
+        warned = self.reads.every_way(reader, name)[0]
+        if (offer := re.search(r"`settle (\w+)`", warned.word)) and dice.random() < 0.5:
+            self._settle_for_a_while(reader, name, offer[1])
+
+    def _settle_for_a_while(self, reader, name, id):
+        self.mesh.administer("settle", id)
+        if f"`settle {id}`" in (answer := ways.get(self.mesh, reader, name)).word:
+            self.mesh.name(name).fail("settled, and still warned of", answer)
+        self.mesh.administer("settle", "--undo", id)
+        self.reads.every_way(reader, name)
