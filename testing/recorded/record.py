@@ -679,7 +679,9 @@ class Run:
                 cwd=REPOSITORY,
             )
             assert found.returncode == 0, found.stderr.decode()[-900:]
-            self.record.add("disk", who=m.name, occasion=occasion, t0=t0, **json.loads(found.stdout))
+            disk = json.loads(found.stdout)
+            self.record.add("disk", who=m.name, occasion=occasion, t0=t0, **disk)
+            return disk["held"]
 
     def search(self, m):
         places = [self.fleet.root / f"{m.name}.log"] + [m.dir] * (m.role != "analyst")
@@ -809,7 +811,8 @@ class Run:
             machine.runs = False
             machine.stop()
         each(self.search, m.values())
-        each(lambda a: self.examine(a, "end", self.record.now()), self.archives)
+        # A large object whose batch never came is not held, so its loss is no damage.
+        held = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
         source = dice.choice(self.archives)
         for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=3)]:
             source.copy_to(copy := root / "rescue")
@@ -817,7 +820,7 @@ class Run:
                 path
                 for place in ("segments", "segments", "large", "keys")
                 for path in sorted((copy / "data" / place).glob("*"))
-                if path.stat().st_size
+                if path.stat().st_size and (place != "large" or path.name[:16] in held)
             ]
             path = dice.choice(paths)
             facts = {

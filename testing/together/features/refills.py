@@ -41,6 +41,7 @@ class Refills(Feature):
         """They hear each other before they hear any archive that has kept its disk."""
         mesh, restored, sound = self.mesh, self.mesh.archives[:2], self.mesh.archives[2:]
         reader, name = self._fall_behind(restored, dice)
+        mesh.alerts.add("cannot_vouch")
         with ExitStack() as troubles:
             for archive in restored:
                 troubles.enter_context(mesh.line_to(archive, bytes_per_s=REFILL_BYTES_PER_S))
