@@ -116,6 +116,9 @@ class Lies:
     def p20_an_alert_stays(self):
         self.last_status().update(alerts=[{"code": "x"}], code=3)
 
+    def p20_a_sound_card_is_said_to_fail_its_reads(self):
+        self.quiet_read("get")["said"] = "! At least 1 object of sound is held up: its disk failed to read them"
+
     def p17_a_dark_archive_is_called_live(self):
         for status in self.all("status"):
             if "alerts" in status:

@@ -385,6 +385,11 @@ class Judge:
             stations = re.findall(r"([\w-]+)/\S+ has a conflicting", said) + re.findall(
                 r"objects? of (\S+) (?:is|are) lost", said
             )
+            for station in re.findall(r"objects? of (\S+) (?:is|are) held up", said):
+                disks = [station, *{"twin": ["twin-copy"], "stolen": ["heir"]}.get(station, [])]
+                faults = (f for who in disks for f in self.faults[who] if f["t0"] < read["t1"])
+                is_worn = any(f["kind"] in ("glitch", "card-rot", "any-rot") for f in faults)
+                self.check("B14 P20", is_worn, "objects are said to be held up, and no read failed", read)
             if (
                 stations
                 and not self.is_calm(read)
