@@ -16,11 +16,12 @@
 a replaced object is no row, if a batch goes on from replaced rows, or if one link has two objects at any positions. Replaced rows are compared with the file that is read, as another card's are.
 The last three tests of `catalog/tests.rs` cover the first three cases; the script showed the older version without the fix.
 
-The first release's clock was in the same list of known limits. Its log does order one disk's versions, so a read now warns if the two disagree: `a_read_warns_if_the_first_releases_clock_went_back_between_two_versions`.
-
-Catalogs are rebuilt once. A batch that arrives out of order costs a look at its life's other batches, and a name of the first release a look at its other versions. Once an image has sent held rows, reading that file may fetch some of it twice.
+Catalogs are rebuilt once. A batch that arrives out of order costs a look at its life's other batches. Once an image has sent held rows, reading that file may fetch some of it twice.
 
 **Still open.** The original saves A and then the name, and A rots, or dies in its backlog. The copy saves the name under A's link. In another history one process saves the name twice, cannot read the first for a while, and sends it late.
 If the copy exports before it has heard of its original, both histories publish the same links at the same positions in one era, and a snapshot can put the clock back too. The first wants the lower link read, and the second the higher, with
 no conflict, since it had only one card. No reader can be right in both. If the copy has heard, as in the script, its era is later, and the twin of that history is an image that sends what its original lost. There a read could warn in both, at the price of
-a conflict for every name that such an image sends late. That was not built. The other cases in that list leave no evidence at all: a write that was never published, a thief with the key, and two disks of the first release.
+a conflict for every name that such an image sends late. That was not built. 
+
+The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was never published looks like none. A thief with the key signs what its gateway could have. The first release never let its time go back on one disk,
+so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.

@@ -67,17 +67,20 @@ impl Scene {
     }
 
     fn tear_a_first_write(&mut self) -> Result<(), Violation> {
+        self.save_for_good(save)?;
         self.world.fault(self.gateway, "is killed in a log's first write");
-        let disk = self.world.machines[self.gateway].disk.clone();
-        let cursor = disk.open("outbox/cursor").expect("it has one");
+        let cursor = self.world.machines[self.gateway].disk.open("outbox/cursor").expect("it has one");
         let notes = cursor.read_at(0, cursor.size().expect("it reads") as usize).expect("it reads");
-        self.save_in_passing(1, save);
+        self.save_in_passing(1, hold);
         self.world.stop(self.gateway, false)?;
         // The save had not come as far as its object, nor as its note.
         self.log().truncate(self.world.dice.u64(3_000..6_000)).expect("it writes");
         cursor.write_at(0, &[&notes]).expect("it writes");
         self.world.start(self.gateway);
-        self.save_for_good(hold)
+        self.save_for_good(hold)?;
+        // The cursor comes to that log while its row is still held.
+        self.world.heal()?;
+        self.world.run_for(Duration::from_secs(30))
     }
 
     fn bring_receipts_for_held_rows(&mut self) -> Result<(), Violation> {
@@ -94,6 +97,7 @@ impl Scene {
         self.world.stop(self.gateway, false)?;
         self.world.machines[self.gateway].disk.restore(&image);
         self.world.start(self.gateway);
+        self.save_in_passing(1, hold);
         self.world.run_for(Duration::from_secs(1))?;
         for (batch, receipts) in self.proofs() {
             self.world
@@ -167,10 +171,15 @@ impl Scene {
         node.and_then(|node| node.outbox.as_deref()).expect("it runs")
     }
 
+    /// The newest.
     fn log(&self) -> Arc<dyn blindmesh_store::File> {
         let disk = &self.world.machines[self.gateway].disk;
-        let (path, _) =
-            disk.files().into_iter().find(|(path, _)| path.starts_with("outbox/0")).expect("it has one");
+        let (path, _) = disk
+            .files()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with("outbox/0"))
+            .max()
+            .expect("it has one");
         disk.open(&path).expect("it opens")
     }
 }

@@ -225,7 +225,8 @@ impl World {
             match action {
                 Action::Dial { dial, peer, address, .. } => self.dial(process, dial, peer, &address),
                 Action::CancelDial(dial) => _ = self.network.dials.remove(&(process, dial)),
-                Action::Gather => unreachable!("nothing here holds objects"),
+                // Only a mishap holds rows, and it says when they go.
+                Action::Gather => {}
                 Action::Wake(conn) => self.wake(process, conn),
                 Action::Close { conn, flush } => {
                     self.hang_up(process, conn, flush)?;

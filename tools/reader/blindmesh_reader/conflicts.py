@@ -66,8 +66,7 @@ class History:
         `settled` are the retracted parts of its file.
         """
         if not latest.era:
-            further = [it for it in versions if 0 < it.position - latest.position < 2**28 and not _is_same_file(it, latest)]
-            return sorted(further, key=lambda it: it.position)[-1:]
+            return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
         past = self._past([it.dot for it in [latest, *same]], True)

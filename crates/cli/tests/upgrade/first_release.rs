@@ -36,24 +36,6 @@ fn archives_with_alert(fleet: &Fleet) -> Result<usize> {
 
 #[test]
 #[ignore = "needs the first release: scripts/test-first-release.sh"]
-fn a_read_warns_if_the_first_releases_clock_went_back_between_two_versions() -> Result<()> {
-    let fleet = old_mesh()?;
-    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
-    upgrade_all_but_gateways(&fleet)?;
-    let said = || analyst.plain_command(["get", "gateway-0/before"]).output().map(|read| read.stderr);
-    gateway.put_replicated("before", b"second")?;
-    assert_eq!(said()?, b"");
-
-    gateway.set_env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
-    gateway.set_env("FAKETIME", "-1h");
-    gateway.set_env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-    let last = gateway.put_replicated("before", b"third")?.id;
-    assert!(String::from_utf8_lossy(&said()?).contains(&format!("--version {last}")));
-    Ok(())
-}
-
-#[test]
-#[ignore = "needs the first release: scripts/test-first-release.sh"]
 fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
     let fleet = old_mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);

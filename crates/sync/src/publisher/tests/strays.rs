@@ -108,6 +108,18 @@ fn nothing_is_called_replicated_on_the_word_of_the_cursor_alone() {
 }
 
 #[test]
+fn a_sync_wants_a_summary_from_after_its_strays_have_landed() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    gateway.outbox.release(OutboxCursor { position: gateway.outbox.end(), prev: None }).unwrap();
+    gateway.restart();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let visited = gateway.kit.cx().next_number();
+    gateway.replicate(conn);
+    assert!(gateway.publisher.landed_through(&mut gateway.kit.cx(), gateway.outbox.end()) > Some(visited));
+}
+
+#[test]
 fn a_courier_can_bring_the_receipts_for_what_is_set_aside() {
     let mut gateway = Gateway::new();
     let start = gateway.outbox.end();
