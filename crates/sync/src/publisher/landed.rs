@@ -13,7 +13,7 @@ use crate::statement::VerifiedReceipt;
 pub(super) struct Landed {
     /// All before this is replicated.
     cursor: OutboxCursor,
-    /// When the cursor last moved, by the engine's counter.
+    /// When the cursor last moved, or a stray landed, by the engine's counter.
     number: u64,
     /// The store has all before the cursor once this write is durable.
     stored_at: WriteNumber,
@@ -50,6 +50,9 @@ impl Landed {
 
     /// Copies a flight that is replicated to the store.
     pub fn keep(&mut self, cx: &mut Cx, flight: Flight) {
+        if flight.is_stray {
+            self.number = cx.next_number();
+        }
         self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
         self.holders = flight.receipts().iter().map(VerifiedReceipt::signer).collect();
         // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
