@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use sd_notify::NotifyState;
@@ -104,6 +105,37 @@ pub fn share_one_heap() {
     }
 }
 
+/// Unmaps the pages of the program and its libraries that it has used so far. Those that it needs again come back by themselves.
+///
+/// Code is most of a gateway's memory, and Linux keeps all that was ever near a page that ran, even if only at the start.
+pub fn shed_code() {
+    #[cfg(target_os = "linux")]
+    for (start, end) in
+        std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().filter_map(code_in)
+    {
+        #[allow(
+            unsafe_code,
+            reason = "there is no safe way to advise the kernel of memory that others mapped"
+        )]
+        // SAFETY: these pages are a file's and were never written, so they read the same afterwards.
+        unsafe {
+            libc::madvise(std::ptr::without_provenance_mut(start), end - start, libc::MADV_DONTNEED);
+        }
+    }
+}
+
+/// The addresses in a line of `/proc/self/maps`, if it is a file's code, or the constants with which that file begins.
+/// What is read-only further on has been relocated, and must stay.
+#[cfg(target_os = "linux")]
+fn code_in(line: &str) -> Option<(usize, usize)> {
+    let [addresses, rights, offset, _, inode, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let is_unwritten = rights == "r-xp" || rights == "r--p" && offset == "00000000";
+    let (start, end) = addresses.split_once('-').filter(|_| is_unwritten && inode != "0")?;
+    usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
+}
+
 /// Lets the process open as many files as it may. The usual default, 1,024, is less than a fleet.
 pub fn raise_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
@@ -126,4 +158,20 @@ pub fn close_stdout() -> io::Result<()> {
     // SAFETY: both descriptors are open, and the second stays so.
     let replaced = unsafe { libc::dup2(std::os::fd::AsRawFd::as_raw_fd(&nowhere), libc::STDOUT_FILENO) };
     if replaced < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// A clock that cannot be set, and runs on while the machine sleeps. Its zero is arbitrary.
+#[allow(unsafe_code, reason = "the standard library's steady clock stops in a sleep")]
+pub fn steady_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+    // SAFETY: a `timespec` is plain numbers, and the call writes to nothing else.
+    let time = unsafe {
+        let mut time: libc::timespec = std::mem::zeroed();
+        libc::clock_gettime(CLOCK, &raw mut time);
+        time
+    };
+    Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec.try_into().unwrap_or(0))
 }
