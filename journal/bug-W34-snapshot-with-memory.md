@@ -16,7 +16,7 @@
 a replaced object is no row, if a batch goes on from replaced rows, or if one link has two objects at any positions. Replaced rows are compared with the file that is read, as another card's are.
 The last three tests of `catalog/tests.rs` cover the first three cases; the script showed the older version without the fix.
 
-Catalogs are rebuilt once. A batch that arrives out of order costs a look at its life's other batches. Once an image has sent held rows, reading that file may fetch some of it twice.
+Catalogs are rebuilt once. They gain an index, and each batch costs a look at its two neighbours. In a life that has twins or replaced rows it costs a look at all the others, up to 8,192. Beyond that the life proves nothing. Once an image has sent held rows, reading that file may fetch some of it twice.
 
 **Still open.** The original saves A and then the name, and A rots, or dies in its backlog. The copy saves the name under A's link. In another history one process saves the name twice, cannot read the first for a while, and sends it late.
 If the copy exports before it has heard of its original, both histories publish the same links at the same positions in one era, and a snapshot can put the clock back too. The first wants the lower link read, and the second the higher, with

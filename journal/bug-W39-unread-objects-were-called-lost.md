@@ -5,7 +5,7 @@
 **Cause.** Rot and read errors left the same hole in the log, and the same report.
 
 **Fix.** That a hole is lost now takes its gateway's word: a signed report, or a batch of a later disk. The report says where objects are *kept*. Any other hole that a gateway has gone past is *held up*.
-A read still exits 3, since it is known to lack something, and `write-off` still ends that, for a card that is beyond cure. `recover read` has no reports, and so says "held up" of rot too.
+A read still exits 3, since it is known to lack something, and `write-off` still ends that, for a card that is beyond cure.
 
 The script then showed a second fault. Each `sync` cut short the rest between two tries of the card, and doubled the next, so that after half a minute of syncs the next try was an hour away. A rest is now no longer than the trouble has lasted.
 

@@ -588,11 +588,14 @@ fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_
         assert!(with_bad_log(&["put", later.to_str().unwrap()])?.status.success());
         with_bad_log(&["sync"])?;
         assert!(analyst.get("gateway-0/later").is_ok() && is_said("held up")?);
+        let is_rescue_told = |words: &str| Ok(crate::whole::rescue(&fleet, &[])?.2.contains(words));
+        wait_until("the archive to store the report", || is_rescue_told("is held up"))?;
 
         if is_given_up {
             with_bad_log(&["write-off"])?;
             gateway.sync()?;
             wait_until("the loss", || is_said("lost"))?;
+            wait_until("the archive to store that", || is_rescue_told("is lost"))?;
         } else {
             gateway.sync()?;
             let read = || attempt(analyst, &["get", "gateway-0/level.csv"]);

@@ -514,7 +514,7 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
 }
 
 /// The exit code of `recover read`, what it wrote, and what it said.
-fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
+pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
     fs::write(&phrase, mesh.recovery_phrase())?;
     let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--from"]);

@@ -27,10 +27,9 @@ pub(super) fn note_batch(
     let is_new = known.is_none();
     let mut story = known.unwrap_or_default();
     story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|_| !arrival.sealed));
-    let goes_on = story.goes_on_with(arrival.batch.first, link);
     story.note_batch(era.id, arrival.batch.positions(), link + arrival.batch.count);
     // A thief can claim any link, and cannot make an object open under one that was used before the theft.
-    if !goes_on && arrival.is_open() {
+    if arrival.is_open() {
         forks::review(db, producer, arrival, &mut story, unwritten)?;
     }
     if story.places.len() > 1 {
@@ -83,7 +82,7 @@ pub(super) fn dot_at(link: Option<(Life, u32)>, index: u64) -> Option<Dot> {
     })
 }
 
-fn story(db: &Connection, producer: i64, life: Life) -> Result<Option<Story>> {
+pub(super) fn story(db: &Connection, producer: i64, life: Life) -> Result<Option<Story>> {
     let mut select = db.prepare_cached("SELECT story FROM lives WHERE producer = ? AND life = ?")?;
     let column: Option<Vec<u8>> =
         select.query_row([producer, life.cast_signed()], |row| row.get(0)).optional()?;

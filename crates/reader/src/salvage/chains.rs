@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
 use blindmesh_store::Run;
+use blindmesh_sync::wire::Span;
 
 use super::shelf::Shelf;
 use crate::whole::{Fate, Hole, Log, doubts_about, holes_of_log, holes_short_of_trust};
@@ -18,6 +19,8 @@ pub(super) struct Chains {
     nameless: BTreeMap<BatchRef, Vec<u64>>,
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
+    /// Where each gateway last said that it has objects that it cannot read yet.
+    pub kept: BTreeMap<MachineId, Span>,
 }
 
 impl Chains {
@@ -67,16 +70,19 @@ impl Chains {
 
     /// A folder cannot tell backlog that was still on its gateway from batches that this archive lacks or has lost.
     pub fn doubts(mut self, roster: &Roster, shelf: &Shelf) -> Doubts {
-        let why = |hole: &Hole| match hole.fate {
-            Fate::Lost => Absence::Lost,
-            Fate::HeldUp => Absence::HeldUp,
-            _ => Absence::NotInFolder,
-        };
         let mut doubts = Doubts::from_iter((self.damaged > 0).then_some(Doubt::Damaged(self.damaged)));
         for machine in roster.machines() {
             self.runs.entry(machine.id).or_default();
         }
         for (producer, mut runs) in self.runs {
+            // The folder may be older than the report of a loss, so here it takes the gateway's word to be anything else.
+            let is_kept =
+                |hole: &Hole| self.kept.get(&producer).is_some_and(|it| it.overlaps(&hole.positions));
+            let why = |hole: &Hole| match hole.fate {
+                Fate::HeldUp if is_kept(hole) => Absence::HeldUp,
+                Fate::HeldUp | Fate::Lost => Absence::Lost,
+                _ => Absence::NotInFolder,
+            };
             runs.sort_unstable();
             let mut holes = holes_of_log(&Shelved(shelf, &runs), &runs, roster.member(producer).is_none());
             holes.extend(holes_short_of_trust(roster, producer, &runs));

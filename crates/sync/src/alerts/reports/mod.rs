@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{MachineId, ONE_OUTBOX};
-use blindmesh_store::{Run, Shelf, Store};
+use blindmesh_seal::{MachineId, MeshId, ONE_OUTBOX};
+use blindmesh_store::{Disk, Run, Shelf, Store, files};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -376,6 +376,13 @@ impl Reports {
             spared: bytes(figures.spared_kb),
         })
     }
+}
+
+/// Where each gateway has signed that it keeps objects, by the reports on a node's disk. Blocks.
+pub fn kept_by_gateways(disk: &dyn Disk, mesh: MeshId) -> BTreeMap<MachineId, Span> {
+    let saved = files::load(disk, REPORTS_FILE).ok().flatten().unwrap_or_default();
+    let visits: Vec<RelayedReport> = minicbor::decode(&saved).unwrap_or_default();
+    visits.iter().filter_map(|it| Some((it.gateway, it.report?.checked(mesh, it.gateway).kept?))).collect()
 }
 
 /// The alerts that these reports leave standing for a machine.
