@@ -231,6 +231,8 @@ impl Roster {
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
         let record = if first_release::must_not_see(&self.view(), &deed) {
             Record::sign_hidden(signer, parents, deed)?
+        } else if matches!(deed, Deed::Restate { .. }) {
+            Record::sign_wary(signer, parents, deed)?
         } else {
             Record::sign(signer, parents, deed)?
         };

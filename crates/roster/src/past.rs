@@ -51,6 +51,12 @@ impl Past {
         self.full_words = full_words;
     }
 
+    /// Drops what `other` holds.
+    pub(crate) fn subtract(&mut self, other: &Self) {
+        self.rest = (0..self.words()).map(|at| self.word(at) & !other.word(at)).collect();
+        self.full_words = 0;
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         (0..self.words().min(other.words())).any(|at| self.word(at) & other.word(at) != 0)
     }

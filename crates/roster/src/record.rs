@@ -7,7 +7,7 @@ use blindmesh_seal::{
     BatchId, Domain, Heads, MachineId, MeshId, RecordId, SUITE, SealingKey, Signature, Signer,
 };
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::MAX_RECORD_BYTES;
 use crate::objects::Source;
@@ -227,6 +227,15 @@ struct Sequel {
     /// The true deed, where that release must see [`NOTHING`] in its place.
     #[n(0)]
     deed: Option<Box<Deed>>,
+    /// See [`Record::is_wary`].
+    #[cbor(n(1), decode_with = "true_or_ignored")]
+    is_wary: Option<bool>,
+}
+
+/// Earlier versions took a record whatever it had in this place.
+fn true_or_ignored<C>(d: &mut Decoder<'_>, _: &mut C) -> Result<Option<bool>, minicbor::decode::Error> {
+    let is_true = d.probe().bool().is_ok_and(|it| it);
+    d.skip().map(|()| is_true.then_some(true))
 }
 
 /// A deed that does nothing but join its parents.
@@ -280,12 +289,19 @@ impl Record {
         if deed.is_unknown_to_first_release() {
             return Self::sign_hidden(signer, parents, deed);
         }
-        Self::of(signer, Body { author: signer.id(), parents, deed, sequel: Some(Sequel { deed: None }) })
+        let sequel = Some(Sequel { deed: None, is_wary: None });
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
+    }
+
+    /// Signs a restatement that [is wary](Self::is_wary).
+    pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        let sequel = Some(Sequel { deed: None, is_wary: Some(true) });
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
     /// Signs a record in which the first release sees no deed.
     pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: Some(deed.into()) });
+        let sequel = Some(Sequel { deed: Some(deed.into()), is_wary: None });
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
@@ -340,6 +356,12 @@ impl Record {
     /// Whether it is as the first release wrote them, and so has that release's meaning.
     pub fn is_version_1(&self) -> bool {
         self.has_first_layout() && self.0.body.sequel.is_none()
+    }
+
+    /// Whether it is a restatement under which a removal that it had not seen suspends any machine. Those of earlier
+    /// versions are not, and must go on meaning what they did.
+    pub(crate) fn is_wary(&self) -> bool {
+        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_wary.is_some())
     }
 
     pub(crate) fn has_first_layout(&self) -> bool {

@@ -164,8 +164,12 @@ impl Decisions {
             return;
         }
         // Whoever signed a suspension, what it names would be trusted without it.
-        let is_suspended =
-            view.standing_removals(machine).all(|it| view.effect(it, machine) == Effect::Suspends);
+        let is_wary = |removal| {
+            graph.restatements.iter().all(|&it| graph.saw(removal, it) || graph.record(it).is_wary())
+        };
+        let is_suspended = view
+            .standing_removals(machine)
+            .all(|it| view.effect(it, machine) == Effect::Suspends && is_wary(it));
         let mut removals =
             view.standing_removals(machine).filter(|&it| is_suspended || view.is_authorised(it));
         let Some(first) = removals.next() else { return };

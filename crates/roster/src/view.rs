@@ -3,15 +3,18 @@
 //! `experiments/model/roster_model.py` states the same rules, and a test holds the two to each other.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use blindmesh_seal::MachineId;
 
-use crate::Standing;
 use crate::account::Machines;
 use crate::graph::{Grant, Graph};
 use crate::past::{Index, Past};
+use crate::{Deed, Role, Standing};
+
+/// With fewer, nothing can be replicated.
+const FEWEST_ARCHIVES: usize = 3;
 
 /// What a removal does to one of its targets.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,7 +45,10 @@ pub(crate) struct View<'a> {
     /// The appointments of each admin that are not void.
     appointments: BTreeMap<MachineId, Vec<Index>>,
     removals: Memo<Rc<Removals>>,
-    can_be_suspended: Memo<bool>,
+    confirmations: Memo<Rc<[Index]>>,
+    could_read: Memo<bool>,
+    /// Each restatement that has no archive to spare, with each that it lists.
+    needed_archives: OnceCell<BTreeSet<(Index, MachineId)>>,
     standings: Memo<Standing>,
 }
 
@@ -89,7 +95,9 @@ impl<'a> View<'a> {
             restatements,
             appointments: BTreeMap::new(),
             removals: Memo::new(),
-            can_be_suspended: Memo::new(),
+            confirmations: Memo::new(),
+            could_read: Memo::new(),
+            needed_archives: OnceCell::new(),
             standings: Memo::new(),
         }
         .with_appointments()
@@ -162,24 +170,60 @@ impl<'a> View<'a> {
         if !unaware.clone().all(|&it| graph.lists(it, target)) {
             return Effect::Nothing;
         }
-        if unaware.all(|&it| !graph.record(it).is_version_1())
-            && self.can_be_suspended.get(target, || !self.was_confirmed(target))
-        {
-            Effect::Suspends
+        let confirmations = self.confirmations.get(target, || self.confirmations_of(target));
+        let suspends = if unaware.clone().all(|&it| graph.record(it).is_wary()) {
+            confirmations.iter().rev().all(|&confirmation| graph.saw(removal, confirmation))
+                && unaware.all(|&it| self.can_do_without(it, target))
         } else {
-            Effect::CastsDoubt
-        }
+            unaware.all(|&it| !graph.record(it).is_version_1())
+                && confirmations.is_empty()
+                && self
+                    .could_read
+                    .get(target, || self.grants_to(target).any(|it| graph.profile(it).role == Role::Analyst))
+        };
+        if suspends { Effect::Suspends } else { Effect::CastsDoubt }
     }
 
-    /// Whether a machine was let in by someone who knew of a removal of it, or was named by the recovery key
-    /// after a restatement. So a thief can suspend a machine only once, and never the one that restates.
-    fn was_confirmed(&self, machine: MachineId) -> bool {
-        let (graph, removals) = (self.graph, Past::from_iter(self.graph.removals_of(machine)));
-        self.grants_to(machine).any(|grant| {
+    /// A restatement must end an outage, and without archives not even the news that one is kept would spread. So none is
+    /// suspended unless three that it lists are free of removals which it had not seen.
+    fn can_do_without(&self, restatement: Index, machine: MachineId) -> bool {
+        let graph = self.graph;
+        let archives = |restatement| {
+            let seats = if let Deed::Restate { seats, .. } = graph.record(restatement).deed() {
+                &seats[..]
+            } else {
+                &[]
+            };
+            seats.iter().filter(|seat| seat.role == Role::Archive).map(|seat| seat.id)
+        };
+        let has_spares = |&it: &Index| {
+            let is_concurrent = |removal| !graph.saw(it, removal) && !graph.saw(removal, it);
+            archives(it)
+                .filter(|&id| !self.removals_of(id).any(is_concurrent))
+                .nth(FEWEST_ARCHIVES - 1)
+                .is_some()
+        };
+        let needed = self.needed_archives.get_or_init(|| {
+            let short = self.restatements.iter().filter(|it| !has_spares(it));
+            short.flat_map(|&it| archives(it).map(move |id| (it, id))).collect()
+        });
+        !needed.contains(&(restatement, machine))
+    }
+
+    /// The grants by which a machine was first let in by someone who knew of a removal of it, or was named by the recovery
+    /// key after a restatement, in order of rank. A thief who was left out can have seen none that came since. So it can
+    /// suspend a machine only once, and never the one that restates.
+    fn confirmations_of(&self, machine: MachineId) -> Rc<[Index]> {
+        let (graph, mut grants) = (self.graph, Vec::from_iter(self.grants_to(machine)));
+        let mut unanswered = Past::from_iter(graph.removals_of(machine));
+        grants.sort_by_key(|grant| graph.rank(grant.record));
+        grants.retain(|grant| {
             let is_by_recovery = grant.is_admission() && graph.is_recovery_key(graph.admitter(grant));
-            graph.past(grant.record).overlaps(&removals)
-                || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record, it))
-        })
+            let answers = graph.past(grant.record).overlaps(&unanswered);
+            unanswered.subtract(graph.past(grant.record));
+            answers || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record, it))
+        });
+        grants.iter().map(|grant| grant.record).collect()
     }
 
     /// The removals that keep a machine out.

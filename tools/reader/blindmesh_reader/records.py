@@ -48,7 +48,8 @@ class Record:
         require(len(data) >= 2 + 64, "truncated")
         author, parents, deed, sequel = array(one_cbor_item(data[2:-64]), 4)
         self.version = layout if sequel is None else 2
-        [hidden] = [None] if sequel is None else array(sequel, 1)
+        hidden, wary = [None, None] if sequel is None else array(sequel, 2)
+        self.is_wary = wary is True
         self.author = byte_string(author, 32)
         self.parents = _ids(parents, 1024)
         require(ascending(self.parents), "malformed")

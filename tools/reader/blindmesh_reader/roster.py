@@ -155,7 +155,10 @@ class State:
         removals = self._standing_removals(machine)
         if not self._grants_among(self._believed, machine) or any(self._is_heeded(it.author) for it in removals):
             return set()
-        is_suspended = all(self._effect(removal, machine) == "suspends" for removal in removals)
+        is_suspended = all(
+            self._effect(it, machine) == "suspends" and all(self.seen(it, r) or r.is_wary for r in self.restatements)
+            for it in removals
+        )
         said = [set(it.trusts[machine]) for it in removals if is_suspended or it.id in self._believed]
         return set.intersection(*said) if said else set()
 
@@ -212,17 +215,27 @@ class State:
         if self._survives(removal, removal.author):
             return "removes"
         unaware = [r for r in self.restatements if not self.seen(removal, r)]
-        if all(r.version == 2 and machine in r.grants for r in unaware) and not self._is_confirmed(machine):
-            return "suspends"
-        return None
+        confirmations = list(self._confirmations(machine))
+        if all(r.is_wary for r in unaware):
+            is_needed = any(self._is_needed(r, machine) for r in unaware)
+            suspends = not is_needed and all(self.seen(removal, grant) for grant in confirmations)
+        else:
+            can_read = any(profile.role == Role.ANALYST for profile in self.profiles(machine))
+            suspends = can_read and not confirmations and all(r.version == 2 for r in unaware)
+        return "suspends" if suspends and all(machine in r.grants for r in unaware) else None
 
-    def _is_confirmed(self, machine):
-        return any(
-            any(machine in removal.trusts and self.seen(grant, removal) for removal in self.removals)
-            or (grant.deed, grant.author) == (Deed.ADMIT, self.recovery)
-            and any(self.seen(grant, restatement) for restatement in self.restatements)
-            for grant in self.grants[machine]
-        )
+    def _is_needed(self, restatement, machine):
+        archives = {id for id, seat in restatement.grants.items() if seat.role == Role.ARCHIVE}
+        concurrent = [it for it in self.removals if not self.seen(it, restatement) and not self.seen(restatement, it)]
+        return machine in archives and len(archives.difference(*(it.trusts for it in concurrent))) < 3
+
+    def _confirmations(self, machine):
+        unanswered = {removal.id for removal in self.removals if machine in removal.trusts}
+        for grant in sorted(self.grants[machine], key=self.rank):
+            is_by_recovery = (grant.deed, grant.author) == (Deed.ADMIT, self.recovery)
+            if unanswered & self.pasts[grant.id] or is_by_recovery and any(self.seen(grant, r) for r in self.restatements):
+                yield grant
+            unanswered -= self.pasts[grant.id]
 
     def _stands(self, removal, machine):
         return self._effect(removal, machine) is not None

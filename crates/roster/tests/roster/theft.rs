@@ -55,6 +55,29 @@ fn a_removal_that_a_restatement_had_not_seen_is_never_silently_undone() {
 }
 
 #[test]
+fn nor_is_it_for_a_machine_that_an_earlier_restatement_had_brought_back() {
+    let before = founded().enrols("a", Role::Gateway, "gauge");
+    let wrecked = before.removes("d", "gauge").removes("d", "c");
+    let mended = wrecked.restates("a b c gauge");
+    assert_eq!(members(&mended.and(&wrecked.mints("d").removes("d", "gauge"))), "a b c gauge");
+
+    let honest = mended.removes("b", "gauge").removes("b", "c");
+    let roster = mended.restates("a c gauge").and(&honest);
+    assert_eq!(members(&roster), "a");
+    let kept = roster.keeps("a", "gauge").and(&honest.mints("b").removes("b", "gauge"));
+    assert_eq!(members(&kept), "a gauge");
+}
+
+#[test]
+fn archives_are_suspended_only_while_three_are_beyond_doubt() {
+    let before = founded().enrols("a", Role::Archive, "w x y z");
+    let restated = before.restates("a w x y z");
+    assert_eq!(members(&restated.and(&before.removes("b", "z"))), "a w x y");
+    let outage = restated.and(&before.removes("b", "z").removes("b", "y"));
+    assert_eq!((members(&outage).as_str(), outage.doubted(id("a")).len()), ("a w x y z", 2));
+}
+
+#[test]
 fn heads_lead_to_every_removal_however_many_there_are_besides() {
     let junk = |number: u64| Deed::Restore { objects: [ObjectId::of(&number.to_le_bytes())].into() };
     let flood = widened(&founded().mints("b").mints("b"), 2 * MAX_HEADS as u64, junk);

@@ -144,7 +144,8 @@ fn add_doubts(founded: &Founded, cases: &mut Cases) {
         Seat { id: mesh.gateway.id(), role: Role::Gateway, admin: false },
     ];
     seats.sort_by_key(|seat| seat.id);
-    let restated = sign(&recovery, &[last], Deed::Restate { seats, trusted: Vec::new() });
+    let restatement = Deed::Restate { seats, trusted: Vec::new() };
+    let restated = sign(&recovery, &[last], restatement.clone());
     let minted = sign(ada, &[&restated], Deed::Generation { key: SealingKey::from_seed(&[9; 32]) });
     let [ada_out, gateway_out] = [ada, &mesh.gateway].map(|machine| sign(bob, &[last], remove(machine)));
     let parents = Heads::new([minted.id(), ada_out.id()]);
@@ -156,4 +157,9 @@ fn add_doubts(founded: &Founded, cases: &mut Cases) {
     );
     cases.accept("an analyst's, which suspends it", founded.with(&[&restated, &minted, &ada_out]));
     cases.accept("that analyst kept", founded.with(&[&restated, &minted, &ada_out, &kept]));
+    let wary = Record::sign_wary(&recovery, Heads::new([last.id()]), restatement).expect("a small record");
+    cases.accept(
+        "a gateway's, which suspends it under a wary restatement",
+        founded.with(&[&wary, &gateway_out]),
+    );
 }
