@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use blindmesh_seal::{BatchId, BatchRef, MeshId};
 
+use super::arrivals::Epoch;
 use super::rotten::RottenFiles;
 use super::spared::Spared;
 use super::{Options, Progress, Store, spool};
 use crate::disk::NonBlocking;
+use crate::held::EverHeld;
 use crate::index::rows::{Condition, Head, Tag};
 use crate::index::{Index, IndexLocation};
 use crate::key_record::KEYS;
@@ -66,6 +68,7 @@ impl Store {
         disk.create_dir(UNCOMMITTED)?;
         Ok(Self {
             rotten_files: RottenFiles::load(&*disk),
+            ever_held: options.notes_what_it_holds.then(|| EverHeld::load(&*disk)),
             segments: LogSet::open(disk.clone(), SEGMENTS, Tag::Segment)?,
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,
@@ -79,6 +82,7 @@ impl Store {
             mesh,
             options,
             progress: Progress::default(),
+            epoch: Epoch::default(),
             rotten_indexes: 0,
             batches_lost: 0,
             has_found_again: false,
@@ -110,7 +114,9 @@ impl Store {
         if !self.key_logs.load(&self.ledger.index)?.is_empty() {
             return Err(self.ledger.index.distrust("a key log is missing or cut short"));
         }
-        for segment in self.segments.load(&self.ledger.index)? {
+        let lost = self.segments.load(&self.ledger.index)?;
+        self.load_epoch()?;
+        for segment in lost {
             self.lose_segment(segment)?;
         }
         self.load_envelopes()?;

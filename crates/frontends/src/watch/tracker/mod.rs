@@ -1,6 +1,7 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
 mod deletion;
+mod intake;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -10,9 +11,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::{Entropy, Marks, OsEntropy};
+use blindmesh_seal::{Entropy, OsEntropy};
 
-use super::cursors::{Cursor, Cursors, Fsync, NameHash, hash_name};
+use super::cursors::resting::{Key, key_of};
+use super::cursors::{Cursor, Cursors, Fsync, NameHash};
+use super::emptying::{self, Opening};
 use super::files;
 use super::found::Found;
 use super::matching::{Matcher, Scan, random};
@@ -36,11 +39,18 @@ pub struct Surroundings {
     pub sync: Fsync,
     /// The node's own keys and data, which must never be watched.
     pub own_folders: Vec<PathBuf>,
+    /// What differs at each boot. Empty if that is not known.
+    pub boot: Vec<u8>,
 }
 
 impl Default for Surroundings {
     fn default() -> Self {
-        Self { entropy: Box::new(OsEntropy), sync: Box::new(File::sync_data), own_folders: Vec::new() }
+        Self {
+            entropy: Box::new(OsEntropy),
+            sync: Box::new(File::sync_data),
+            own_folders: Vec::new(),
+            boot: emptying::boot_id(),
+        }
     }
 }
 
@@ -56,11 +66,17 @@ pub struct Tracker {
     /// The names under which the held rows were saved, as far as this process has seen them. Cursors have only hashes.
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
-    left_unsaved: HashSet<NameHash>,
+    left_unsaved: HashSet<Key>,
     has_backlog: bool,
+    /// Whether the last look left files for the next.
+    has_deferred: bool,
+    /// How many of the last scan's pieces have not been saved.
+    unsaved_pieces: usize,
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
+    /// Until it is on the disk, which waits for all files to have been looked at since any power cut.
+    boot: Option<Vec<u8>>,
     trouble: Trouble,
 }
 
@@ -70,16 +86,16 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        Surroundings { entropy, sync, own_folders }: Surroundings,
+        Surroundings { entropy, sync, own_folders, boot }: Surroundings,
     ) -> io::Result<Self> {
-        let mut cursors = Cursors::load(state, sync)?;
+        let mut cursors = Cursors::load(state, sync, &outbox.held())?;
         upgrade::take_over(state, &mut cursors)?;
         let unsaved = cursors.iter().filter(|(_, cursor)| cursor.saved.len < cursor.stamp.len);
-        let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name).collect();
+        let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete);
+        let matcher = Matcher::new(!options.delete, emptying::has_lost_power(state, &boot));
         Ok(Self {
             options,
             state: state.to_owned(),
@@ -91,8 +107,11 @@ impl Tracker {
             held_names: HashMap::new(),
             left_unsaved,
             has_backlog,
+            has_deferred: false,
+            unsaved_pieces: 0,
             has_displaced,
             rows_saved_at: None,
+            boot: Some(boot),
             trouble,
         })
     }
@@ -103,9 +122,26 @@ impl Tracker {
         self.trouble.attempt(CURSORS, checked);
         let heeded = taken::heed(&self.state, &mut self.cursors);
         self.trouble.attempt(CURSORS, heeded);
+        self.let_rest(&outbox.held());
         self.look(now);
         let pieces = self.new_pieces();
-        if self.commit() { pieces } else { Vec::new() }
+        self.unsaved_pieces = pieces.len();
+        if !self.commit() {
+            return Vec::new();
+        }
+        if let Some(boot) = self.boot.take_if(|_| !self.matcher.has_lost_power()) {
+            // Without this, a power cut is only taken for a clean stop.
+            let _ = emptying::note_running(&self.state, &boot);
+        }
+        pieces
+    }
+
+    /// Records that the watcher was stopped, and did not lose its power.
+    pub(super) fn stop(&self) {
+        if self.boot.is_none() {
+            // Without this, a clean stop is only taken for a power cut.
+            let _ = emptying::note_stopped(&self.state);
+        }
     }
 
     /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
@@ -113,6 +149,7 @@ impl Tracker {
         let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
         // A file that is rewritten at every scan would have a hold begun and given up each time.
         !self.has_displaced
+            && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             && pieces.iter().all(|piece| files::has_lines(&piece.name))
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
@@ -137,6 +174,7 @@ impl Tracker {
             self.cursors.sync_soon();
         }
         self.has_backlog &= !saved.is_empty();
+        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(saved.len());
         self.note_held_names();
         self.commit();
     }
@@ -172,6 +210,7 @@ impl Tracker {
                 written_ns: rows.written_ns,
                 more_follows: false,
                 ends_a_row: false,
+                opening: cursor.opening,
             });
         }
         (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
@@ -206,7 +245,11 @@ impl Tracker {
 
     /// How long to wait before the next scan.
     pub fn pause(&self) -> Duration {
-        if self.has_backlog { Duration::ZERO } else { self.options.interval }
+        if self.has_backlog || self.has_deferred && self.room() > 0 {
+            Duration::ZERO
+        } else {
+            self.options.interval
+        }
     }
 
     /// How long to hold further rows once some have left. One of them may have waited for a scan already.
@@ -230,28 +273,19 @@ impl Tracker {
 
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
-        let (folder, mut before) = (&self.options.folder, std::mem::take(&mut self.found));
+        let (folder, before) = (&self.options.folder.clone(), std::mem::take(&mut self.found));
         let presence = self.presence.check(folder, &mut self.trouble);
         self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
             self.matcher.lose_sight();
+            self.has_deferred = false;
             return;
         }
-        let left_unsaved = std::mem::take(&mut self.left_unsaved);
-        let listing = files::list(folder, &mut self.trouble);
-        let cards = self.presence.check_below(folder, &listing.mounts, &mut self.trouble);
+        let mounts = self.take_in(before, now);
+        let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
         self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
         if self.trouble.gone.is_some() {
             self.matcher.lose_sight();
-        }
-        for (name, stamp) in listing.files {
-            let mut found =
-                Found::new(&name, stamp, before.remove(&name).as_ref(), now, self.options.finished_after);
-            // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
-            if left_unsaved.contains(&hash_name(&name)) {
-                found.make_overdue();
-            }
-            self.found.insert(name, found);
         }
         let mut scan = Scan {
             folder,
@@ -259,6 +293,7 @@ impl Tracker {
             trouble: &mut self.trouble,
             entropy: &mut *self.entropy,
             now,
+            is_partial: self.has_deferred,
             has_displaced: false,
         };
         self.matcher.assign(&mut scan, &mut self.found);
@@ -275,12 +310,13 @@ impl Tracker {
     fn new_pieces(&mut self) -> Vec<Piece> {
         let mut pieces = Vec::new();
         self.has_backlog = false;
-        for (name, found) in &self.found {
+        let mut all = std::mem::take(&mut self.found);
+        for (name, found) in &mut all {
             let piece = self.new_piece(name, found);
+            found.awaits_ending = found.has_lines && matches!(piece, Ok(None));
             let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
-            if self.cursors.get(piece.number).is_none_or(|cursor| cursor.saved != piece.to) {
-                let at_join = (piece.earlier.len > 0).then_some(piece.earlier.mark);
-                piece.after = Marks::new_mark(random(&mut *self.entropy), at_join);
+            if let Some(cursor) = self.cursors.get(piece.number).filter(|cursor| cursor.saved != piece.to) {
+                piece.after = cursor.new_mark(random(&mut *self.entropy), piece.adds_a_row());
             }
             self.has_backlog |= found.stamp.len.saturating_sub(piece.from.len) > MAX_PART_BYTES;
             pieces.push(piece);
@@ -289,6 +325,7 @@ impl Tracker {
                 break;
             }
         }
+        self.found = all;
         pieces
     }
 
@@ -308,9 +345,11 @@ impl Tracker {
         }
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
-        if end > from.len {
-            let _ = file.sync_data();
-        }
+        let opening = if end > from.len {
+            file.sync_data().ok().filter(|()| found.has_lines).and_then(|()| Opening::of(&file, end))
+        } else {
+            cursor.opening
+        };
         let ends_a_row =
             end > from.len && (!found.has_lines || files::end_of_lines(&file, end - 1, end)?.is_some());
         let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
@@ -329,6 +368,7 @@ impl Tracker {
             written_ns,
             more_follows,
             ends_a_row,
+            opening,
         }))
     }
 
