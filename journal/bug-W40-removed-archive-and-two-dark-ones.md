@@ -21,6 +21,20 @@ No format or message changes.
 vouched for the older version. An archive that doubts two removals now tells no other that it is whole, so one that restarts must hear them all, and its `sync` fails until then. The test is
 `a_restart_does_not_end_the_doubt_of_what_two_removed_archives_shared_with_a_dark_one`, which failed without that. A removal on an offline laptop, and a read straight after, misled nobody.
 
-**Still open.** If one holder is removed, the second comes back with an empty disk and the third stays dark, the emptied one becomes whole, and the others drop their doubt. `testing/known` shows it.
-The heartbeat would have to tell "whole" from "whole, but doubting a removal"; there was no time to try that. A laptop that reaches no archive still removes two without `--force`; reads are
-guarded then as after `--force`.
+## An emptied archive ended the doubt
+
+**How it showed.** One holder was removed, the second came back with an empty disk, and the third stayed dark. The emptied one became whole, the others dropped their doubt, and reads vouched for the older version.
+
+**Cause.** A heartbeat said "whole" of an archive that had what it signed for, but still doubted a removal. "All but one, if each is whole" is no proof once one of the other two signers has gone.
+
+**Fix.** An archive answers for what it signed, and for what removed archives did. The new footing *doubting* says that it has only the first. `follower/wholeness/mod.rs` has the three rules, and why each is proof. Any removal starts every proof again.
+A heartbeat, or an answer to a reader, counts only if its archive had heard of every archive's removal, and a read asks again if one came while it was asking. A laptop that reaches no archive takes one more for gone, so it removes only one without `--force`.
+
+**Test.** `wholeness/model.rs` plays 600 random histories of restarts, lost disks, removals and meetings on five real followers, and checks after each step that no reader could be misled. It fails if a doubting archive says that it is whole.
+So does `an_emptied_archive_does_not_end_the_doubt_of_what_it_shared_with_a_removed_and_a_dark_one`, on real processes. `an_archive_that_has_not_heard_of_anothers_removal_is_not_taken_for_whole` and
+`a_laptop_that_cannot_count_does_not_retire_three_archives_one_by_one`, which now refuses the second, failed without their parts too. The read that asks again has no test of its own.
+
+**Cost.** Availability: if one archive is dark, and another restarts before the rest have settled a removal, all doubt until the dark one is back or removed. An offline laptop needs `--force` for any archive but the first that the mesh ever removes.
+On the wire, `Pong` gains footing 3, which an earlier build reads as partial. An earlier build still says "whole" while it doubts one removal, so upgrade every archive.
+
+**Limits.** The proof needs one signer that stays, and keeps its disk, while that proof is gathered.

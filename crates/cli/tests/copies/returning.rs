@@ -309,3 +309,21 @@ fn a_restart_does_not_end_the_doubt_of_what_two_removed_archives_shared_with_a_d
     assert!(!warning.is_empty() && !warning.contains("You still have all"), "{read:?}");
     Ok(())
 }
+
+#[test]
+fn an_emptied_archive_does_not_end_the_doubt_of_what_it_shared_with_a_removed_and_a_dark_one() -> Result {
+    let mesh = with_a_version_on_three_dead_archives()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.remove("archive-3", &["--force", "--sync-timeout=3s"])?;
+    mesh["archive-4"].wipe()?;
+    mesh.heal();
+    mesh["archive-4"].start()?;
+    wait_for(&mesh["archive-4"], "it to miss the third", |status| alert(status, "cannot_vouch").is_some())?;
+    let read = analyst.command(["get", "gateway-1/0"]).output().expect("the program runs");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("archives are dark"), "{read:?}");
+
+    mesh["archive-5"].start()?;
+    mesh["archive-4"].sync()?;
+    assert_eq!(analyst.get("gateway-1/0")?, contents(0, 200));
+    Ok(())
+}

@@ -39,8 +39,9 @@ impl Admin {
             unheard.retain(|&id| !unaccounted.contains(&id) && !goes_with_its_admin(id));
             gone += dark.iter().filter(|id| !unaccounted.contains(id)).count();
         } else {
-            // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on.
-            gone = roster.machines().filter(|it| it.role == Role::Archive).count() - roster.archives().len();
+            // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on,
+            // nor that an object's last holder is still there.
+            gone = roster.lost_archives().count() + 1;
         }
         if !unheard.is_empty() && unheard.len() + gone >= COPIES {
             return Err(AdminError::UncountedCopies.into());

@@ -198,7 +198,8 @@ impl Checker {
 
     async fn hear_archives(&self, prefix: &str) -> Result<Doubts> {
         loop {
-            let asked = producers_under(&self.store.roster(), prefix);
+            let before = self.store.roster();
+            let asked = producers_under(&before, prefix);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
             let (roll, updated) =
                 join(self.roll_calls.call(asked.clone()), self.indexer.update(prefix)).await;
@@ -208,7 +209,9 @@ impl Checker {
                 return Ok(Doubt::Removed.into());
             }
             // The answers may have come behind the admission of a producer that we did not ask about.
-            if producers_under(&roster, prefix).is_subset(&asked) {
+            // And those from before an archive's removal do not answer for it.
+            let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
+            if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
                 doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
                 return Ok(doubts);

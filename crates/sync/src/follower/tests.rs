@@ -526,7 +526,7 @@ fn rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes() {
     let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
     for (held, footing) in [(runs(12), Footing::Whole), (with_hole, Footing::Partial)] {
         follower.on_committed(&mut kit.cx(), vec![(producer, held)]);
-        assert_eq!(follower.footing(&kit.store), footing);
+        assert_eq!(follower.footing(&kit.roster, &kit.store), footing);
     }
 }
 

@@ -172,13 +172,19 @@ impl Queries {
         self.open.get(&number).is_some_and(|open| open.conn == conn)
     }
 
-    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) {
+    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, mut reply: Reply) {
         let Some(open) = self.open.get(&number).filter(|open| open.conn == conn) else { return };
         *self.replies.entry(conn).or_default() += 1;
         if open.challenge.is_some_and(|(archive, nonce)| !is_signed_by(cx, &reply, archive, nonce)) {
             // The next attempt goes through another archive.
             cx.penalise(conn);
             return self.end(cx, number, None);
+        }
+        if let (Asker::Driver, Reply::Runs { is_whole, signed, .. }) = (open.asker, &mut reply) {
+            let declared = cx.conns.get(conn).and_then(|it| it.their_heads.as_ref());
+            let heads = signed.as_ref().filter(|_| open.challenge.is_some()).map(|it| &it.heads).or(declared);
+            // It does not answer for a removed archive until it has heard of the removal.
+            *is_whole &= heads.is_some_and(|heads| !cx.roster.has_lost_archives_since(heads));
         }
         self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
     }
@@ -269,6 +275,30 @@ mod tests {
             _ => unreachable!(),
         });
         assert!(replies.eq(asked.into_iter().zip([true, false, false])));
+    }
+
+    #[test]
+    fn an_archive_that_has_not_heard_of_anothers_removal_is_not_taken_for_whole() {
+        let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
+        let behind = kit.connect(ARCHIVES[0]);
+        let trust = blindmesh_roster::Trust { machine: id(ARCHIVES[4]), tips: Vec::new() };
+        kit.roster.remove(&crate::kit::signer(ADMIN), vec![trust]).unwrap();
+        for (conn, is_believed) in [(behind, false), (kit.connect(ARCHIVES[1]), true)] {
+            let QueryId(number) =
+                queries.put(&mut kit.cx(), conn, Asker::Driver, Query::Runs(Vec::new(), None));
+            let reply = Reply::Runs {
+                runs: Vec::new(),
+                is_whole: true,
+                is_indexing: false,
+                signed: None,
+                unkeyed: None,
+            };
+            queries.on_reply(&mut kit.cx(), conn, number, reply);
+            let whole = kit.take_actions(|it| {
+                matches!(it, Action::Reply { reply: Some(Reply::Runs { is_whole: true, .. }), .. })
+            });
+            assert_eq!(whole.len(), usize::from(is_believed));
+        }
     }
 
     #[test]
