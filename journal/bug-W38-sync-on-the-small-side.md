@@ -1,17 +1,14 @@
-# W38: an archive's `sync` succeeded in silence on the small side of a split
+# W38: an archive's `sync` succeeded on the small side of a split
 
-**How it showed.** An archive that had never lost its disk was cut off from four of seven. Its `sync` exited 0 with no warning, while it
-lacked what had been replicated on the other side.
+**How it showed.** An archive that had never lost its disk was cut off from four of seven. Its `sync` exited 0, while it lacked what had been replicated on the other side.
+A first attempt only warned, and missed a cut that had come less than a second before.
 
 **Cause.** It is whole, and catching up does not wait for dark archives.
 
-**Fix.** Nobody in reach can know what those have. So `sync` warns, as a read does, and names them, if three or more have not been heard
-since it began. That is measured in whole seconds.
+**Fix.** An archive's `sync` fetches lists that were asked for after it began: from all the others, or from all but two if each of those holds all that it signed for (`follower/wholeness/round.rs`).
+One of any three signers is then among them. Until then it waits, says so if three are known to be dark, and fails at its timeout.
 
-**Test.** `an_archives_sync_warns_if_enough_others_are_dark_to_hide_a_replicated_object`. The earlier program has no such warning. The
-recorded run that showed it was not replayed.
+**Test.** `an_archives_sync_fails_while_enough_others_are_dark_to_hide_a_replicated_object` replaces the test of the warning. `no_such_mix_lets_an_archives_sync_end_without_a_replicated_object` checks
+600 random histories. Both fail if a whole archive's `sync` asks for no more.
 
-**Cost.** None. It still exits 0, or three dead archives would fail every `sync` until they were removed.
-
-**Still open.** Those whole seconds hide a cut that came less than a second before the `sync` began. Six archives were split three and three, a write
-was replicated on one side at once, and `sync` on the other gave no warning.
+**Cost.** Availability: with three archives dead, no archive's `sync` ends until one is back or removed. With three that are heard only through others, it can take 8 s. Serving and signing do not wait.

@@ -1,7 +1,7 @@
 //! `sync`: the link-up nudge, and the wait for all to be replicated.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use blindmesh_node::{Fault, Node, Role, State, Status};
@@ -30,12 +30,13 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let client = context.client()?;
         if !context.json {
-            warn_of_endless_wait(&client.ask_within(&status::Report, self.reply_timeout())?)?;
+            let status = client.ask_within(&status::Report, self.reply_timeout())?;
+            warn_of_endless_wait(&status)?;
+            warn_of_the_dark(&status)?;
         }
-        let (spinner, began) = (output::spinner("Syncing"), Instant::now());
+        let spinner = output::spinner("Syncing");
         let status = self.wait(&client)?;
         drop(spinner);
-        warn_of_the_unheard(&status, began.elapsed())?;
         status::print(&status, context.json)?;
         // A sync does not wait for what can no longer be sent.
         ensure!(
@@ -62,17 +63,15 @@ pub fn warn_of_endless_wait(status: &Status) -> io::Result<()> {
     status::too_few_archives(status).map_or(Ok(()), output::remark)
 }
 
-/// Three archives could hold a replicated object between them. An archive does not wait for those that are dark.
-fn warn_of_the_unheard(status: &Status, took: Duration) -> io::Result<()> {
-    let unheard = status.archives.iter().filter(|it| it.heard_ago_s.is_none_or(|ago| ago > took.as_secs()));
-    let names: Vec<_> = unheard.map(|archive| archive.name.as_str()).collect();
-    if status.role != Role::Archive || names.len() < 3 {
+/// Three archives could hold a replicated object between them, so an archive waits for one of those.
+fn warn_of_the_dark(status: &Status) -> io::Result<()> {
+    let is_dark = status.has_alert(Fault::HoldersDark) && status.holders.total >= status.holders.live + 3;
+    if status.role != Role::Archive || !is_dark {
         return Ok(());
     }
-    output::remark(format!(
-        "This archive may lack replicated data, since these did not answer: {}.",
-        names.join(", ")
-    ))
+    output::remark(
+        "Three or more archives are dark. This waits until fewer are, or an admin has removed them.",
+    )
 }
 
 /// A gateway's count of live archives dates from its last sync, and so says nothing of this one.

@@ -260,16 +260,19 @@ fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> R
 }
 
 #[test]
-fn an_archives_sync_warns_if_enough_others_are_dark_to_hide_a_replicated_object() -> Result<()> {
+fn an_archives_sync_fails_while_enough_others_are_dark_to_hide_a_replicated_object() -> Result<()> {
     let fleet = Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 0, 5, 1)?;
-    let warns = || {
-        let said = attempt(&fleet["archive-0"], &["sync"])?;
-        assert!(said.status.success(), "{said:?}");
-        Ok(String::from_utf8_lossy(&said.stderr).contains("did not answer: archive-2, archive-3, archive-4"))
-    };
-    wait_until("all to answer", || Ok(!warns()?))?;
-    ["archive-2", "archive-3", "archive-4"].iter().for_each(|name| fleet[*name].kill());
-    wait_until("the warning", warns)
+    let archive = &fleet["archive-0"];
+    fleet.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    ["archive-2", "archive-3"].iter().for_each(|name| fleet[*name].kill());
+    archive.sync()?;
+    fleet["archive-4"].kill();
+    assert_eq!(exit_code(archive, &["sync", "--timeout=3s"])?, 1);
+
+    fleet["analyst-0"].remove("archive-4", &["--force", "--sync-timeout=1s"])?;
+    fleet["archive-2"].start()?;
+    fleet["archive-3"].start()?;
+    archive.sync().map(drop)
 }
 
 #[test]

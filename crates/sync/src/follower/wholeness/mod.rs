@@ -19,6 +19,7 @@
 
 #[cfg(test)]
 mod model;
+mod round;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,9 +28,11 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::{Run, Store, WriteNumber};
 
+pub(super) use self::round::Rounds;
 use self::sources::Sources;
 use super::need::Ours;
 use super::{Follower, HaveList};
+use crate::Now;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::wire::Footing;
@@ -166,13 +169,21 @@ impl Follower {
     }
 
     /// An archive's heartbeat has come, behind its list.
-    pub(super) fn aim_at(&mut self, cx: &Cx, archive: MachineId, footing: Footing, heads: &Heads) {
+    pub(super) fn aim_at(
+        &mut self,
+        cx: &Cx,
+        archive: MachineId,
+        asked_at: Now,
+        footing: Footing,
+        heads: &Heads,
+    ) {
         if cx.role != Role::Archive || footing == Footing::Indexing {
             return;
         }
         let Some(list) = self.claims.list_of(archive) else { return };
-        if !self.wholeness.is_settled() {
-            self.wholeness.sources.aim_at(cx, archive, list, footing, heads);
+        let proof = (!self.wholeness.is_settled()).then_some(&mut self.wholeness.sources);
+        for sources in proof.into_iter().chain(self.rounds.sources_for(asked_at)) {
+            sources.aim_at(cx, archive, list, footing, heads);
         }
     }
 

@@ -1,9 +1,12 @@
 //! Five followers and one replicated object, under random restarts, lost disks, removals and meetings.
 
+use std::time::Duration;
+
 use blindmesh_roster::{Roster, Trust};
 use blindmesh_seal::{Entropy, SeededEntropy};
 use blindmesh_store::Shelf;
 
+use crate::Now;
 use crate::follower::{Follower, HaveList};
 use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::COPIES;
@@ -53,9 +56,15 @@ impl Archive {
         }
     }
 
+    /// Whether a `sync` that began at this time has ended.
+    fn has_synced(&mut self, since: Now) -> bool {
+        self.follower.has_all_replicated(&mut self.kit.cx(), since)
+    }
+
     fn tick(&mut self) {
         self.follower.on_caught_up();
         self.follower.tick_wholeness(&mut self.kit.cx());
+        self.kit.advance(Duration::from_millis(1));
     }
 }
 
@@ -91,7 +100,8 @@ impl<'a> Model<'a> {
         archive.learn(&kit.roster);
         archive.tick();
         archive.follower.take_claims(&mut archive.kit.cx(), other, list.unwrap_or_default(), true);
-        archive.follower.aim_at(&archive.kit.cx(), other, footing, kit.roster.heads());
+        let now = archive.kit.now;
+        archive.follower.aim_at(&archive.kit.cx(), other, now, footing, kit.roster.heads());
         if fetches && has_object {
             archive.take(self.object);
         }
@@ -156,4 +166,21 @@ fn no_mix_of_removed_emptied_and_dark_archives_hides_a_replicated_object() {
         }
         model.heal();
     }
+}
+
+#[test]
+fn no_such_mix_lets_an_archives_sync_end_without_a_replicated_object() {
+    let (object, mut ended) = (Sample::new(GATEWAYS[0], 0, 10), 0);
+    for seed in 0..600 {
+        let mut model = Model::new(&object, seed);
+        for step in 0..200 {
+            for archive in &mut model.archives {
+                let has_synced = archive.has_synced(Now::ZERO);
+                assert!(!has_synced || archive.has_object(), "seed {seed}, step {step}");
+                ended += usize::from(has_synced);
+            }
+            model.step();
+        }
+    }
+    assert!(ended > 0);
 }
