@@ -13,9 +13,14 @@ roster and nothing less, was undone: the four tests of `copies/signers.rs` faile
 
 **Cost.** If most archives neither answer nor refuse a dial, one that has just started opens nothing for a reader for 30 s.
 
-**Still open.** An archive that can reach no other still serves the laptop, which is what the script in `testing/known` shows. It has the
-same evidence whether the others are dead or have removed that laptop. To refuse in one case is to refuse in the other, and then the last
-of three could not be read until an admin had removed the dead. Nor would that stop a thief who cuts off an archive that is running.
+**The rest of the fix.** An archive whose roster is not fresh, and that has not heard three or more others since its start, answers a question for seals or rewraps with *behind*. It counts afresh as the roster
+changes, so the last archive of a mesh can be read again once an admin has removed all but two of the dead. `recover read` asks no running archive.
+`an_archive_that_has_heard_none_of_three_others_gives_no_seal_until_the_dead_are_removed` got the seal without that.
+The cost is availability: an archive that has restarted, and hears none of three or more others, or only one of four or more, opens nothing for a reader, even with `--stale`.
+
+**No fix is possible.** Of what is left, that is: an archive that has heard all but two others, and still has no fresh roster. That takes a mesh of three archives, or of four where two have missed the removal.
+In one history those two are dead, and P34 says that the read must be answered. In the other they have removed the laptop, and B15 says that it must not. The archive has the same disk, and has had the same messages, in both.
+The script in `testing/known` shows the second.
 
 **Attacked.** The archive came back behind a slow link while the others were paused for 8 s. The removed laptop, which reached only that
 one, read nothing.

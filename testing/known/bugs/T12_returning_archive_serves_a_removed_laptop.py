@@ -1,9 +1,9 @@
-"""An honest archive is off while a laptop is removed, the old keys are rewrapped, and the others erase the old seals.
-It comes back, and if it can reach no other archive it gives the removed laptop seals and ciphertext: it waits for
-three rosters before it serves a gateway, but for a laptop it only tries to get them. Here its own dials fail, and the thief's
-arrive. That breaks "a node that comes back with an old disk catches up before it answers".
+"""In a mesh of three archives, one is off while a laptop is removed and the others erase the old seals. It comes back,
+and reaches neither. It gives the removed laptop seals and ciphertext. That breaks "a node that comes back with an old
+disk catches up before it answers". But it has the same evidence if those two are dead, and "one or two dark archives
+cost no answer".
 
-Right: it gives out no seal or rewrap until its roster counts as fresh.
+Right, by the first of those: it gives out no seal or rewrap until its roster counts as fresh.
 """
 
 from ..links import Firewall
@@ -11,7 +11,7 @@ from ..mesh import Mesh, held, out
 from ..outcome import FAULT, until, verdict, within
 
 with Mesh() as mesh:
-    (gauge,), (ben,), ada = mesh.usual(archives=4), mesh.enrol("analyst", ["ben"]), mesh.admin
+    (gauge,), (ben,), ada = mesh.usual(archives=3), mesh.enrol("analyst", ["ben"]), mesh.admin
     late, others = mesh.archives[0], mesh.archives[1:]
     for node in (ada, ben):
         node.call("sync")
@@ -31,7 +31,7 @@ with Mesh() as mesh:
     )
 
     print(
-        "The laptop, which has never read that file, is removed, and its seals are erased. The fourth archive is back."
+        "The laptop, which has never read that file, is removed, and its seals are erased. The third archive is back."
     )
     Firewall([] if FAULT else others).guard(late)
     late.start()

@@ -251,3 +251,25 @@ fn an_archive_that_has_missed_a_removal_gives_no_seal_before_the_others_have_ans
     ring.run_for(SECOND);
     assert!(ring.engine(late).roster().member(CAST.signers[ADMIN].id()).is_none());
 }
+
+#[test]
+fn an_archive_that_has_heard_none_of_three_others_gives_no_seal_until_the_dead_are_removed() {
+    let (mut ring, [last, others @ ..]) = (archives(), ARCHIVES);
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 100);
+    let line = ring.break_in(STOLEN_GATEWAY, last);
+    ring.write(line, &forged.parcel(Lane::Urgent));
+    ring.run_for(5 * SECOND);
+    others.into_iter().for_each(|other| ring.stop(other));
+    ring.restart(last);
+    let gives_seal = |ring: &mut Ring| {
+        ring.run_for(60 * SECOND);
+        let line = ring.break_in(ADMIN, last);
+        ring.say(line, &Message::Query { number: 1, query: Query::Capsules(vec![forged.capsule.id()]) });
+        ring.run_for(SECOND);
+        let reply = ring.overhear(line).into_iter().find(|heard| matches!(heard, Message::Reply { .. }));
+        matches!(reply.expect("it answers"), Message::Reply { reply: Reply::Capsules(_), .. })
+    };
+    assert!(!gives_seal(&mut ring));
+    remove(&mut ring, others[0], [last]);
+    assert!(gives_seal(&mut ring));
+}
