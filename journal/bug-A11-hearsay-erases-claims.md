@@ -14,5 +14,15 @@ told us itself is kept apart, and reads still go by that.
 
 **Attacked.** What is still open was reproduced on real processes, and is kept in `testing/known`.
 
-**Still open.** Hearsay that a liar has made up still raises `below_three` until the dark archive returns or is removed, even if the liar
-has been removed. To end that, it has to be kept and passed on under its teller's name.
+## Hearsay outlived its teller
+
+**How it showed.** Hearsay that a liar had made up raised `below_three` until the dark archive returned or was removed, even after the liar's removal.
+
+**Cause.** It was merged into the dark archive's list, and saved and passed on as the hearer's own word.
+
+**Fix.** Each piece is kept under the names of its sender and of the witness that the sender names. When either is out, the list is made again from what is left. What came from a witness is passed on under that witness's name.
+What came at second hand goes no further, so a liar gains nothing by naming an honest witness.
+
+**Test.** `hearsay_is_passed_on_and_outlasts_a_restart_and_ends_everywhere_with_its_tellers_removal` fails if nothing is taken back.
+
+**Cost.** `Stranded` gains a trailing field, and archives keep one more file, `data/files/hearsay`. A node learns of a dark archive's objects only through at most two others. An earlier build still passes hearsay on as its own, and so does one that had saved some before its upgrade.

@@ -163,7 +163,7 @@ fn huge_hearsay(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
     let (archives, gateways): (Vec<_>, Vec<_>) = absent().partition(|it| it.role == Kind::Archive);
     for (archive, gateway) in archives.iter().flat_map(|it| gateways.iter().map(|of| (it.id, of.id))) {
         let runs = vec![ProducerRuns { producer: gateway, runs: runs.clone() }];
-        line.say(Message::Stranded { archive, runs })?;
+        line.say(Message::Stranded { archive, runs, witness: None })?;
     }
     Ok(())
 }

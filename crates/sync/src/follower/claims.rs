@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
+use minicbor::{Decode, Encode};
 
 use super::HaveList;
 use super::have::{is_well_formed, is_within};
@@ -14,6 +15,7 @@ use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR, STRANDED_RUNS};
 use crate::peers::Conn;
+use crate::wire::ProducerRuns;
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub(crate) struct Claimant {
     pub first_list: HaveList,
     /// For each producer to whose runs in `list` others' word has added: those that it told us itself.
     before_hearsay: BTreeMap<MachineId, Vec<Run>>,
+    /// What was added, by producer and by who said so.
+    hearsay: BTreeMap<(MachineId, Word), Vec<Run>>,
     /// Its runs as they were when a census could last find all of a producer's among our own.
     pub placed: HaveList,
     pub is_live: bool,
@@ -46,7 +50,41 @@ pub(crate) struct Claimant {
     pub faults: Faults,
 }
 
+/// Whose word a piece of hearsay is. It ends with the removal of either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[rustfmt::skip]
+pub(crate) struct Word {
+    /// Who told us.
+    #[n(0)] pub sender: MachineId,
+    /// Who, by its account, had it from the dark archive itself.
+    #[n(1)] pub witness: MachineId,
+}
+
+/// How many witnesses one sender may name for one producer's runs on one archive.
+const WITNESSES: usize = 2;
+
 impl Claimant {
+    /// What we have been told of its runs, with their producers.
+    pub fn hearsay(&self) -> impl Iterator<Item = (Word, MachineId, &[Run])> {
+        self.hearsay.iter().map(|(&(producer, word), runs)| (word, producer, runs.as_slice()))
+    }
+
+    fn add_to_list(&mut self, producer: MachineId, heard: &[Run]) -> bool {
+        let known = self.list.runs(producer).to_vec();
+        let runs = with_hearsay(&known, heard);
+        let is_news = runs != known;
+        if is_news {
+            self.list.set(producer, runs);
+            self.before_hearsay.entry(producer).or_insert(known);
+        }
+        is_news
+    }
+
+    /// It has spoken for itself.
+    fn end_hearsay(&mut self) {
+        (self.before_hearsay, self.hearsay) = Default::default();
+    }
+
     /// The runs of a producer that it last told us of itself.
     pub fn first_hand(&self, producer: MachineId) -> &[Run] {
         self.before_hearsay.get(&producer).map_or(self.list.runs(producer), Vec::as_slice)
@@ -78,6 +116,7 @@ impl Claims {
                 list: set_aside.map(|(_, list)| list).unwrap_or_default(),
                 first_list: HaveList::default(),
                 before_hearsay: BTreeMap::new(),
+                hearsay: BTreeMap::new(),
                 placed: HaveList::default(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
@@ -117,21 +156,44 @@ impl Claims {
         self.holders.get_mut(&archive).map(|holder| &mut holder.list).or(set_aside)
     }
 
-    /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
-    /// Hearsay may be a lie, so it takes no position away, and does not make a list long.
-    pub fn hear_of(&mut self, archive: MachineId, producer: MachineId, heard: Vec<Run>) {
-        let Some(holder) = self.holders.get_mut(&archive) else { return };
-        let known = holder.list.runs(producer).to_vec();
-        let (mut runs, most) = (known.clone(), known.len().max(STRANDED_RUNS));
-        for run in heard.into_iter().filter(is_well_formed) {
-            if !runs.iter().any(|other| is_within(&run, other)) {
-                runs.retain(|other| !is_within(other, &run));
-                runs.extend((runs.len() < most).then_some(run));
-            }
+    /// An archive's own changes to its list.
+    pub fn apply(&mut self, archive: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.list.apply(changes, fresh);
+            holder.end_hearsay();
+            self.version += 1;
         }
-        if runs != known {
-            holder.list.set(producer, runs);
-            holder.before_hearsay.entry(producer).or_insert(known);
+    }
+
+    /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
+    pub fn hear_of(&mut self, archive: MachineId, word: Word, producer: MachineId, heard: &[Run]) {
+        let Some(holder) = self.holders.get_mut(&archive) else { return };
+        let least = Word { witness: MachineId::from_bytes([0; 32]), ..word };
+        let named = holder.hearsay.range((producer, least)..).map(|(&key, _)| key);
+        let named = named.take_while(|(of, it)| (*of, it.sender) == (producer, word.sender));
+        if named.filter(|(_, it)| it.witness != word.witness).count() < WITNESSES {
+            let told = holder.hearsay.entry((producer, word)).or_default();
+            *told = with_hearsay(told, heard);
+            self.version += u64::from(holder.add_to_list(producer, heard));
+        }
+    }
+
+    /// Takes back all that rests on the word of a machine that is out. An archive that is connected has been sent the
+    /// hash of its list as it is, and is about to put it right.
+    pub fn forget_hearsay_of_the_removed(&mut self, cx: &Cx) {
+        let stands =
+            |word: &Word| [word.sender, word.witness].iter().all(|&id| cx.roster.member(id).is_some());
+        for (&archive, holder) in &mut self.holders {
+            if holder.hearsay.keys().all(|(_, word)| stands(word)) || cx.conns.to_archive(archive).is_some() {
+                continue;
+            }
+            holder.hearsay.retain(|(_, word), _| stands(word));
+            for (producer, runs) in std::mem::take(&mut holder.before_hearsay) {
+                holder.list.set(producer, runs);
+            }
+            for ((producer, _), heard) in holder.hearsay.clone() {
+                holder.add_to_list(producer, &heard);
+            }
             self.version += 1;
         }
     }
@@ -208,7 +270,7 @@ impl Claims {
 
     pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
-            holder.before_hearsay.clear();
+            holder.end_hearsay();
             if holder.heard_at.is_none() {
                 holder.first_list = holder.list.clone();
             }
@@ -237,4 +299,16 @@ impl Claims {
         }
         changed
     }
+}
+
+/// Hearsay may be a lie, so it takes no position away, and does not make a list long.
+fn with_hearsay(known: &[Run], heard: &[Run]) -> Vec<Run> {
+    let (mut runs, most) = (known.to_vec(), known.len().max(STRANDED_RUNS));
+    for run in heard.iter().copied().filter(is_well_formed) {
+        if !runs.iter().any(|other| is_within(&run, other)) {
+            runs.retain(|other| !is_within(other, &run));
+            runs.extend((runs.len() < most).then_some(run));
+        }
+    }
+    runs
 }

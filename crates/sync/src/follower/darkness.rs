@@ -1,5 +1,8 @@
 //! What dark archives left stranded. It is saved and passed on, so that even a node that never heard
 //! them reports the loss.
+//!
+//! Hearsay ends with its teller's removal, so it is never passed on as our own. What an archive has told us at first hand
+//! goes on under that archive's name. What came at second hand goes no further.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +11,7 @@ use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use super::announce::in_frames;
+use super::claims::Word;
 use super::need::Ours;
 use super::{Claims, unheard_archives};
 use crate::ConnId;
@@ -15,10 +19,12 @@ use crate::cx::Cx;
 use crate::limits::STRANDED_RUNS;
 use crate::wire::{Message, ProducerRuns};
 
+/// What dark archives told us themselves, and what others told us of them.
 const STRANDED_FILE: &str = "stranded";
+const HEARSAY_FILE: &str = "hearsay";
 
-/// By dark archive, and then in the order of the producers.
-type Stranded = BTreeMap<MachineId, Vec<ProducerRuns>>;
+/// By dark archive and witness, and then in the order of the producers.
+type Stranded = BTreeMap<(MachineId, MachineId), Vec<ProducerRuns>>;
 
 #[derive(Default)]
 pub(super) struct DarkArchives {
@@ -29,8 +35,11 @@ pub(super) struct DarkArchives {
 
 impl DarkArchives {
     pub fn load(cx: &mut Cx, claims: &mut Claims) {
-        for (archive, runs) in cx.load_state::<Stranded>(STRANDED_FILE) {
-            Self::on_stranded(cx, claims, archive, runs);
+        for (archive, runs) in cx.load_state::<BTreeMap<_, _>>(STRANDED_FILE) {
+            Self::on_stranded(cx, claims, archive, Word { sender: cx.me(), witness: cx.me() }, runs);
+        }
+        for (archive, word, runs) in cx.load_state::<Vec<_>>(HEARSAY_FILE) {
+            Self::on_stranded(cx, claims, archive, word, vec![runs]);
         }
     }
 
@@ -49,14 +58,23 @@ impl DarkArchives {
     }
 
     /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
-    pub fn on_stranded(cx: &Cx, claims: &mut Claims, archive: MachineId, stranded: Vec<ProducerRuns>) {
+    pub fn on_stranded(
+        cx: &Cx,
+        claims: &mut Claims,
+        archive: MachineId,
+        word: Word,
+        stranded: Vec<ProducerRuns>,
+    ) {
+        if claims.get(word.sender).is_none() || claims.get(word.witness).is_none() {
+            return;
+        }
         if claims.get(archive).is_none_or(|holder| holder.is_live) || cx.conns.to_archive(archive).is_some() {
             return;
         }
         for ProducerRuns { producer, mut runs } in stranded {
             if cx.is_writer(producer) {
                 runs.truncate(STRANDED_RUNS);
-                claims.hear_of(archive, producer, runs);
+                claims.hear_of(archive, word, producer, &runs);
             }
         }
     }
@@ -68,12 +86,10 @@ impl DarkArchives {
             self.unreachable = unreachable.clone();
             cx.send_all(followers, &Message::Unreachable(unreachable));
         }
-        // Those that are live now may be dark by our next start, so what we save does not count on them.
-        let saved = find_stranded(cx, claims, |_| RangeSet::new());
-        cx.save_state_if_changed(STRANDED_FILE, &saved);
+        save(cx, claims);
         let live =
             |producer| claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();
-        let stranded = find_stranded(cx, claims, live);
+        let stranded = find_stranded(cx, claims, |word| word.sender == word.witness, live);
         if stranded != self.stranded {
             send_stranded(cx, followers, self.news_in(&stranded));
             self.stranded = stranded;
@@ -82,25 +98,52 @@ impl DarkArchives {
 
     /// Hearsay is only ever added to, so what followers have heard is not sent again.
     fn news_in(&self, stranded: &Stranded) -> Stranded {
-        let news = |(&archive, runs): (_, &Vec<ProducerRuns>)| {
-            let told = self.stranded.get(&archive).map_or(&[][..], Vec::as_slice);
+        let news = |(&key, runs): (_, &Vec<ProducerRuns>)| {
+            let told = self.stranded.get(&key).map_or(&[][..], Vec::as_slice);
             let is_told = |it: &ProducerRuns| {
                 told.binary_search_by_key(&it.producer, |told| told.producer).is_ok_and(|at| told[at] == *it)
             };
-            (archive, runs.iter().filter(|it| !is_told(it)).cloned().collect())
+            (key, runs.iter().filter(|it| !is_told(it)).cloned().collect())
         };
         stranded.iter().map(news).collect()
     }
 }
 
+/// Those that are live now may be dark by our next start, and any teller removed. So what we save counts on neither.
+fn save(cx: &mut Cx, claims: &Claims) {
+    let me = cx.me();
+    let own = find_stranded(cx, claims, |word| word.sender == me, |_| RangeSet::new());
+    let own: BTreeMap<_, _> = own.into_iter().map(|((archive, _), runs)| (archive, runs)).collect();
+    cx.save_state_if_changed(STRANDED_FILE, &own);
+    let mut hearsay = Vec::new();
+    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
+        for (word, producer, runs) in holder.hearsay().filter(|(word, ..)| word.sender != me) {
+            if !Ours::on(&cx.store, Shelf::Listed, producer).gaps(runs).is_empty() {
+                hearsay.push((archive, word, ProducerRuns { producer, runs: runs.to_vec() }));
+            }
+        }
+    }
+    cx.save_state_if_changed(HEARSAY_FILE, &hearsay);
+}
+
 /// The dark archives' runs that have an object which is neither ours nor `elsewhere`. One archive's word for
 /// each is enough. A node that is far behind, and takes twenty archives for dark, would otherwise have twenty
 /// whole have-lists to tell.
-fn find_stranded(cx: &Cx, claims: &Claims, elsewhere: impl Fn(MachineId) -> RangeSet<u64>) -> Stranded {
+fn find_stranded(
+    cx: &Cx,
+    claims: &Claims,
+    is_told: impl Fn(Word) -> bool,
+    elsewhere: impl Fn(MachineId) -> RangeSet<u64>,
+) -> Stranded {
     let mut stranded = Stranded::new();
+    let own = Word { sender: cx.me(), witness: cx.me() };
     let mut known = BTreeMap::<MachineId, RangeSet<u64>>::new();
     for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_live && !holder.is_discounted) {
-        for (producer, claimed) in holder.list.iter().filter(|&(producer, _)| cx.is_writer(producer)) {
+        let first_hand = holder.list.producers().map(|producer| (own, producer, holder.first_hand(producer)));
+        let words = first_hand.chain(holder.hearsay());
+        for (word, producer, claimed) in
+            words.filter(|&(word, producer, _)| is_told(word) && cx.is_writer(producer))
+        {
             let mut unknown = Ours::on(&cx.store, Shelf::Listed, producer).gaps(claimed);
             if unknown.is_empty() {
                 continue;
@@ -110,7 +153,7 @@ fn find_stranded(cx: &Cx, claims: &Claims, elsewhere: impl Fn(MachineId) -> Rang
             if !unknown.is_empty() {
                 let runs = runs_to_tell(claimed, &unknown);
                 known.extend(runs.iter().map(Run::positions));
-                stranded.entry(archive).or_default().push(ProducerRuns { producer, runs });
+                stranded.entry((archive, word.witness)).or_default().push(ProducerRuns { producer, runs });
             }
         }
     }
@@ -125,7 +168,10 @@ fn runs_to_tell(claimed: &[Run], unknown: &RangeSet<u64>) -> Vec<Run> {
 }
 
 fn send_stranded(cx: &mut Cx, conns: &[ConnId], stranded: Stranded) {
-    for (archive, runs) in stranded.into_iter().filter(|(_, runs)| !runs.is_empty()) {
-        in_frames(runs).into_iter().for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs }));
+    for ((archive, witness), runs) in stranded.into_iter().filter(|(_, runs)| !runs.is_empty()) {
+        let witness = Some(witness).filter(|&witness| witness != cx.me());
+        in_frames(runs)
+            .into_iter()
+            .for_each(|runs| cx.send_all(conns, &Message::Stranded { archive, runs, witness }));
     }
 }

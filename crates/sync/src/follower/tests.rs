@@ -404,7 +404,8 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
     scene.lose(0);
     scene.run_for(LIVE_FOR);
     for (heard, known) in [(30, 40), (20, 40)] {
-        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), with_backlog(heard));
+        let word = super::Word { sender: id(ARCHIVES[2]), witness: id(ARCHIVES[2]) };
+        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), word, with_backlog(heard));
         let summary = summary(&mut scene);
         assert_eq!((summary.objects, summary.digest), (known, empty.digest));
     }
@@ -560,7 +561,13 @@ fn hearsay_takes_nothing_away_from_what_a_dark_archive_told_us() {
         scene.claim(0, 10);
         scene.lose(0);
         scene.run_for(LIVE_FOR);
-        scene.follower.on_stranded(&mut scene.kit.cx(), dark, vec![ProducerRuns { producer, runs: heard }]);
+        let word = super::Word { sender: id(ARCHIVES[2]), witness: id(ARCHIVES[2]) };
+        scene.follower.on_stranded(
+            &mut scene.kit.cx(),
+            dark,
+            word,
+            vec![ProducerRuns { producer, runs: heard }],
+        );
         let claims = scene.follower.claims();
         assert!(claims.run_at(dark, producer, 0).is_some());
         assert_eq!(claims.get(dark).unwrap().first_hand(producer), told);

@@ -88,7 +88,7 @@ fn hearsay_about_dark_archives_does_not_lift_a_removed_gateways_cap() {
     ring.say(line, &claim(STOLEN_GATEWAY, claimed.clone()));
     for dark in &ARCHIVES[1..3] {
         let runs = vec![ProducerRuns { producer, runs: claimed.clone() }];
-        ring.say(line, &Message::Stranded { archive: CAST.signers[*dark].id(), runs });
+        ring.say(line, &Message::Stranded { archive: CAST.signers[*dark].id(), runs, witness: None });
     }
     (0..50).for_each(|n| ring.write(line, &thief.forge(n, None, 1_000).parcel(Lane::Bulk)));
     assert!((1..=5).contains(&runs(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len()));

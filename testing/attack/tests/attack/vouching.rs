@@ -1,6 +1,6 @@
 //! An archive says that it has nothing newer only once it has proof, and none says so for another.
 
-use blindmesh_sync::wire::{Frame, Lane, Message};
+use blindmesh_sync::wire::{Frame, Lane, Message, ProducerRuns};
 use blindmesh_sync::{Query, Reply, State};
 
 use crate::*;
@@ -272,4 +272,30 @@ fn an_archive_that_has_heard_none_of_three_others_gives_no_seal_until_the_dead_a
     assert!(!gives_seal(&mut ring));
     remove(&mut ring, others[0], [last]);
     assert!(gives_seal(&mut ring));
+}
+
+#[test]
+fn hearsay_is_passed_on_and_outlasts_a_restart_and_ends_everywhere_with_its_tellers_removal() {
+    let [liar, dark, told, other] = ARCHIVES;
+    for witness in [None, Some(CAST.signers[other].id())] {
+        let mut ring = with_one_object();
+        [liar, dark].into_iter().for_each(|archive| ring.stop(archive));
+        ring.run_for(30 * SECOND);
+        let tip = blindmesh_seal::BatchId::from_bytes([0; 32]);
+        let runs = vec![Run { start: 2, end: 3, base: None, tip }];
+        let runs = vec![ProducerRuns { producer: CAST.signers[STOLEN_GATEWAY].id(), runs }];
+        let line = ring.break_in(liar, told);
+        ring.say(line, &Message::Stranded { archive: CAST.signers[dark].id(), runs, witness });
+        ring.run_for(5 * SECOND);
+        ring.restart(told);
+        let invented = |ring: &mut Ring| {
+            ring.run_for(60 * SECOND);
+            let now = ring.now;
+            // The one true object is below three as well.
+            [told, other].map(|archive| ring.engine(archive).status(now).objects.below_three - 1)
+        };
+        assert_eq!(invented(&mut ring), [1, u64::from(witness.is_none())]);
+        remove(&mut ring, liar, [told, other]);
+        assert_eq!(invented(&mut ring), [0, 0]);
+    }
 }
