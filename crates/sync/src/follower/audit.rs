@@ -17,7 +17,7 @@ use rangemap::RangeSet;
 
 use super::fetch::Unserved;
 use super::need::Ours;
-use super::{Claims, Fetcher};
+use super::{Claims, Fetcher, follows};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, SILENCE};
@@ -49,6 +49,7 @@ const RETRACTIONS: u32 = 10;
 const SAME_RETRACTION: Duration = Duration::from_secs(2);
 
 const DISCOUNTED_FILE: &str = "discounted";
+const PASSES_FILE: &str = "passes";
 
 #[derive(Default)]
 pub(crate) struct Audits {
@@ -152,17 +153,23 @@ impl Sample {
 impl Audits {
     /// Takes up the verdicts from before the restart.
     pub fn start(&mut self, cx: &mut Cx, claims: &mut Claims) {
+        let passes: BTreeMap<MachineId, u32> = cx.load_state(PASSES_FILE);
         for archive in cx.load_state::<Vec<MachineId>>(DISCOUNTED_FILE) {
             claims.set_discounted(archive, true);
-            self.archives.entry(archive).or_default().recheck_at = Some(cx.now + RECHECK);
+            let state = self.archives.entry(archive).or_default();
+            state.recheck_at = Some(cx.now + RECHECK);
+            state.passes = passes.get(&archive).copied().unwrap_or(0);
         }
     }
 
-    /// Only an archive keeps its verdicts. A laptop's commands do not run long enough to lift one.
-    pub fn save(cx: &mut Cx, claims: &Claims) {
-        if cx.role == Role::Archive {
+    /// The passes are kept too, since none of a laptop's commands may run long enough to lift a verdict.
+    pub fn save(&self, cx: &mut Cx, claims: &Claims) {
+        if cx.role != Role::Gateway {
             let discounted = claims.iter().filter(|(_, holder)| holder.is_discounted).map(|(id, _)| id);
-            cx.save_state_if_changed(DISCOUNTED_FILE, &Vec::from_iter(discounted));
+            let passes: BTreeMap<_, _> =
+                discounted.map(|id| (id, self.archives.get(&id).map_or(0, |state| state.passes))).collect();
+            cx.save_state_if_changed(DISCOUNTED_FILE, &Vec::from_iter(passes.keys().copied()));
+            cx.save_state_if_changed(PASSES_FILE, &passes);
         }
     }
 
@@ -213,11 +220,17 @@ impl Audit<'_> {
         }
     }
 
-    fn ask(&mut self, cx: &mut Cx) {
+    pub fn ask(&mut self, cx: &mut Cx) {
         if self.state.open.is_some() {
             return;
         }
         let (conn, asker) = (cx.conns.to_archive(self.archive), Asker::Audit(self.archive));
+        // To stay away is no way to pass. Nor is it to have sent no list yet.
+        let is_unheard =
+            conn.is_none() || follows(cx) && !self.claims.get(self.archive).is_some_and(|it| it.is_live);
+        if is_unheard && self.claims.is_discounted(self.archive) {
+            return self.recheck(cx);
+        }
         if let Some((conn, query)) = conn.zip(self.query_unserved(cx)) {
             self.state.open = Some((Question::Batch, cx.now));
             return cx.tell(News::Ask { conn, asker, query });

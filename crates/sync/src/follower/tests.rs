@@ -653,3 +653,30 @@ fn a_fork_at_positions_that_were_written_off_is_not_written_off() {
     let snapshot = super::Snapshot::of(&cx, &claims, &lost);
     assert_eq!([gone, fork].map(|it| snapshot.is_written_off(&it.batch.reference())), [true, false]);
 }
+
+#[test]
+fn a_laptops_verdict_outlasts_restarts_and_absence_and_is_lifted_by_many_short_commands() {
+    let (mut kit, mut follower, liar) = (Kit::new(ADMIN), Follower::default(), id(ARCHIVES[0]));
+    follower.start(&mut kit.cx());
+    follower.claims.set_discounted(liar, true);
+    let restart = |kit: &mut Kit, follower: &mut Follower| {
+        follower.save(&mut kit.cx());
+        kit.store.commit().unwrap();
+        *follower = Follower::default();
+        follower.start(&mut kit.cx());
+    };
+    restart(&mut kit, &mut follower);
+    for _ in 0..100 {
+        kit.advance(4 * STEP);
+        follower.keep_house(&mut kit.cx());
+    }
+    let conn = kit.connect(ARCHIVES[0]);
+    for _ in 0..32 {
+        assert!(follower.claims().is_discounted(liar));
+        follower.ping(&mut kit.cx(), conn);
+        let Some(Message::Ping(number)) = kit.sent(conn).pop() else { panic!("no ping") };
+        follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+        restart(&mut kit, &mut follower);
+    }
+    assert!(!follower.claims().is_discounted(liar));
+}
