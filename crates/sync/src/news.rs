@@ -85,6 +85,11 @@ pub(crate) enum News {
         conn: ConnId,
         producer: MachineId,
     },
+    /// That was a large object, of which another copy is arriving.
+    Coming {
+        conn: ConnId,
+        batch: BatchRef,
+    },
     // From the follower.
     /// A heartbeat took this long.
     RoundTrip {

@@ -12,7 +12,7 @@ use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
 use crate::news::News;
-use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply};
+use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply, Want};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -679,4 +679,49 @@ fn a_laptops_verdict_outlasts_restarts_and_absence_and_is_lifted_by_many_short_c
         restart(&mut kit, &mut follower);
     }
     assert!(!follower.claims().is_discounted(liar));
+}
+
+fn wants(sent: Vec<(usize, Message)>) -> Vec<(usize, Want)> {
+    let want = |(peer, message)| if let Message::Want(want) = message { Some((peer, want)) } else { None };
+    sent.into_iter().filter_map(want).collect()
+}
+
+#[test]
+fn a_large_object_that_is_coming_slowly_by_another_way_keeps_nothing_behind_it_waiting() {
+    let (mut scene, large) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10).batch.reference());
+    (0..3).for_each(|peer| scene.claim(peer, 43));
+    for _ in 0..240 {
+        for (peer, want) in wants(scene.run_for(STEP)) {
+            if want.positions == (1..43) {
+                return;
+            }
+            scene.follower.on_declined(scene.peers[peer], large.producer);
+            scene.follower.on_coming(scene.kit.now, scene.peers[peer], large);
+            scene.follower.on_served(&mut scene.kit.cx(), NOTHING_ARRIVES, scene.peers[peer], want.number);
+        }
+    }
+    panic!("the rest was never asked for");
+}
+
+#[test]
+fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
+    for (claimed, is_withdrawn) in [(0..43, true), (10..43, false)] {
+        let mut scene = Scene::new();
+        let radio = scene.kit.connect(GATEWAYS[0]);
+        scene.follower.on_offer(&mut scene.kit.cx(), radio, runs(10));
+        let busy_for = |scene: &mut Scene, seconds| {
+            let sent = (0..seconds).flat_map(|_| {
+                scene.kit.conns.get_mut(radio).unwrap().heard_at = scene.kit.now;
+                scene.run_for(4 * STEP)
+            });
+            (wants(sent.collect()), scene.kit.sent(radio))
+        };
+        assert!(matches!(busy_for(&mut scene, 10).1[..], [Message::Want(_)]));
+        for peer in 0..3 {
+            claim_runs(&mut scene, peer, id(GATEWAYS[0]), vec![Run { start: claimed.start, ..runs(43)[0] }]);
+        }
+        let (asked, told) = busy_for(&mut scene, 2);
+        assert_eq!(asked.first().map(|(_, want)| want.positions.clone()), Some(claimed));
+        assert_eq!(matches!(told[..], [Message::Withdraw(_)]), is_withdrawn);
+    }
 }

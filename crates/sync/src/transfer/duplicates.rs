@@ -176,5 +176,6 @@ fn decline(cx: &mut Cx, conn: ConnId, lane: Lane, batch: BatchRef) {
     cx.send(conn, &Message::Decline { batch: batch.id, takes_others: true });
     if lane == Lane::Bulk {
         cx.tell(News::Declined { conn, producer: batch.producer });
+        cx.tell(News::Coming { conn, batch });
     }
 }

@@ -7,15 +7,16 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_usize};
 use blindmesh_store::Run;
+use rangemap::RangeSet;
 
 use super::{Choice, Fetcher, View};
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::Claims;
 use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
-use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE};
+use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE, WANTS};
 use crate::wire::Lane;
+use crate::{ConnId, Now};
 
 /// How long an offer waits for the claims of the archives that have just signed for it.
 const OFFER_GRACE: Duration = Duration::from_secs(3);
@@ -43,6 +44,7 @@ impl Fetcher {
         if !has_gaps && self.open_for(producer).next().is_none() {
             return self.choose_fork(cx, producer, claims).or_else(|| self.choose_offer(cx, view, producer));
         }
+        let gaps = self.without_what_is_coming(cx.now, producer, gaps);
         let is_only_gap = gaps.len() == 1;
         let (mut positions, copies) = self.choose_gap(cx, view, producer, gaps.into_iter())?;
         let is_pressed = self.pending.get(&producer)?.scarce.is_some()
@@ -69,6 +71,21 @@ impl Fetcher {
             positions.start += cx.random_below(positions.end - positions.start);
         }
         Some(Choice { copies, sources: sources_of(positions.start).collect(), need: Need::Gap(positions) })
+    }
+
+    /// What is coming by another way is asked for only when there is nothing else.
+    fn without_what_is_coming(
+        &mut self,
+        now: Now,
+        producer: MachineId,
+        gaps: RangeSet<u64>,
+    ) -> RangeSet<u64> {
+        let mut rest = gaps.clone();
+        if let Some(pending) = self.pending.get_mut(&producer) {
+            pending.coming.retain(|_, until| now < *until);
+            pending.coming.keys().for_each(|&position| rest.remove(position..position + 1));
+        }
+        if rest.is_empty() { gaps } else { rest }
     }
 
     /// A made-up claim has the fewest copies of all, and would always go first. So those of archives
@@ -221,7 +238,11 @@ impl Fetcher {
         };
         let has_heard_all = view.claims.iter().all(|(_, holder)| holder.is_live || holder.is_dark(cx.now));
         let is_rested = self.pending.get(&producer)?.fruitless.is_empty();
-        let is_due = has_heard_all && is_rested && cx.now > self.offers.get(&conn)?.1 + OFFER_GRACE;
+        // Half of the requests are kept for archives.
+        let has_room = self.all_open_for(producer).next().is_none()
+            && self.open.values().filter(|request| request.is_of_radio).count() < WANTS / 2;
+        let is_due =
+            has_heard_all && is_rested && has_room && cx.now > self.offers.get(&conn)?.1 + OFFER_GRACE;
         is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
     }
 

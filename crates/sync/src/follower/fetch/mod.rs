@@ -16,7 +16,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 
 use self::pause::Pause;
@@ -25,7 +25,7 @@ use self::source::Source;
 use super::need::{Need, Ours};
 use super::{Arrivals, Claims, Load, SuspectBytes};
 use crate::cx::Cx;
-use crate::limits::{STRIPES, WANTS};
+use crate::limits::{PENALTY, STRIPES, WANTS};
 use crate::{ConnId, Now};
 
 /// One answer is cut to one part in this many of the downlink's budget, and one source counts for no more.
@@ -98,6 +98,8 @@ struct Pending {
     withdrawals: u32,
     /// The position that an archive last failed to serve.
     unserved_at: Option<u64>,
+    /// The positions of large objects that were already coming by another way, and until when they go last.
+    coming: BTreeMap<u64, Now>,
 }
 
 /// What to ask for next, and how many live copies it has.
@@ -127,9 +129,9 @@ impl Fetcher {
         unsettled.any(|(_, runs)| runs.iter().any(|run| run.positions().contains(&position)))
     }
 
-    /// A producer's requests that are still waited for.
+    /// A producer's requests that are still waited for. One to its own radio is not, since that may take hours.
     fn open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
-        self.all_open_for(producer).filter(|request| !request.is_overdue)
+        self.all_open_for(producer).filter(|request| !request.is_overdue && !request.is_of_radio)
     }
 
     fn all_open_for(&self, producer: MachineId) -> impl Iterator<Item = &Request> {
@@ -154,6 +156,7 @@ impl Fetcher {
             is_hashing: false,
             withdrawals: 0,
             unserved_at: None,
+            coming: BTreeMap::new(),
         })
     }
 
@@ -224,6 +227,18 @@ impl Fetcher {
     /// We chose not to take a batch of the answer that is arriving.
     pub fn on_declined(&mut self, conn: ConnId, producer: MachineId) {
         self.sources.entry(conn).or_default().declined = Some(producer);
+    }
+
+    /// We turned down a large object, since another copy is arriving. An answer ends with such an object, so what
+    /// follows it has to be asked for apart.
+    pub fn on_coming(&mut self, now: Now, conn: ConnId, batch: BatchRef) {
+        let is_asked = self
+            .all_open_for(batch.producer)
+            .any(|it| it.conn == conn && it.positions.contains(&batch.first));
+        let coming = self.pending.get_mut(&batch.producer).map(|pending| &mut pending.coming);
+        if let Some(coming) = coming.filter(|coming| is_asked && coming.len() < WANTS) {
+            coming.insert(batch.first, now + 2 * PENALTY);
+        }
     }
 
     pub fn take_unserved(&mut self) -> Vec<Unserved> {

@@ -44,6 +44,8 @@ pub(super) struct Request {
     bulk_bytes_before: u64,
     /// It no longer keeps others from being asked.
     pub is_overdue: bool,
+    /// It was put to the producer itself, for what no live archive had.
+    pub is_of_radio: bool,
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -92,6 +94,7 @@ impl Fetcher {
             must_queue: view.load.is_queuing(conn) && has_prompt_source(cx, view, producer, positions.start),
             bulk_bytes_before: view.arrivals.bulk_bytes(conn),
             is_overdue: false,
+            is_of_radio: cx.conns.get(conn).is_some_and(|open| !open.is_archive()),
         };
         self.open.insert((producer, number), request);
 
@@ -153,11 +156,13 @@ impl Fetcher {
     }
 
     /// Takes requests out of a queue once a prompt archive could answer them, unless the answer has begun.
+    /// A radio is spared even then.
     pub(super) fn withdraw_stale_requests(&mut self, cx: &mut Cx, view: &View) {
         let stale = self.open.extract_if(.., |&(producer, _), request| {
-            view.load.is_queuing(request.conn)
+            let is_queued = view.load.is_queuing(request.conn)
                 && !request.must_queue
-                && !view.arrivals.is_receiving(request.conn, Lane::Bulk)
+                && !view.arrivals.is_receiving(request.conn, Lane::Bulk);
+            (is_queued || request.is_of_radio)
                 && has_prompt_source(cx, view, producer, request.positions.start)
         });
         for ((producer, number), request) in stale.collect::<Vec<_>>() {

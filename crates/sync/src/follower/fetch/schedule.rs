@@ -40,7 +40,8 @@ impl Fetcher {
         }
         self.ask_in_turn(cx, view);
         // To wait for a hash is not to have caught up, or each large object would begin a new pause.
-        if self.ranked.is_empty() && self.open.is_empty() && !self.pending.values().any(|it| it.is_hashing) {
+        let is_waiting = self.open.values().any(|request| !request.is_of_radio);
+        if self.ranked.is_empty() && !is_waiting && !self.pending.values().any(|it| it.is_hashing) {
             self.pause.note_idle(cx.now);
         }
     }
@@ -71,12 +72,12 @@ impl Fetcher {
         }
     }
 
-    /// Whether the open requests take up the downlink's budget. One that waits in a queue takes none of it, and
+    /// Whether the open requests take up the downlink's budget. One that waits in a queue, or for a radio, takes none of it, and
     /// no source counts for more than a share, so that a slow one cannot take it all.
     pub fn has_spent(&self, load: &Load) -> bool {
         let budget_bytes = load.downlink.budget_bytes();
         let mut by_source = BTreeMap::<ConnId, u64>::new();
-        for request in self.open.values().filter(|request| !load.is_queuing(request.conn)) {
+        for request in self.open.values().filter(|it| !load.is_queuing(it.conn) && !it.is_of_radio) {
             *by_source.entry(request.conn).or_default() += request.expected_bytes;
         }
         let share_bytes = budget_bytes.div_ceil(SHARES);
