@@ -5,7 +5,7 @@ with exit 0.
 
 **Cause.** With no archive in its roster, the check of an answer had nobody to ask, and so no doubt.
 
-**Fix.** It is then offline, and exits 3. Only a founder who is still the one analyst in its roster is sure.
+**Fix.** It is then offline, and exits 3. At first, a founder who was still the one analyst in its roster stayed sure.
 
 **Test.** `a_laptop_that_knows_of_no_archive_does_not_say_not_found` got exit 1 from the earlier program.
 
@@ -13,3 +13,11 @@ with exit 0.
 
 **Attacked.** `get`, `get -r`, `ls` and `pin` all exit 3, with a running node or without. A founder that is put back from a backup made
 before it had admitted anyone still says that no station has that name, with exit 1: its folder is the same as that of a new mesh.
+
+## A founder that was put back
+
+**Fix.** Its folder is the same as that of a new mesh, so a founder that knows of no archive is no longer sure either. It reads and lists what it has, with a warning, and a name that it lacks exits 3.
+
+**Test.** `a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back` got exit 1 without the fix.
+
+**Cost.** Until a new mesh has its first archive, its founder's reads warn, and its S3 refuses reads by name.

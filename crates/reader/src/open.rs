@@ -158,7 +158,9 @@ impl Reader {
         }
         let doubts = self.check(name).await?;
         let Some(mut answer) = self.open_if_unsent(name, which).await? else { return Ok(None) };
-        answer.doubts.extend(doubts.into_iter().filter(Doubt::is_cut_off));
+        let is_unheard =
+            |doubt: &Doubt| doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack();
+        answer.doubts.extend(doubts.only(is_unheard));
         Ok(Some(answer))
     }
 

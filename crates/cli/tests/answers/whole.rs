@@ -146,6 +146,20 @@ fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
 }
 
 #[test]
+fn a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back() -> Result<()> {
+    let mesh = Fleet::found(BINARY)?;
+    let founder = &mesh["analyst-0"];
+    assert_not_whole(founder, &["get", "gateway-0/level"], "no archive")?;
+    founder.put("notes", b"1.42")?;
+    let read = attempt(founder, &["get", "analyst-0/notes"])?;
+    assert!(
+        read.stdout == b"1.42" && String::from_utf8_lossy(&read.stderr).contains("no archive"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());

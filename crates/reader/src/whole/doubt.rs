@@ -20,6 +20,8 @@ pub enum Doubt {
     Removed,
     /// No archive answered.
     Offline,
+    /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
+    NoArchives,
     /// The user did not want to wait for any.
     Unasked,
     /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
@@ -117,6 +119,7 @@ impl Doubt {
         !matches!(
             self,
             Self::Dark(_)
+                | Self::NoArchives
                 | Self::Flaw(..)
                 | Self::Conflict(_)
                 | Self::Absent(Absent {
@@ -132,7 +135,9 @@ impl Doubt {
 
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
-        self.is_lack() || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
+        self.is_lack()
+            || *self == Self::NoArchives
+            || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
     /// Whether it says that no archive was heard at all.
@@ -143,7 +148,12 @@ impl Doubt {
     /// Its kind, for programs.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Removed | Self::Offline | Self::Unasked | Self::Dark(_) | Self::Unindexed(_) => "behind",
+            Self::Removed
+            | Self::Offline
+            | Self::Unasked
+            | Self::NoArchives
+            | Self::Dark(_)
+            | Self::Unindexed(_) => "behind",
             Self::Contested { .. } => "contested",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
@@ -344,6 +354,9 @@ impl Display for Doubt {
             Self::Removed => f.write_str("This machine is out of the mesh, so it gets no new data. Ask an admin why."),
             Self::Offline => f.write_str(
                 "There is no archive in reach, so this machine may be behind, and lack newer data. See `blindmesh status`.",
+            ),
+            Self::NoArchives => f.write_str(
+                "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
             ),
             Self::Dark(dark) if dark.len() < COPIES => write!(
                 f,

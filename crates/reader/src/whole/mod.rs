@@ -182,9 +182,9 @@ impl Checker {
     async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
         let roster = self.store.roster();
         if roster.archives().len() == 0 {
-            // Only the one analyst that there has ever been knows that nobody else has admitted an archive.
+            // The one analyst of a new mesh may read what it has saved.
             let analysts = roster.machines().filter(|machine| machine.role == Role::Analyst).count();
-            return Ok(Doubts::from_iter((analysts > 1).then_some(Doubt::Offline)));
+            return Ok(if analysts > 1 { Doubt::Offline } else { Doubt::NoArchives }.into());
         }
         match demand {
             Demand::Whole => self.hear_archives(prefix).await,
