@@ -14,10 +14,17 @@ not replayed.
 
 **Cost.** More pings while lists change quickly. A follower of an earlier build gets long lists only as often as it pings.
 
-**Limits.** A heartbeat has to come behind the list that it vouches for. If one round of changes takes over 10 s on the line, archives still
-pass for dark.
-
 **Attacked.** Twenty gateways wrote as fast as they could, and a laptop followed through a proxy at 12 kB a second.
 
-**Still open.** That laptop raised `holders_dark` after about 25 s, with all four archives healthy. Its read was right. What the heartbeats
-waited behind was not found out.
+## Heartbeats still came too late
+
+**How it showed.** That laptop raised `holders_dark` after about 25 s, with all four archives healthy.
+
+**Cause.** A heartbeat is good for 20 s from its ping, so each must come within about 10. Four windows of 32 KiB alone take longer than that at 12 kB a second, and replies and batches share the connections. No window is small enough for every line.
+
+**Fix.** An archive stays live while its connection keeps bringing bytes, 2 KiB in every 10 s, with no break since its heartbeat fell due. So what a dead archive left in the buffers of a paused laptop revives nothing. If any other archive answers promptly, the line is
+not the cause: it must then bring ten times that, and is excused for 80 s at most. One whose first list is still arriving is not dark, and not yet counted.
+
+**Test.** `an_archive_is_not_dark_while_its_heartbeat_waits_behind_what_is_arriving`. Without the fix it was dark after 20 s.
+
+**Cost.** An archive that dies is missed 10 s after the last of its bytes has arrived. A hostile one that answers no ping, but keeps sending, counts for 80 s and not 20; or for as long as no other answers promptly. It could as well have answered.

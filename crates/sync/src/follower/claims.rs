@@ -41,7 +41,8 @@ pub(crate) struct Claimant {
     live_until: Now,
     /// When its last heartbeat was asked for.
     pub heard_at: Option<Now>,
-    known_since: Now,
+    /// It is not dark before this, since we have only just started, or its list is still arriving.
+    awaited_until: Now,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
     /// The room on its disk. This is for operators: no rule uses it.
@@ -97,7 +98,7 @@ impl Claimant {
 
     /// Not live, and not merely because we have only just started.
     pub fn is_dark(&self, now: Now) -> bool {
-        !self.is_live && (self.heard_at.is_some() || now > self.known_since + LIVE_FOR / 2)
+        !self.is_live && now >= self.awaited_until
     }
 }
 
@@ -121,7 +122,7 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
-                known_since: now,
+                awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
                 free_bytes: None,
                 faults: Faults::default(),
@@ -275,8 +276,17 @@ impl Claims {
                 holder.first_list = holder.list.clone();
             }
             holder.heard_at = holder.heard_at.max(Some(asked_at));
+            holder.awaited_until = Now::ZERO;
             holder.live_until =
                 if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };
+        }
+    }
+
+    /// Its next heartbeat is on its way. Until one has come behind its list, that is not counted.
+    pub fn excuse(&mut self, archive: MachineId, until: Now, has_listed: bool) {
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            let excused = if has_listed { &mut holder.live_until } else { &mut holder.awaited_until };
+            *excused = until.max(*excused);
         }
     }
 

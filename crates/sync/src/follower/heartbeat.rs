@@ -2,17 +2,28 @@
 //!
 //! A heartbeat is the answer to our own ping, and is good for a fixed time from when we *asked*, by our
 //! own monotonic clock. So neither a replay, a wrong clock nor a long pause makes a dead archive live.
+//!
+//! On a thin line the answer waits behind all else that the archive has sent. So it stays live while that keeps arriving.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use super::Claims;
 use super::announce::WINDOW_BYTES;
 use crate::cx::Cx;
-use crate::limits::HEARTBEAT;
+use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
 use crate::news::News;
 use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
 
 const UNANSWERED_PINGS: usize = 16;
+
+/// A connection is flowing while it brings this much in each span: a small share of a thin line that many fill.
+const FLOW_SPAN: Duration = Duration::from_secs(LIVE_FOR.as_secs() / 2);
+const FLOW_BYTES: u64 = 2 << 10;
+/// While another archive answers promptly, the queue is this one's own. It must then bring more, and end.
+const LONE_FLOW_BYTES: u64 = 20 << 10;
+const LONGEST_LONE_FLOW: Duration = Duration::from_secs(80);
 
 /// The heartbeats of each connection to an archive.
 #[derive(Default)]
@@ -27,9 +38,38 @@ struct Pings {
     answered: Option<Now>,
     /// How much of a have-list has come since our last ping.
     list_bytes: u64,
+    /// Whether the latest answer came without delay.
+    was_prompt: bool,
+    flow: Flow,
+}
+
+#[derive(Default)]
+struct Flow {
+    /// It has had no break since this time.
+    since: Now,
+    /// When it last had brought enough, and how much it had brought in all by then.
+    mark: (Now, u64),
+}
+
+impl Flow {
+    /// Says until when it counts as unbroken.
+    fn observe(&mut self, now: Now, received_bytes: u64, enough_bytes: u64) -> Now {
+        let (marked_at, marked_bytes) = self.mark;
+        if now > marked_at + FLOW_SPAN {
+            self.since = now;
+        }
+        if received_bytes >= marked_bytes + enough_bytes {
+            self.mark = (now, received_bytes);
+        }
+        if self.mark.1 == 0 { Now::ZERO } else { self.mark.0 + FLOW_SPAN }
+    }
 }
 
 impl Pings {
+    fn is_prompt(&self, now: Now) -> bool {
+        self.was_prompt && self.unanswered.front().is_none_or(|&(_, asked_at)| now < asked_at + SILENCE)
+    }
+
     /// Each ping brings more of a list that keeps changing. So while much of one is coming they follow each other's
     /// answers, and not the clock: a fast line is kept busy, and on a thin one nothing piles up.
     fn is_due(&self, now: Now) -> bool {
@@ -39,7 +79,8 @@ impl Pings {
 
 impl Heartbeats {
     pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
-        let pings = self.0.entry(conn).or_default();
+        let flow = Flow { since: cx.now, mark: (cx.now, 0) };
+        let pings = self.0.entry(conn).or_insert(Pings { flow, ..Pings::default() });
         if pings.unanswered.len() < UNANSWERED_PINGS {
             let number = cx.random_u32();
             pings.unanswered.push_back((number, cx.now));
@@ -60,7 +101,7 @@ impl Heartbeats {
         let pings = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
         let asked = pings.unanswered.pop_front_if(|(expected, _)| *expected == number);
         let (_, asked_at) = asked.ok_or(Refusal::Unexpected)?;
-        pings.answered = Some(asked_at);
+        (pings.answered, pings.was_prompt) = (Some(asked_at), cx.now < asked_at + SILENCE);
         cx.tell(News::RoundTrip { conn, rtt: cx.now - asked_at });
         Ok(asked_at)
     }
@@ -74,6 +115,23 @@ impl Heartbeats {
         for (conn, open) in cx.conns.archives() {
             if self.0.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
                 self.ping(cx, conn);
+            }
+        }
+    }
+
+    /// Excuses the archives whose answers may be behind what is arriving. The flow must have had no break since the last
+    /// one was due, or it could be what a dead archive left in our buffers while we were paused.
+    pub fn excuse_the_flowing(&mut self, cx: &Cx, claims: &mut Claims) {
+        let is_any_prompt = self.0.values().any(|pings| pings.is_prompt(cx.now));
+        for (conn, open) in cx.conns.archives() {
+            let Some(pings) = self.0.get_mut(&conn) else { continue };
+            let enough_bytes = if is_any_prompt { LONE_FLOW_BYTES } else { FLOW_BYTES };
+            let until = pings.flow.observe(cx.now, open.received_bytes, enough_bytes);
+            let asked_at = pings.answered.unwrap_or(open.opened_at);
+            if pings.flow.since < asked_at + LIVE_FOR
+                && !(is_any_prompt && until > asked_at + LONGEST_LONE_FLOW)
+            {
+                claims.excuse(open.peer, until, pings.answered.is_some());
             }
         }
     }

@@ -725,3 +725,36 @@ fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
         assert_eq!(matches!(told[..], [Message::Withdraw(_)]), is_withdrawn);
     }
 }
+
+/// For how many seconds, up to 300, a peer stays live that answers no ping and goes on sending.
+fn lasts_unanswered(bytes_per_s: u64, others_answer: bool, pause: Duration) -> usize {
+    let mut scene = Scene::new();
+    scene.kit.advance(pause);
+    let is_live = |_: &usize| {
+        let Scene { kit, follower, peers } = &mut scene;
+        kit.advance(4 * STEP);
+        for &conn in peers.iter() {
+            let open = kit.conns.get_mut(conn).unwrap();
+            (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes_per_s);
+        }
+        follower.keep_house(&mut kit.cx());
+        for &conn in peers[1..].iter().filter(|_| others_answer) {
+            for message in kit.sent(conn) {
+                let Message::Ping(number) = message else { continue };
+                follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+            }
+        }
+        follower.claims().counts(id(ARCHIVES[1]))
+    };
+    (0..300).take_while(is_live).count()
+}
+
+#[test]
+fn an_archive_is_not_dark_while_its_heartbeat_waits_behind_what_is_arriving() {
+    assert_eq!(lasts_unanswered(400, false, Duration::ZERO), 300);
+    assert!((60..80).contains(&lasts_unanswered(12_000, true, Duration::ZERO)));
+    // Neither a trickle is an excuse, nor what was left in our buffers.
+    assert!(lasts_unanswered(100, false, Duration::ZERO) < 30);
+    assert!(lasts_unanswered(400, true, Duration::ZERO) < 30);
+    assert_eq!(lasts_unanswered(12_000, false, LIVE_FOR), 0);
+}
