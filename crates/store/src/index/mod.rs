@@ -5,20 +5,24 @@
 
 #[cfg(feature = "testing")]
 mod fuzz;
+mod lookups;
 mod recent;
 pub(crate) mod rows;
 mod sqlite;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
+use blindmesh_platform::stand_in;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 
 use crate::{Error, Result};
+use lookups::Lookups;
 use recent::Recent;
 use sqlite::{Change, Pair, Table, TableError};
 
@@ -37,16 +41,27 @@ pub enum IndexLocation {
 }
 
 impl IndexLocation {
+    /// Where the index that is meant to be at `path` is, or will be.
+    pub fn path_in_use(path: &Path) -> PathBuf {
+        stand_in::in_use(path, |path| files_of(path).any(|file| stand_in::has_bad_inode(&file)))
+    }
+
     /// Deletes the index, which must not be open. The next start makes it again.
     pub fn discard(&self) {
         let Self::File(path) = self else { return };
-        for suffix in ["-wal", "-shm", ""] {
-            let mut name = path.as_os_str().to_owned();
-            name.push(suffix);
+        for name in files_of(path) {
             // A file may not be there. One that stays is found wrong again, and the index is then kept in memory.
             std::fs::remove_file(name).ok();
         }
     }
+}
+
+fn files_of(index: &Path) -> impl Iterator<Item = PathBuf> {
+    ["-wal", "-shm", ""].into_iter().map(|suffix| {
+        let mut name = index.as_os_str().to_owned();
+        name.push(suffix);
+        name.into()
+    })
 }
 
 /// Anything that can be a row's value.
@@ -64,6 +79,8 @@ pub(crate) struct Index {
     /// A checkpoint that is being written on a thread of its own.
     writing: Option<JoinHandle<Checkpoint>>,
     broken: AtomicBool,
+    /// Unless its owner may block.
+    lookups: Option<Mutex<Lookups>>,
 }
 
 impl Index {
@@ -89,7 +106,7 @@ impl Index {
             Error::Index
         })?;
         let (pending, recent, broken) = Default::default();
-        Ok(Self { reader, writer, pending, recent, writing: None, broken })
+        Ok(Self { reader, writer, pending, recent, writing: None, broken, lookups: None })
     }
 
     /// Starts an empty index in place of whatever was there. If the disk will not take one, it is
@@ -112,6 +129,12 @@ impl Index {
     pub fn replace(self, location: &IndexLocation) -> Result<Self> {
         drop(self);
         Self::create(location)
+    }
+
+    /// An index that must not block counts as broken if the disk hangs on a read of it.
+    pub fn set_blocking(&mut self, is_blocking: bool) {
+        let is_in_memory = Arc::ptr_eq(&self.reader.0, &self.writer.0);
+        self.lookups = (!is_blocking && !is_in_memory).then(|| self.lookups.take().unwrap_or_default());
     }
 
     pub fn into_broken(self) -> Self {
@@ -246,7 +269,11 @@ impl Index {
         if let Some(known) = recent.first_from(from) {
             return Ok(known);
         }
-        let page = self.reader.page(from, limit).map_err(|fault| self.distrust(fault))?;
+        let page = match &self.lookups {
+            Some(lookups) => lookups.lock().page(&self.reader, from, limit),
+            None => self.reader.page(from, limit),
+        };
+        let page = page.map_err(|fault| self.distrust(fault))?;
         let first = page.rows.first().cloned();
         recent.learn(page);
         Ok(first)
@@ -277,5 +304,26 @@ impl Checkpoint {
     pub fn write(&mut self) {
         self.earlier.take().map(JoinHandle::join);
         self.outcome = Some(self.table.apply(&self.changes));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lookup_that_the_disk_never_answers_is_given_up_and_the_index_made_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let location = IndexLocation::File(dir.path().join("index.db"));
+        let mut index = Index::create(&location).unwrap();
+        index.set_blocking(false);
+        assert_eq!(index.get::<u8>(b"early").unwrap(), None);
+        index.recent = Mutex::default();
+
+        let table = index.reader.clone();
+        let _hung = table.0.lock();
+        assert!(matches!(index.get::<u8>(b"late"), Err(Error::Index)) && index.is_broken());
+        assert!(matches!(index.get::<u8>(b"later"), Err(Error::Index)));
+        assert_eq!(index.replace(&location).unwrap().get::<u8>(b"late").unwrap(), None);
     }
 }
