@@ -1,6 +1,6 @@
 //! An archive says that it has nothing newer only once it has proof, and none says so for another.
 
-use blindmesh_sync::wire::{Frame, Lane, Message};
+use blindmesh_sync::wire::{Frame, Lane, Message, ProducerRuns};
 use blindmesh_sync::{Query, Reply, State};
 
 use crate::*;
@@ -250,4 +250,52 @@ fn an_archive_that_has_missed_a_removal_gives_no_seal_before_the_others_have_ans
     }
     ring.run_for(SECOND);
     assert!(ring.engine(late).roster().member(CAST.signers[ADMIN].id()).is_none());
+}
+
+#[test]
+fn an_archive_that_has_heard_none_of_three_others_gives_no_seal_until_the_dead_are_removed() {
+    let (mut ring, [last, others @ ..]) = (archives(), ARCHIVES);
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 100);
+    let line = ring.break_in(STOLEN_GATEWAY, last);
+    ring.write(line, &forged.parcel(Lane::Urgent));
+    ring.run_for(5 * SECOND);
+    others.into_iter().for_each(|other| ring.stop(other));
+    ring.restart(last);
+    let gives_seal = |ring: &mut Ring| {
+        ring.run_for(60 * SECOND);
+        let line = ring.break_in(ADMIN, last);
+        ring.say(line, &Message::Query { number: 1, query: Query::Capsules(vec![forged.capsule.id()]) });
+        ring.run_for(SECOND);
+        let reply = ring.overhear(line).into_iter().find(|heard| matches!(heard, Message::Reply { .. }));
+        matches!(reply.expect("it answers"), Message::Reply { reply: Reply::Capsules(_), .. })
+    };
+    assert!(!gives_seal(&mut ring));
+    remove(&mut ring, others[0], [last]);
+    assert!(gives_seal(&mut ring));
+}
+
+#[test]
+fn hearsay_is_passed_on_and_outlasts_a_restart_and_ends_everywhere_with_its_tellers_removal() {
+    let [liar, dark, told, other] = ARCHIVES;
+    for witness in [None, Some(CAST.signers[other].id())] {
+        let mut ring = with_one_object();
+        [liar, dark].into_iter().for_each(|archive| ring.stop(archive));
+        ring.run_for(30 * SECOND);
+        let tip = blindmesh_seal::BatchId::from_bytes([0; 32]);
+        let runs = vec![Run { start: 2, end: 3, base: None, tip }];
+        let runs = vec![ProducerRuns { producer: CAST.signers[STOLEN_GATEWAY].id(), runs }];
+        let line = ring.break_in(liar, told);
+        ring.say(line, &Message::Stranded { archive: CAST.signers[dark].id(), runs, witness });
+        ring.run_for(5 * SECOND);
+        ring.restart(told);
+        let invented = |ring: &mut Ring| {
+            ring.run_for(60 * SECOND);
+            let now = ring.now;
+            // The one true object is below three as well.
+            [told, other].map(|archive| ring.engine(archive).status(now).objects.below_three - 1)
+        };
+        assert_eq!(invented(&mut ring), [1, u64::from(witness.is_none())]);
+        remove(&mut ring, liar, [told, other]);
+        assert_eq!(invented(&mut ring), [0, 0]);
+    }
 }
