@@ -13,7 +13,7 @@ Taking 2,048 files to a round, and boxing the records, had saved nothing. `MADV_
 |---|---|---|
 | At rest | 23 | 18 |
 | S3, two clients | 35 | 26 |
-| S3, 32 clients | not run | NN |
+| S3, 32 clients | not run | 30.5 |
 | 50,000 watched files | 84 | 26 |
 | A roster full of trusted runs | about 33 | 28, before they weighed more |
 
