@@ -17,7 +17,9 @@ before it had admitted anyone still says that no station has that name, with exi
 ## A founder that was put back
 
 **Fix.** Its folder is the same as that of a new mesh, so a founder that knows of no archive is no longer sure either. It reads and lists what it has, with a warning, and a name that it lacks exits 3.
+A read of a laptop's own unsent version, which may also have come back from an image, used to drop that doubt, and the one about three dark archives. It now tells of both.
 
-**Test.** `a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back` got exit 1 without the fix.
+**Test.** `a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back` got exit 1 without the fix, and
+`a_version_left_unsent_by_an_earlier_process_is_not_sure_while_three_archives_are_dark` got no warning.
 
 **Cost.** Until a new mesh has its first archive, its founder's reads warn, and its S3 refuses reads by name.

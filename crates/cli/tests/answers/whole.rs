@@ -146,6 +146,18 @@ fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
 }
 
 #[test]
+fn a_version_left_unsent_by_an_earlier_process_is_not_sure_while_three_archives_are_dark() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 0, 4, 1)?;
+    let analyst = &fleet["analyst-0"];
+    analyst.stop();
+    ["archive-1", "archive-2", "archive-3"].iter().for_each(|name| fleet[*name].kill());
+    analyst.put("notes", b"1.42")?;
+    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("archives are dark"), "{read:?}");
+    Ok(())
+}
+
+#[test]
 fn a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back() -> Result<()> {
     let mesh = Fleet::found(BINARY)?;
     let founder = &mesh["analyst-0"];
