@@ -12,3 +12,4 @@ One of any three signers is then among them. Until then it waits, says so if thr
 600 random histories. Both fail if a whole archive's `sync` asks for no more.
 
 **Cost.** Availability: with three archives dead, no archive's `sync` ends until one is back or removed. With three that are heard only through others, it can take 8 s. Serving and signing do not wait.
+Nor does the monitor: at first it shared this wait, which would have put off each `no_data` by two minutes.

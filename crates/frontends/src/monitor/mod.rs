@@ -163,7 +163,7 @@ impl Monitor {
             let can_sync = |status: Status| is_in_touch(&status) && !status.lacks_only_room;
             if is_any_falling_due && can_sync(node.status()) {
                 // However that ends, the next line asks whether this node can still judge.
-                let _ = timeout(SYNC_TIMEOUT, node.sync()).await;
+                let _ = timeout(SYNC_TIMEOUT, node.replicate()).await;
             }
             let status = node.status();
             if is_in_touch(&status) {
