@@ -3,6 +3,7 @@
 //! Such a name can be neither opened, replaced nor removed until `fsck` has been run. So `NAME.2` takes its place, and
 //! `NAME.3` that one's. The last that exists stays in use, even if an earlier one comes back.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -10,11 +11,16 @@ use crate::files::is_bad_inode;
 
 /// A disk that has spoilt this many is past helping.
 const LAST_NUMBER: u8 = 9;
+/// A card with a poor contact fails a read now and then.
+const TRIES: u8 = 3;
 
 /// The name to use for `path`, given a test of whether one is spoilt.
 pub fn in_use(path: &Path, is_spoilt: impl Fn(&Path) -> bool) -> PathBuf {
     let mut names = all(path);
-    let last = names.iter().rposition(|name| is_there(name)).unwrap_or(0);
+    // On a disk that reads nothing just now, every name would seem to be there, and bad.
+    let Ok(listed) = list_beside(path) else { return path.to_owned() };
+    let last =
+        names.iter().rposition(|name| listed.iter().any(|it| Some(&**it) == name.file_name())).unwrap_or(0);
     let next = last + usize::from(last + 1 < names.len() && is_spoilt(&names[last]));
     names.swap_remove(next)
 }
@@ -31,13 +37,18 @@ pub fn is_there(path: &Path) -> bool {
 
 /// Whether a name's inode is bad.
 pub fn has_bad_inode(path: &Path) -> bool {
-    path.symlink_metadata().is_err_and(|error| is_bad_inode(&error))
+    (0..TRIES).all(|_| path.symlink_metadata().is_err_and(|error| is_bad_inode(&error)))
 }
 
 /// Whether a folder of a few files has a bad inode, or one of those has.
 pub fn is_spoilt_folder(path: &Path) -> bool {
     let is_spoilt = |entry: io::Result<fs::DirEntry>| entry.map_or(true, |it| has_bad_inode(&it.path()));
     fs::read_dir(path).map_or_else(|error| is_bad_inode(&error), |mut entries| entries.any(is_spoilt))
+}
+
+fn list_beside(path: &Path) -> io::Result<Vec<OsString>> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 fn all(path: &Path) -> Vec<PathBuf> {

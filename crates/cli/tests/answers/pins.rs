@@ -237,3 +237,17 @@ fn a_batch_that_a_rebuild_finds_again_is_listed_and_pinned() -> Result<()> {
     assert_eq!(with_no_link(&mesh, analyst, "gateway-0/first"), Some(b"first".into()));
     Ok(())
 }
+
+#[test]
+fn a_bad_inode_for_the_log_of_the_pins_loses_nothing_that_is_pinned() -> Result<()> {
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.start()?;
+    succeed(analyst, &["pin", "gateway-0/"])?;
+    analyst.kill();
+    let Some(card) = move_to_card(analyst, 128 * MIB, 4096)? else { return Ok(()) };
+    card.spoil_inode(&analyst.data_dir().join("pins/pins.sqlite-wal")).expect("the disk is mounted");
+    assert_eq!(with_no_link(&mesh, analyst, "gateway-0/level"), Some(b"1.42".into()));
+    Ok(())
+}

@@ -37,6 +37,19 @@ impl Folder {
         Self { path, mending, erasing, spoilt }
     }
 
+    /// If only the log had a bad inode, the database moves to the stand-in, since there may be no link to fill that.
+    pub fn keep_sound_database(&self, named: &Path) {
+        let Some(old) = stand_in::earlier(named, &self.path).pop().map(|old| old.join(DATABASE)) else {
+            return;
+        };
+        if old.exists()
+            && let Err(error) =
+                fs::create_dir(&self.path).and_then(|()| fs::rename(old, self.path.join(DATABASE)))
+        {
+            tracing::debug!(%error, "what was pinned is fetched again");
+        }
+    }
+
     /// Whether there is a database, or will be once [`finish_erasing`](Self::finish_erasing) has run.
     pub fn exists(&self) -> bool {
         self.path.exists() || self.mending.exists()

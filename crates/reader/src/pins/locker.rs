@@ -37,8 +37,9 @@ pub(crate) struct Locker {
 pub(super) struct Shelves<'a>(&'a Connection);
 
 impl Locker {
-    pub fn new(folder: &Path) -> Self {
-        let (folder, (mends, db)) = (Folder::new(folder), Default::default());
+    pub fn new(path: &Path) -> Self {
+        let (folder, (mends, db)) = (Folder::new(path), Default::default());
+        folder.keep_sound_database(path);
         Self { exists: folder.exists().into(), folder, mends, db }
     }
 
