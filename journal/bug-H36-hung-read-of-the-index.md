@@ -4,7 +4,7 @@
 
 **Cause.** Lookups in the index are made under the engine's lock, and went round the disk that never waits.
 
-**Fix.** A running node asks SQLite on another thread, and waits for eight seconds at most (`store/index/lookups.rs`). The index then counts as
+**Fix.** A running archive or laptop asks SQLite on another thread, and waits for eight seconds at most (`store/index/lookups.rs`). The index then counts as
 broken, which every caller already allows for: the node says that it is catching up, and makes a new one in a new file. A cold answer from the
 index would spare the rebuild, but would leave changes to it half made, and turn a dozen questions of yes or no into three-way ones.
 
@@ -12,3 +12,6 @@ index would spare the rebuild, but would leave changes to it half made, and turn
 
 **Cost.** Each lookup that reaches SQLite changes thread twice. The node can still pause once for eight seconds. A disk that takes longer than
 that over one read of the index costs a rebuild, which the next `verify` or scrub reports as a wrong index.
+
+**Still open.** A gateway still asks in place. It may run only four threads, and with this fix it ran a fifth, which
+`events_name_every_replicated_object_and_end_with_the_node` saw. One of its four would do only if the index could answer "cold".

@@ -23,6 +23,8 @@ away. An archive now notes every position that it has held in `data/held` (`stor
 receipts. It drops nothing, so what is noted and not held is damage, whatever became of it: for `verify`, `damaged` and `recover read`.
 `write-off` ends the alert for what cannot be had again.
 `an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that` tries five harms after a kill, and without this failed at the first.
+`recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest` cut an acknowledged batch short to stand for a crash, and expected 0. It now
+expects 3 for that, and 0 once the note is as a crash would have left it.
 
 **Cost of that.** One more write and fsync in each of an archive's commits that stores something, and a new folder. If the note cannot be
 written, as on a full disk, the commit goes on and the next tries again. A folder has no such note until this build has opened it.

@@ -463,9 +463,11 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
     let (archive, mut starts) = (&mesh["archive-0"], vec![0]);
     mesh["gateway-0"].start()?;
     let saved = [("level", "old"), ("level", "new"), ("rain", "12 mm"), ("later", "3")];
+    let (note_of_held, mut noted) = (|| files_under(&archive.data_dir().join("held")).remove(0), Vec::new());
     for (name, text) in saved {
         mesh["gateway-0"].put_replicated(name, text.as_bytes())?;
         starts.push(length(&last_segment(archive)));
+        noted.push(length(&note_of_held()));
     }
     archive.kill();
     let latest_without = |lost: usize| -> BTreeMap<_, _> {
@@ -490,8 +492,11 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
         spoil(&last_segment(archive), start + 60, 8)?;
     }
 
-    // A write that a crash cut short was never acknowledged.
     fs::File::options().write(true).open(last_segment(archive))?.set_len(starts[3] + 60)?;
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, files), (UNHEALTHY, latest_without(3)), "{said}");
+    // A write that a crash cut short was never noted, or acknowledged.
+    fs::File::options().write(true).open(note_of_held())?.set_len(noted[2])?;
     let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (0, latest_without(3)), "{said}");
     Ok(())

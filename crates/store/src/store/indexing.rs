@@ -59,7 +59,7 @@ impl Store {
 
     /// Forgets all that the logs hold, so that they are read into a new index.
     pub(super) fn start_afresh(&mut self, mut index: Index) -> Result<()> {
-        index.set_blocking(self.is_blocking);
+        index.set_blocking(self.waits_for_index());
         let mut old = replace(&mut self.ledger, Ledger::load(index)?);
         self.ledger.unreported = take(&mut old.unreported).into_iter().chain(old.producers()).collect();
         self.envelopes.clear();

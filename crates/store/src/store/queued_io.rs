@@ -11,7 +11,7 @@ impl Store {
     /// [`Cold`](crate::Error::Cold) to a read that would wait. Its owner must then run each
     /// [`queued_io`](Self::queued_io), and call [`age`](Self::age) every second or two.
     ///
-    /// A lookup in the index still waits, but for a few seconds at most. The index is then made again.
+    /// A lookup in the index still waits, but for a few seconds at most if it may have a thread. The index is then made again.
     ///
     /// Going back to blocking waits for the writes that are in memory.
     pub fn set_blocking(&mut self, is_blocking: bool) {
@@ -24,8 +24,13 @@ impl Store {
             (if is_blocking { self.disk.clone() } else { queue }, is_blocking);
         self.segments.switch_to(self.owners_disk.clone());
         self.key_logs.switch_to(self.owners_disk.clone());
-        self.ledger.index.set_blocking(is_blocking);
+        self.ledger.index.set_blocking(self.waits_for_index());
         self.age();
+    }
+
+    /// Not to wait takes a thread, and a store that has none for its checkpoints has none for this.
+    pub(super) fn waits_for_index(&self) -> bool {
+        self.is_blocking || !self.options.checkpoint_in_background
     }
 
     /// The reads and writes that are waiting, if they are worth a thread. Run one at a time.
