@@ -19,6 +19,8 @@ from .content import MARK, ROW, body, sha
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
+# None of these says that an answer may be old or short.
+NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files")
 HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
@@ -181,8 +183,8 @@ class Judge:
         )
 
     def doubts(self, read, name):
-        """What the user was told that bears on this name, apart from the note that one or two archives are dark."""
-        lines = [line for line in read["said"].splitlines() if MILD not in line and line.strip()]
+        """What the user was told that bears on this name, and could excuse an old or a short answer."""
+        lines = [line for line in read["said"].splitlines() if not NO_EXCUSE.search(line) and line.strip()]
         lines = [line for line in lines if not ("pinned" in read and "no archive in reach, so" in line)]
         is_of_another = lambda line: (
             (MARK in line and name not in line)
@@ -383,6 +385,11 @@ class Judge:
             stations = re.findall(r"([\w-]+)/\S+ has a conflicting", said) + re.findall(
                 r"objects? of (\S+) (?:is|are) lost", said
             )
+            for station in re.findall(r"objects? of (\S+) (?:is|are) held up", said):
+                disks = [station, *{"twin": ["twin-copy"], "stolen": ["heir"]}.get(station, [])]
+                faults = (f for who in disks for f in self.faults[who] if f["t0"] < read["t1"])
+                is_worn = any(f["kind"] in ("glitch", "card-rot", "any-rot") for f in faults)
+                self.check("B14 P20", is_worn, "objects are said to be held up, and no read failed", read)
             if (
                 stations
                 and not self.is_calm(read)
@@ -487,7 +494,12 @@ class Judge:
                     for disk in black
                     if disk["who"] not in has
                     and any(
-                        f["kind"] == "rot" or (f["kind"] == "hollow" or "back_to" in f) and f["t1"] > w["t0"]
+                        f["kind"] == "rot"
+                        or (f["kind"] == "hollow" or "back_to" in f)
+                        and f["t1"] > w["t0"]
+                        or f["kind"] == "liar"
+                        and f["t0"] < w["safe"]
+                        and f["t1"] > w["t0"]
                         for f in self.faults[disk["who"]]
                     )
                 ]

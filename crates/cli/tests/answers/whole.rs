@@ -146,6 +146,20 @@ fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
 }
 
 #[test]
+fn a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back() -> Result<()> {
+    let mesh = Fleet::found(BINARY)?;
+    let founder = &mesh["analyst-0"];
+    assert_not_whole(founder, &["get", "gateway-0/level"], "no archive")?;
+    founder.put("notes", b"1.42")?;
+    let read = attempt(founder, &["get", "analyst-0/notes"])?;
+    assert!(
+        read.stdout == b"1.42" && String::from_utf8_lossy(&read.stderr).contains("no archive"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
@@ -414,6 +428,76 @@ fn backlog_that_died_with_a_card_stays_lost_while_an_image_of_that_card_fills_it
     Ok(())
 }
 
+/// Kills the gateway once its newest object has overtaken a long backlog.
+fn overtake_a_backlog(mesh: &Fleet) -> Result<()> {
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let photos = (0..100).map(|number| (format!("photo-{number}"), hex::encode(noise_bytes(number, 90_000))));
+    gateway.put_many(&[], photos, drop)?;
+    gateway.put("newest", b"1.42")?;
+    gateway.set_flags(["--rate-limit", "20kB"]);
+    gateway.start()?;
+    wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
+    gateway.kill();
+    gateway.set_flags([""; 0]);
+    assert!(answer(analyst, &["ls"])?.1.contains("on the way"));
+    Ok(())
+}
+
+#[test]
+fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Result<()> {
+    for how in ["wiped", "put back", "wiped, with no link"] {
+        let mesh = mesh()?;
+        let (gateway, analyst, stick) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("stick"));
+        gateway.put_replicated("old", b"1.21")?;
+        let image = Image::of(gateway)?;
+        overtake_a_backlog(&mesh)?;
+        let last_card = Image::of(gateway)?;
+        if how == "put back" {
+            image.restore(gateway)?
+        } else {
+            gateway.wipe()?
+        }
+        if how == "wiped, with no link" {
+            gateway.set_flags(OFFLINE);
+            for (from, to) in [(analyst, gateway), (gateway, analyst)] {
+                fs::remove_file(&stick).ok();
+                answer(from, &["export", stick.to_str().unwrap()])?;
+                attempt(to, &["import", "--timeout", "1s", stick.to_str().unwrap()])?;
+            }
+        } else {
+            gateway.sync()?;
+        }
+        wait_until(how, || Ok(answer(analyst, &["ls"])?.1.contains("was removed or wiped")))?;
+        assert!(!answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
+        answer(analyst, &["write-off"])?;
+        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+
+        gateway.set_flags([""; 0]);
+        gateway.put_replicated("later", b"1.57")?;
+        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+        last_card.restore(gateway)?;
+        gateway.sync()?;
+        assert_eq!(answer(analyst, &["get", "gateway-0/old"])?, ("1.21".into(), String::new()), "{how}");
+    }
+    Ok(())
+}
+
+#[test]
+fn recover_read_tells_of_a_dead_cards_backlog_whose_positions_an_image_has_filled() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.put_replicated("old", b"1.21")?;
+    let image = Image::of(gateway)?;
+    overtake_a_backlog(&mesh)?;
+    image.restore(gateway)?;
+    gateway.put_many(&[], (0..110).map(|number| (format!("row-{number}"), b"1.57")), drop)?;
+    gateway.sync()?;
+    mesh["archive-0"].stop();
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("1 object of gateway-0"), "{said}");
+    Ok(())
+}
+
 #[test]
 fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_way() -> Result<()> {
     let mesh = mesh()?;
@@ -444,7 +528,7 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
 }
 
 /// The exit code of `recover read`, what it wrote, and what it said.
-fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
+pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
     fs::write(&phrase, mesh.recovery_phrase())?;
     let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--from"]);

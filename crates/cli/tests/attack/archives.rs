@@ -113,7 +113,7 @@ const FLOODS: [Flood; 5] =
 
 /// An empty string takes one byte on the wire.
 fn frames_that_swell(line: &mut Intruder, _: &Roster) -> io::Result<()> {
-    let keyed = Keyed { capsule: Bytes::new(), rewraps: vec![Bytes::new(); 16_000] };
+    let keyed = Keyed { capsule: Bytes::new(), rewraps: vec![Bytes::new(); 16_000], reseal: None };
     line.say(Message::Reply { number: 0, reply: Reply::Capsules(vec![keyed; 64]) })
 }
 
@@ -163,7 +163,7 @@ fn huge_hearsay(line: &mut Intruder, roster: &Roster) -> io::Result<()> {
     let (archives, gateways): (Vec<_>, Vec<_>) = absent().partition(|it| it.role == Kind::Archive);
     for (archive, gateway) in archives.iter().flat_map(|it| gateways.iter().map(|of| (it.id, of.id))) {
         let runs = vec![ProducerRuns { producer: gateway, runs: runs.clone() }];
-        line.say(Message::Stranded { archive, runs })?;
+        line.say(Message::Stranded { archive, runs, witness: None })?;
     }
     Ok(())
 }

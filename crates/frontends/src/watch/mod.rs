@@ -6,8 +6,10 @@
 //!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
+mod cards;
 mod continuing;
 mod cursors;
+mod emptying;
 mod files;
 mod fingerprint;
 mod found;
@@ -15,6 +17,7 @@ mod found;
 #[doc(hidden)]
 pub mod fuzz;
 mod gathering;
+mod joins;
 mod losses;
 mod matching;
 mod outlet;
@@ -232,7 +235,7 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
             match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
                 Ok(()) => finish(node, gather(node, &mut tracker)),
                 Err(RecvTimeoutError::Timeout) => break,
-                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Disconnected) => return tracker.stop(),
             }
         }
     }

@@ -113,6 +113,7 @@ impl Salvage {
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
         let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
+        chains.kept = blindmesh_sync::kept_by_gateways(&*disk, salvage.roster.mesh());
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
@@ -219,8 +220,7 @@ impl Salvage {
             chains.keep_nameless(|batch| !is_out(batch.producer) || trusted.contains(&batch.id));
             chains.keep_runs(|producer, run| Ok(!is_out(producer) || self.has_any_of(run, trusted)?))?;
         }
-        // An era that cannot be read only leaves more files in doubt.
-        Ok(chains.doubts(&self.roster, |run| Some(self.shelf.batch(run.tip).ok()??.era()?.id)))
+        Ok(chains.doubts(&self.roster, &self.shelf))
     }
 
     fn has_any_of(&self, run: &Run, batches: &BTreeSet<BatchId>) -> Result<bool> {

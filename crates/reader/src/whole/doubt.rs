@@ -20,6 +20,8 @@ pub enum Doubt {
     Removed,
     /// No archive answered.
     Offline,
+    /// This machine founded the mesh, and knows of no archive. It cannot tell a new mesh from an old copy of its folder.
+    NoArchives,
     /// The user did not want to wait for any.
     Unasked,
     /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
@@ -78,6 +80,10 @@ pub enum Absence {
     OnTheirWay,
     /// The same, and it has since been removed or wiped. Had it sent in order, nothing would have shown that.
     Abandoned,
+    /// Their producer's disk failed to read them, and it has not given them up.
+    HeldUp,
+    /// The same, by its report. Its log does not show that yet.
+    ReportedHeldUp,
     /// They rotted on their producer before it could send them.
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
@@ -100,6 +106,13 @@ pub enum Absence {
     NotInFolder,
 }
 
+impl Absence {
+    /// The reasons that say that a producer's disk failed before it had sent them.
+    pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
+    /// Those of them that only its report shows.
+    pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
+}
+
 /// All the doubts about one answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Doubts(Vec<Doubt>);
@@ -117,6 +130,7 @@ impl Doubt {
         !matches!(
             self,
             Self::Dark(_)
+                | Self::NoArchives
                 | Self::Flaw(..)
                 | Self::Conflict(_)
                 | Self::Absent(Absent {
@@ -132,7 +146,9 @@ impl Doubt {
 
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
-        self.is_lack() || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
+        self.is_lack()
+            || *self == Self::NoArchives
+            || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
     /// Whether it says that no archive was heard at all.
@@ -143,13 +159,18 @@ impl Doubt {
     /// Its kind, for programs.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Removed | Self::Offline | Self::Unasked | Self::Dark(_) | Self::Unindexed(_) => "behind",
+            Self::Removed
+            | Self::Offline
+            | Self::Unasked
+            | Self::NoArchives
+            | Self::Dark(_)
+            | Self::Unindexed(_) => "behind",
             Self::Contested { .. } => "contested",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
-                Absence::OnTheirWay | Absence::NoCopy => "unsent",
+                Absence::OnTheirWay | Absence::HeldUp | Absence::ReportedHeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
@@ -345,6 +366,9 @@ impl Display for Doubt {
             Self::Offline => f.write_str(
                 "There is no archive in reach, so this machine may be behind, and lack newer data. See `blindmesh status`.",
             ),
+            Self::NoArchives => f.write_str(
+                "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
+            ),
             Self::Dark(dark) if dark.len() < COPIES => write!(
                 f,
                 "Dark (not answering): {}. You still have all that was replicated, and can be behind only on newer data.",
@@ -384,9 +408,13 @@ impl Display for Absent {
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         f.write_str(match why {
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
+            Absence::HeldUp | Absence::ReportedHeldUp => {
+                "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \
+                 its older files may be short, or an old version, so read again later. Only if that disk is beyond \
+                 cure, run `blindmesh write-off` on your laptop."
+            }
             Absence::Lost | Absence::Reported => {
-                "lost, unless its disk reads them again: it damaged them, or failed to read them, before they were \
-                 sent. What it can read later will still come. Any of its older files may be short, or an old \
+                "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
                  version. To accept that and read them, run `blindmesh write-off` on your laptop."
             }
             Absence::Rumoured => {

@@ -1,0 +1,403 @@
+//! How far each file has been saved. Cursors hold only numbers and hashes: no name, no plaintext.
+//!
+//! A cursor moves only after its part is durable, and it does no harm to save bytes twice. Each cursor has a
+//! sector of one file, which is overwritten in place and wears a card little.
+
+pub mod resting;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
+use blindmesh_seal::Mark;
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+
+use self::resting::{Key, Resting, key_of};
+use crate::watch::continuing::{Earlier, Habit, Pauses};
+use crate::watch::emptying::Opening;
+use crate::watch::files::Stamp;
+use crate::watch::fingerprint::Fingerprint;
+use crate::watch::gathering::Held;
+
+const FILE: &str = "cursors";
+pub const SLOT_BYTES: usize = 512;
+const CHECKSUM_BYTES: usize = 8;
+
+pub type NameHash = ByteArray<32>;
+
+/// Waits until a file is durable.
+pub type Fsync = Box<dyn Fn(&File) -> io::Result<()> + Send>;
+
+pub fn hash_name(name: &str) -> NameHash {
+    blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
+}
+
+/// One file, for as long as it only grows.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    /// Its name, until another file takes that.
+    #[n(0)]
+    pub name: Option<NameHash>,
+    /// Whether the latest thing saved under that name is this file, as far as it is saved.
+    #[n(1)]
+    pub is_announced: bool,
+    /// The file, as it was when it last matched.
+    #[n(2)]
+    pub stamp: Stamp,
+    /// What has been saved.
+    #[n(3)]
+    pub saved: Fingerprint,
+    /// Whether the file has yet to be compared with that, after it came to rest.
+    #[n(4)]
+    pub is_unchecked: bool,
+    /// The position after its last part, until that is known to be replicated.
+    #[n(5)]
+    pub unsent_until: Option<u64>,
+    #[n(6)]
+    pub origin: Origin,
+    #[n(7)]
+    pub held: Option<Held>,
+    /// The mark of what has been saved.
+    #[n(8)]
+    pub mark: Mark,
+    /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
+    #[n(9)]
+    pub unsent_from: u64,
+    /// Whether the watcher has deleted the file, or is about to. The next one of its name then goes on from it.
+    #[cbor(n(10), default)]
+    pub is_deleted: bool,
+    #[cbor(n(11), default)]
+    pub earlier: Earlier,
+    #[cbor(n(12), default)]
+    pub habit: Habit,
+    /// A hash of its start, once it is so long that nobody could guess that.
+    #[n(13)]
+    pub head: Option<u64>,
+    /// Whether it began under another name.
+    #[cbor(n(14), default)]
+    pub is_renamed: bool,
+    #[cbor(n(15), default)]
+    pub pauses: Pauses,
+    /// Whether the logger has been seen to write this file over the last of its name.
+    #[cbor(n(16), default)]
+    pub has_overwritten: bool,
+    /// What its rows look like, once it has a `head`.
+    #[n(17)]
+    pub row_shape: Option<u16>,
+    /// Unless its last part could not be synced, or it is not of rows.
+    #[n(18)]
+    pub opening: Option<Opening>,
+}
+
+/// How the start of a file was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Origin {
+    /// Like the rest.
+    #[n(0)]
+    Marked,
+    /// This many bytes are in parts of the first format.
+    #[n(1)]
+    Unmarked(#[n(0)] u64),
+    /// The first format saved it as gzip, under another name. Nothing can be added to that.
+    #[n(2)]
+    Gzipped,
+    /// Some of it may never reach an archive.
+    #[n(3)]
+    Lost,
+}
+
+impl Cursor {
+    pub fn new(name: NameHash, stamp: Stamp) -> Self {
+        let (name, saved, origin) = (Some(name), Fingerprint::EMPTY, Origin::Marked);
+        Self {
+            name,
+            is_announced: false,
+            stamp,
+            saved,
+            is_unchecked: true,
+            unsent_until: None,
+            origin,
+            held: None,
+            mark: 0,
+            unsent_from: 0,
+            is_deleted: false,
+            earlier: Earlier::default(),
+            habit: Habit::Unknown,
+            head: None,
+            is_renamed: false,
+            pauses: Pauses::Unknown,
+            has_overwritten: false,
+            row_shape: None,
+            opening: None,
+        }
+    }
+
+    fn is_possible(&self) -> bool {
+        self.saved.is_possible()
+            && self.earlier.is_possible()
+            && self.held.is_none_or(|held| held.from.len <= self.saved.len)
+    }
+
+    /// Has the whole file saved again. What was saved still serves to recognise it.
+    pub fn start_over(&mut self) {
+        (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
+    }
+
+    /// What its next part follows.
+    pub fn next_from(&self) -> (Fingerprint, Mark) {
+        if self.origin == Origin::Lost {
+            (Fingerprint::EMPTY, self.earlier.mark)
+        } else {
+            (self.saved, self.mark)
+        }
+    }
+}
+
+#[derive(Encode, Decode)]
+pub enum Slot {
+    /// How many objects the outbox had lost when the cursors were last checked against it.
+    #[n(0)]
+    Losses(#[n(0)] u64),
+    #[n(1)]
+    Cursor(#[n(0)] u64, #[n(1)] Box<Cursor>),
+}
+
+/// The cursors, by the number of its file.
+pub struct Cursors {
+    path: PathBuf,
+    file: File,
+    sync: Fsync,
+    /// Each with its slot. Slot 0 is for the losses.
+    all: BTreeMap<u64, (u64, Box<Cursor>)>,
+    pub resting: Resting,
+    losses: u64,
+    free_slots: BTreeSet<u64>,
+    slots: u64,
+    /// The slots to write, each with its file's number if it has a cursor.
+    dirty: BTreeMap<u64, Option<u64>>,
+    needs_sync: bool,
+    /// Whether some of the file could not be read or written, so that it is to be replaced.
+    is_unsound: bool,
+}
+
+impl Cursors {
+    /// A damaged slot costs only radio bytes: its file is saved again, as a new version. The cursors of `held` rows do not rest.
+    pub fn load(dir: &Path, sync: Fsync, held: &Range<u64>) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        let (path, file) = open_newest(dir)?;
+        for folder in dir.ancestors().take(2) {
+            sync_dir(folder)?;
+        }
+        let (all, resting, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
+        let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
+        let mut cursors =
+            Self { path, file, sync, all, resting, losses, free_slots, slots, dirty, needs_sync, is_unsound };
+        let mut is_unreadable = false;
+        for slot in 0..slots {
+            let read = read_slot(&cursors.file, slot);
+            is_unreadable |= read.is_err();
+            cursors.take(slot, read.unwrap_or_default(), held);
+        }
+        cursors.is_unsound = is_unreadable;
+        Ok(cursors)
+    }
+
+    fn take(&mut self, slot: u64, contents: Option<Slot>, held: &Range<u64>) {
+        match (slot, contents) {
+            (0, Some(Slot::Losses(losses))) => self.losses = losses,
+            (0, _) => {}
+            (_, Some(Slot::Cursor(number, cursor))) => {
+                // A power cut can leave a cursor in the slot that it once had, too.
+                self.resting.key_of(number).and_then(|key| self.wake(key));
+                self.remove(number);
+                let may_rest = self.are_many() && cursor.held_among(held).is_none();
+                self.all.insert(number, (slot, cursor));
+                if may_rest {
+                    self.rest(number, None);
+                }
+            }
+            _ => _ = self.free_slots.insert(slot),
+        }
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Cursor> {
+        self.all.get(&number).map(|(_, cursor)| &**cursor)
+    }
+
+    pub fn has(&self, number: u64) -> bool {
+        self.all.contains_key(&number) || self.resting.has(number)
+    }
+
+    /// Those that do not rest.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Cursor)> + Clone {
+        self.all.iter().map(|(number, (_, cursor))| (*number, &**cursor))
+    }
+
+    pub fn insert(&mut self, number: u64, cursor: Cursor) {
+        self.remove(number);
+        let slot = self.free_slots.pop_first().unwrap_or(self.slots);
+        self.slots = self.slots.max(slot + 1);
+        self.all.insert(number, (slot, cursor.into()));
+        self.dirty.insert(slot, Some(number));
+    }
+
+    pub fn update(&mut self, number: u64, change: impl FnOnce(&mut Cursor)) {
+        let Some((slot, cursor)) = self.all.get_mut(&number) else { return };
+        let before = cursor.clone();
+        change(cursor);
+        if *cursor != before {
+            self.dirty.insert(*slot, Some(number));
+        }
+    }
+
+    pub fn update_where(
+        &mut self,
+        is_wanted: impl Fn(&Cursor) -> bool,
+        change: impl Fn(&mut Cursor),
+    ) -> usize {
+        let wanted: Vec<_> =
+            self.iter().filter(|(_, cursor)| is_wanted(cursor)).map(|(number, _)| number).collect();
+        wanted.iter().for_each(|&number| self.update(number, &change));
+        wanted.len()
+    }
+
+    /// Its hashes are overwritten, since they would let a thief test guesses at what the file held.
+    pub fn remove(&mut self, number: u64) {
+        if let Some((slot, _)) = self.all.remove(&number) {
+            self.free_slots.insert(slot);
+            self.dirty.insert(slot, None);
+        }
+    }
+
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    /// Records that all changes so far allow for this many losses.
+    pub fn set_losses(&mut self, losses: u64) -> io::Result<()> {
+        self.sync_soon();
+        self.commit()?;
+        self.losses = losses;
+        self.dirty.insert(0, None);
+        self.commit()
+    }
+
+    /// Has the next commit wait for the disk.
+    pub fn sync_soon(&mut self) {
+        self.needs_sync = true;
+    }
+
+    /// Writes every change.
+    ///
+    /// Linux reads a page before it writes a part of it, so no slot near a bad sector can ever be written again.
+    /// A new file is on other sectors.
+    pub fn commit(&mut self) -> io::Result<()> {
+        self.is_unsound = self.is_unsound || self.write_in_place().is_err();
+        if self.is_unsound {
+            self.write_new_file()?;
+        }
+        (self.dirty, self.needs_sync, self.is_unsound) = Default::default();
+        Ok(())
+    }
+
+    fn write_in_place(&self) -> io::Result<()> {
+        for (&slot, &number) in &self.dirty {
+            self.file.write_all_at(&self.bytes_of(slot, number)?, slot * SLOT_BYTES as u64)?;
+        }
+        if self.needs_sync { (self.sync)(&self.file) } else { Ok(()) }
+    }
+
+    fn write_new_file(&mut self) -> io::Result<()> {
+        let numbers: BTreeMap<_, _> = self.all.iter().map(|(&number, &(slot, _))| (slot, number)).collect();
+        let draft = self.path.with_added_extension("new");
+        // One that is left over may be on a bad sector too.
+        fs::remove_file(&draft).or_else(crate::watch::files::unless_gone)?;
+        let mut writer = BufWriter::new(open_private(&draft)?);
+        let resting: BTreeSet<_> = self.resting.slots().collect();
+        for slot in 0..self.slots {
+            let kept = resting.contains(&slot).then(|| read_slot(&self.file, slot).ok()?).flatten();
+            let number = numbers.get(&slot).copied();
+            writer.write_all(&kept.map_or_else(|| self.bytes_of(slot, number), |it| it.encode())?)?;
+        }
+        let file = writer.into_inner()?;
+        file.sync_data()?;
+        fs::rename(draft, &self.path)?;
+        self.file = file;
+        self.path.parent().map_or(Ok(()), sync_dir)
+    }
+
+    fn bytes_of(&self, slot: u64, number: Option<u64>) -> io::Result<[u8; SLOT_BYTES]> {
+        match number.and_then(|number| Some((number, self.get(number)?))) {
+            Some((number, cursor)) => Slot::Cursor(number, cursor.clone().into()).encode(),
+            None if slot == 0 => Slot::Losses(self.losses).encode(),
+            None => Ok([0; SLOT_BYTES]),
+        }
+    }
+}
+
+/// A name with a bad inode can be neither opened nor replaced, so the cursors then begin again under the next.
+fn open_newest(dir: &Path) -> io::Result<(PathBuf, File)> {
+    let mut number = newest_in(dir)?;
+    let file = match open_private(&path_of(dir, number)) {
+        Err(error) if is_bad_inode(&error) => {
+            number = number.saturating_add(1);
+            open_private(&path_of(dir, number))
+        }
+        opened => opened,
+    }?;
+    // One that can be read again has hashes of files that may be gone.
+    (1..number).for_each(|old| _ = fs::remove_file(path_of(dir, old)));
+    Ok((path_of(dir, number), file))
+}
+
+fn newest_in(dir: &Path) -> io::Result<u8> {
+    fs::read_dir(dir)?.try_fold(1, |newest, entry| {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_prefix(FILE)?.strip_prefix('.')?.parse().ok());
+        Ok(newest.max(number.unwrap_or(1)))
+    })
+}
+
+fn path_of(dir: &Path, number: u8) -> PathBuf {
+    if number == 1 { dir.join(FILE) } else { dir.join(format!("{FILE}.{number}")) }
+}
+
+/// The names in the cursors in `dir`, which a watcher may be using.
+pub fn names_in(dir: &Path) -> HashSet<Key> {
+    let Ok(file) = File::open(path_of(dir, newest_in(dir).unwrap_or(1))) else { return HashSet::new() };
+    let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
+    let name_in = |slot| match read_slot(&file, slot) {
+        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name.map(key_of),
+        _ => None,
+    };
+    (1..slots).filter_map(name_in).collect()
+}
+
+fn read_slot(file: &File, slot: u64) -> io::Result<Option<Slot>> {
+    let mut bytes = [0; SLOT_BYTES];
+    match file.read_exact_at(&mut bytes, slot * SLOT_BYTES as u64) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| Slot::decode(&bytes)),
+    }
+}
+
+impl Slot {
+    pub fn encode(&self) -> io::Result<[u8; SLOT_BYTES]> {
+        let mut bytes = [0; SLOT_BYTES];
+        let (checksum, cbor) = bytes.split_at_mut(CHECKSUM_BYTES);
+        minicbor::encode(self, &mut *cbor).map_err(io::Error::other)?;
+        checksum.copy_from_slice(&blake3::hash(cbor).as_bytes()[..CHECKSUM_BYTES]);
+        Ok(bytes)
+    }
+
+    pub fn decode(bytes: &[u8; SLOT_BYTES]) -> Option<Self> {
+        let (checksum, cbor) = bytes.split_at(CHECKSUM_BYTES);
+        let slot =
+            blake3::hash(cbor).as_bytes().starts_with(checksum).then(|| minicbor::decode(cbor).ok())?;
+        slot.filter(|slot| !matches!(slot, Self::Cursor(_, cursor) if !cursor.is_possible()))
+    }
+}
