@@ -5,7 +5,7 @@
 **Cause.** The node was inside the first command. Others could use it only in two special cases, and only for as long as that command's process stayed.
 
 **Fix.** The first command forks a process for the node, and every command, that one too, *holds* it through a socket (`local/lease.rs`, `host.rs`). It shuts down when the last lets go, and that command
-waits for it, so the folder is free when all have ended. If the last is killed, it ends at once, as the node inside that command did. The lending, the special case for `get --follow` and both
+waits for it, so the folder is free when all have ended. If the last is killed, it ends at once, as the node inside that command did. So it does if the first is killed while it is being opened. The lending, the special case for `get --follow` and both
 timeouts of a minute are gone. `run` waits for the stand-in, and `status` calls it stopped even if another command has taken it online.
 
 A fork, and not a new program, since it needs the keys that a passphrase has unlocked. Letting the first command serve the others was not enough: its own end would wait for theirs, and so for the network.

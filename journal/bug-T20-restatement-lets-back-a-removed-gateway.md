@@ -12,7 +12,7 @@ Gateways of the first release are still turned away only while an analyst is sus
 `what_a_thief_ends_by_removing_a_former_admin_again_is_accounted_for` has the admin who had removed itself, and `nor_is_it_for_a_machine_that_an_earlier_restatement_had_brought_back` a second restatement.
 
 **Cost.** A restatement has a new trailing field, which turns the new rule on. Those that were signed before mean what they did, since a record's validity rests on it. An earlier build ignores the field. With a member's help, a thief can put each gateway and archive out once more after a restatement,
-until `keep` names it. It cannot do so to one that the restatement brought back, so the end of an outage stays final. For the same reason, the unseen removal of a machine that this restatement brought back only raises `doubted_removal`.
+until `keep --doubted` ends that for all. It cannot do so to one that the restatement brought back, so the end of an outage stays final. For the same reason, the unseen removal of a machine that this restatement brought back only raises `doubted_removal`.
 
 **A wrong turn.** At first any number of archives could be suspended. The simulator's sieges then failed: a thief had removed them all in one gateway's eyes, and the outage outlasted the restatement.
 That roster is just the one that an honest `remove --force` of those archives would leave, and P91 asks both that the outage ends and that they stay out. So archives are suspended only

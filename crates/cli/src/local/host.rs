@@ -3,25 +3,20 @@
 use std::future::pending;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
-use blindmesh_platform::fork;
+use blindmesh_platform::fork::{self, Lifeline};
 use blindmesh_platform::local::{self, Listener, Stream};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio::sync::watch::Sender;
-use tokio::time::timeout;
 
 use super::server::Beside;
 use super::{Call, Caller, Claim};
 use crate::settings::Settings;
-
-/// If the command that it was opened for has not come by then, that was killed, or will open another.
-const FIRST_HOLD: Duration = Duration::from_secs(2);
 
 /// The node, and the thread that drives it until the last command has let go.
 pub struct Host {
@@ -57,7 +52,12 @@ pub struct GoOnline;
 
 impl Host {
     /// The folder must be unlocked. With a claim, other commands can use the node too.
-    pub fn open(folder: &Folder, claim: Option<Claim>, is_forked: bool) -> Result<Self> {
+    pub fn open(folder: &Folder, claim: Option<Claim>, opener: Option<Lifeline>) -> Result<Self> {
+        let (holders, is_forked) = (Sender::new(Holders::Awaited), opener.is_some());
+        if let Some(opener) = opener {
+            let holders = holders.clone();
+            thread::Builder::new().spawn(move || end_unless_held(opener, &holders))?;
+        }
         let settings = Settings::from_file(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
         let listener = runtime.block_on(async { claim.as_ref().map(Claim::listen).transpose() });
@@ -67,7 +67,6 @@ impl Host {
         watch::stand_in(&node);
 
         let network = NetOptions { listen: None, ..settings.network() };
-        let holders = Sender::new(Holders::Awaited);
         let stand_in = Arc::new(StandIn { network, started: OnceCell::new(), holders, is_forked });
         let (handle, driven, served) = (runtime.handle().clone(), node.clone(), stand_in.clone());
         let driver = thread::Builder::new().spawn(move || {
@@ -90,15 +89,22 @@ impl Host {
     }
 }
 
+/// A command that is killed while its node is being opened must leave nothing writing to the folder.
+fn end_unless_held(opener: Lifeline, holders: &Sender<Holders>) {
+    opener.wait();
+    // No command can enter while this is borrowed.
+    let holders = holders.borrow();
+    if *holders == Holders::Awaited {
+        fork::exit_at_once(0);
+    }
+}
+
 impl StandIn {
     async fn serve(self: Arc<Self>, node: &Node, listener: Option<Listener>, claim: Option<Claim>) {
         if let Some(listener) = listener {
             node.spawn(super::accept(listener, node.clone(), Beside::StandIn(self.clone())));
         }
         let mut holders = self.holders.subscribe();
-        if timeout(FIRST_HOLD, holders.wait_for(|it| *it != Holders::Awaited)).await.is_err() {
-            self.change(|it| if it == Holders::Awaited { Holders::Gone { was_killed: false } } else { it });
-        }
         let last = holders.wait_for(|it| matches!(it, Holders::Gone { .. })).await.map(|it| *it);
         // Killing a command must stop its work at once, as if the node were within it.
         if self.is_forked && last.is_ok_and(|it| it == Holders::Gone { was_killed: true }) {

@@ -52,7 +52,7 @@ impl Lease {
         let socket = Socket::of_stand_in(folder.path());
         let child = match socket.claim_now() {
             Ok(None) => return Ok(None),
-            Ok(claim) => fork(|| stand_in(Host::open(folder, claim, true))),
+            Ok(claim) => fork(|opener| stand_in(Host::open(folder, claim, Some(opener)))),
             Err(_) => None,
         };
         while let Some(forked) = &child {
@@ -71,7 +71,7 @@ impl Lease {
     }
 
     fn open_within(folder: &Folder, socket: Socket) -> Result<Option<Self>> {
-        let host = match Host::open(folder, socket.claim_now().unwrap_or_default(), false) {
+        let host = match Host::open(folder, socket.claim_now().unwrap_or_default(), None) {
             Err(error) if is_in_use(&error) => return Ok(None),
             opened => opened?,
         };

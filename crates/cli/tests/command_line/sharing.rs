@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use blindmesh_lab::harness::{Fleet, Launcher, Node, Role, State, noise_bytes, side_by_side, wait_until};
 use serde_json::Value;
@@ -251,4 +251,19 @@ fn a_save_does_not_wait_behind_a_sync_that_waits_for_dark_archives() {
     sync.wait().unwrap();
     saved.unwrap();
     assert!(is_waiting && state.unwrap() == State::Stopped);
+}
+
+#[test]
+fn a_command_that_is_killed_while_its_node_is_being_opened_leaves_nothing_running() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    // Reading this waits until the test has opened it too, and then for ever.
+    let config = node.dir().join("config.toml");
+    assert!(Command::new("mkfifo").arg(&config).status().unwrap().success());
+    let mut status = node.command(["status"]).spawn().unwrap();
+    let _writer = fs::File::options().write(true).open(&config).unwrap();
+    status.kill().unwrap();
+    status.wait().unwrap();
+    let claim = fs::File::open(node.dir().join("run/stand-in/lock")).unwrap();
+    wait_until("its node to end", || Ok(claim.try_lock().is_ok())).unwrap();
 }

@@ -100,7 +100,7 @@ fn a_gateway_whose_removal_a_restatement_had_not_seen_stays_out_until_it_is_kept
     assert!(out(admin)?.contains("gateway-0"));
     assert_eq!(admin.get("gateway-0/level")?, b"old");
 
-    admin.output(admin.command(["keep", "gateway-0", "--yes"]))?;
+    admin.output(admin.command(["keep", "--doubted", "--yes"]))?;
     gateway.start()?;
     gateway.put_replicated("level", b"new")?;
     assert_eq!(admin.get("gateway-0/level")?, b"new");

@@ -15,6 +15,8 @@ pub struct Keeping {
     /// Removed admins. The gateways and archives that owe their place to them are kept, but no analyst:
     /// those can read, so each must be named.
     pub admitted_by: Vec<String>,
+    /// Likewise keep the gateways and archives whose removal is in doubt.
+    pub doubted: bool,
 }
 
 /// A keeping that is ready to be signed.
@@ -41,6 +43,12 @@ impl Admin {
             return Err(AdminError::NotKeepable(roster.name_of(machine)).into());
         }
         admitted_again.extend(self.left_by(&roster, &keeping.admitted_by)?);
+        if keeping.doubted {
+            let cannot_read = |id: &MachineId| roster.machine(*id).is_some_and(|it| it.role != Role::Analyst);
+            admitted_again.extend(doubted.into_iter().filter(cannot_read));
+        }
+        admitted_again.sort_unstable();
+        admitted_again.dedup();
         let outline = describe(&roster, [&admitted_again[..], &out].concat());
         Ok(KeepingPlan { outline, roster, admitted_again, given_names })
     }

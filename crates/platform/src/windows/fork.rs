@@ -2,7 +2,13 @@
 
 pub enum Fork {}
 
-pub fn fork(_work: impl FnOnce() -> u8) -> Option<Fork> {
+pub enum Lifeline {}
+
+impl Lifeline {
+    pub fn wait(self) {}
+}
+
+pub fn fork(_work: impl FnOnce(Lifeline) -> u8) -> Option<Fork> {
     None
 }
 

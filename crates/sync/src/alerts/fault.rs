@@ -151,7 +151,7 @@ faults! {
         "Check each with `blindmesh members`, and remove any that is not yours. Then run `blindmesh keep --admitted-by NAME`, with that admin's name.";
     DoubtedRemoval = 47, "doubted_removal",
         "an admin that you shut out with `recover restate` had removed these machines, perhaps with good reason",
-        "For each, run `blindmesh remove NAME` if it should be out, or `blindmesh keep NAME` if not. They may be out until you do.";
+        "For each, run `blindmesh remove NAME` if it should be out, or `blindmesh keep NAME` if not. They may be out until you do. `blindmesh keep --doubted` keeps all the gateways and archives that are left.";
     ContestedName = 48, "contested_name",
         "two machines were given the same name, so nothing can be read under it",
         "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`.";

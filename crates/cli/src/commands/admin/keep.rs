@@ -14,11 +14,15 @@ use crate::settings;
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Keep {
     /// Machines that you know to be yours. One whose name is contested, given as NAME~ID, gets that name
-    #[arg(value_name = "NAME|ID", required_unless_present = "admitted_by")]
+    #[arg(value_name = "NAME|ID", required_unless_present_any = ["admitted_by", "doubted"])]
     machines: Vec<String>,
     /// Keep every gateway and archive that this admin admitted. Analysts must be named
     #[arg(long, value_name = "NAME")]
     admitted_by: Vec<String>,
+    /// Keep every gateway and archive that `doubted_removal` names. Analysts must be named
+    #[arg(long)]
+    #[serde(default)]
+    doubted: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -75,8 +79,11 @@ impl Call for Keep {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         // No sync first: the operator keeps what they could look at, and not what arrives now.
-        let plan =
-            node.admin().plan_keeping(&Keeping { machines: self.machines, admitted_by: self.admitted_by })?;
+        let plan = node.admin().plan_keeping(&Keeping {
+            machines: self.machines,
+            admitted_by: self.admitted_by,
+            doubted: self.doubted,
+        })?;
         await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
         let report = self.syncing.deliver(node, true, Kept { kept: node.admin().keep(plan).await? }).await;
         caller.output.message(&Self::Reply::Done(report)).await
