@@ -146,6 +146,20 @@ fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
 }
 
 #[test]
+fn a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back() -> Result<()> {
+    let mesh = Fleet::found(BINARY)?;
+    let founder = &mesh["analyst-0"];
+    assert_not_whole(founder, &["get", "gateway-0/level"], "no archive")?;
+    founder.put("notes", b"1.42")?;
+    let read = attempt(founder, &["get", "analyst-0/notes"])?;
+    assert!(
+        read.stdout == b"1.42" && String::from_utf8_lossy(&read.stderr).contains("no archive"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
 fn a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
@@ -514,7 +528,7 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
 }
 
 /// The exit code of `recover read`, what it wrote, and what it said.
-fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
+pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);
     fs::write(&phrase, mesh.recovery_phrase())?;
     let mut command = mesh["analyst-0"].plain_command(["recover", "read", "--from"]);
