@@ -33,7 +33,8 @@ With the separate cures of L03, L04 and L11 taken out, real gateways lost nothin
 A log with a sector that stays bad keeps the seal that its unread objects are under, until `write-off`. If that sector held only objects that were replicated, nothing can show it, and the alert stands all the same.
 
 **Put back in the simulator.** It never held rows or met a courier, so it could not find L02 to L04. `--mishaps` now plays each. It finds `rest-on-damage` (L02). It finds `release-held-rows` (L03) and `keep-twin-logs` (L04) together with
-`trust-the-cursor`, and with the gate in place neither loses anything. It has no shifts, so L11 rests on the experiment above.
+`trust-the-cursor`, and with the gate in place neither loses anything, though what L03 puts behind the cursor waits for the next start.
+That showed a gap in the gate: with L04 put back, a save could go into a log that had been released. Such a log is now closed first. It has no shifts, so L11 rests on the experiment above.
 
 **Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`.
 That note was in only one of the cursor's pages, and is now in both, for one more page written at each save: `a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap`. What is left takes lasting damage to both, or a kill between a save and its note,

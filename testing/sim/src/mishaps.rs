@@ -32,6 +32,8 @@ pub fn run_mishaps(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     for _ in 0..scene.world.dice.usize(1..4) {
         scene.save_for_good(save)?;
     }
+    // A start is when the outbox clears all that lies behind its cursor.
+    scene.world.stop(gateway, false)?;
     scene.world.heal()?;
     scene.world.run_until(World::check_all_replicated)?;
     Ok(scene.world.tally)
@@ -85,6 +87,7 @@ impl Scene {
 
     fn bring_receipts_for_held_rows(&mut self) -> Result<(), Violation> {
         let rows = self.world.dice.usize(3..8);
+        self.save_in_passing(1, save);
         self.save_in_passing(rows, hold);
         let image = self.world.machines[self.gateway].disk.snapshot();
         self.outbox().let_go();
@@ -99,9 +102,12 @@ impl Scene {
         self.world.start(self.gateway);
         self.save_in_passing(1, hold);
         self.world.run_for(Duration::from_secs(1))?;
+        let process = self.process();
         for (batch, receipts) in self.proofs() {
-            self.world
-                .drive(self.process(), |engine, now| _ = engine.take_receipts(now, &batch, receipts))?;
+            self.world.call(process, |engine, now| engine.take_receipts(now, &batch, receipts)).ok();
+            // An import reads the outbox as it goes.
+            self.world.ledger.waited = None;
+            self.world.carry_out(process)?;
         }
         self.world.run_for(Duration::from_secs(1))?;
         self.save_in_passing(1, gather);

@@ -59,7 +59,7 @@ fn a_cursor_that_slips_loses_nothing_unless_the_gate_trusts_it() {
 #[test]
 fn saves_that_rest_on_a_damaged_capsule_are_caught() {
     let violation = first_violation("rest-on-damage", &["--mishaps"]);
-    assert!(violation.starts_with("seed "), "{violation}");
+    assert!(violation.contains(": deleted: "), "{violation}");
 }
 
 /// Each of these was once so: receipts that released held rows, and two logs with one number.
@@ -67,7 +67,7 @@ fn saves_that_rest_on_a_damaged_capsule_are_caught() {
 fn a_slip_in_numbering_that_is_put_back_loses_nothing_unless_the_gate_trusts_the_cursor() {
     for slip in ["release-held-rows", "keep-twin-logs"] {
         let violation = first_violation(&format!("{slip},trust-the-cursor"), &["--mishaps"]);
-        assert!(violation.starts_with("seed "), "{slip}: {violation}");
+        assert!(violation.contains(": deleted: "), "{slip}: {violation}");
         let summary = first_violation(slip, &["--mishaps", "--seeds=60"]);
         assert!(summary.trim_end().ends_with(": 0 failed"), "{slip}: {summary}");
     }
