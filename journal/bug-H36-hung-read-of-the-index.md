@@ -8,7 +8,8 @@
 broken, which every caller already allows for: the node says that it is catching up, and makes a new one in a new file. A cold answer from the
 index would spare the rebuild, but would leave changes to it half made, and turn a dozen questions of yes or no into three-way ones.
 
-**Test.** `a_lookup_that_the_disk_never_answers_is_given_up_and_the_index_made_again` never ends if the lookup is made in place.
+**Test.** `a_lookup_that_the_disk_never_answers_is_given_up_and_the_index_made_again` holds the connection that a lookup needs. It was not run without the fix, since it calls
+what the fix added. The script that showed the bug, with a real read that hangs, found that the archive was no longer called dark.
 
 **Cost.** Each lookup that reaches SQLite changes thread twice. The node can still pause once for eight seconds. A disk that takes longer than
 that over one read of the index costs a rebuild, which the next `verify` or scrub reports as a wrong index.
