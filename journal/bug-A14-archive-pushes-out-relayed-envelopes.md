@@ -10,4 +10,4 @@ asking its gateways for the real ones. So did one real envelope that was for the
 
 **Test.** `an_archive_with_a_removed_laptops_key_cannot_push_out_the_envelopes_that_a_gateway_relays` and `nor_can_it_make_an_archive_stop_asking_for_them`. Both failed with the two old rules switched back in.
 
-**Cost.** A new small file on a gateway. The old one is still read after an upgrade.
+**Cost.** A gateway's small file of envelopes has a new layout. The old one is still read.

@@ -272,8 +272,9 @@ fn an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_ne
 
     (0..3).try_for_each(|old| mesh[&*format!("archive-{old}")].start())?;
     mesh["analyst-1"].remove("analyst-0", &[])?;
-    mesh.destroy(new_archive.name())?;
-    await_erasure(&mesh, "analyst-1")?;
+    mesh["archive-0"].wait_for("the erasure", |it| {
+        (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (2, 0, 0)
+    })?;
     let (mut thief, archive) = (Attacker::stealing(&[&mesh["analyst-0"]]), &mesh["archive-0"]);
     thief.read_disk(archive);
     assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));

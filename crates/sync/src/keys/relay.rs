@@ -18,9 +18,7 @@ use crate::refusal::Handled;
 use crate::wire::Message;
 use crate::{ConnId, Refusal};
 
-const RELAYED_FILE: &str = "envelopes-by-archive";
-/// Where an earlier version kept them, without their senders.
-const EARLIER_FILE: &str = "envelopes";
+const RELAYED_FILE: &str = "envelopes";
 
 /// The latest envelopes that a gateway was given. It can open none of them.
 #[derive(Default)]
@@ -35,7 +33,8 @@ impl Relayed {
     pub fn load(cx: &mut Cx) -> Self {
         let mut envelopes: BTreeMap<_, _> = cx.load_state(RELAYED_FILE);
         if envelopes.is_empty() {
-            envelopes.insert(cx.me(), cx.load_state(EARLIER_FILE));
+            // An earlier version kept a plain list.
+            envelopes.insert(cx.me(), cx.load_state(RELAYED_FILE));
         }
         Self { envelopes, given: BTreeMap::new() }
     }
