@@ -111,7 +111,7 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
     let details = [rows.details, &checksum(&key, &batch, dot, rows.details)].concat();
     execute(
         db,
-        "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 0, 1, 0)",
+        "INSERT INTO batches VALUES (1, 1, ?, ?, ?, 1, 0, 0, 0, 1, 0, NULL, 0)",
         (first, count, BATCH.as_bytes()),
     )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
