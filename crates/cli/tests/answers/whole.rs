@@ -146,6 +146,18 @@ fn a_laptop_that_knows_of_no_archive_does_not_say_not_found() -> Result<()> {
 }
 
 #[test]
+fn a_version_left_unsent_by_an_earlier_process_is_not_sure_while_three_archives_are_dark() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 0, 4, 1)?;
+    let analyst = &fleet["analyst-0"];
+    analyst.stop();
+    ["archive-1", "archive-2", "archive-3"].iter().for_each(|name| fleet[*name].kill());
+    analyst.put("notes", b"1.42")?;
+    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("archives are dark"), "{read:?}");
+    Ok(())
+}
+
+#[test]
 fn a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back() -> Result<()> {
     let mesh = Fleet::found(BINARY)?;
     let founder = &mesh["analyst-0"];
@@ -547,9 +559,11 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
     let (archive, mut starts) = (&mesh["archive-0"], vec![0]);
     mesh["gateway-0"].start()?;
     let saved = [("level", "old"), ("level", "new"), ("rain", "12 mm"), ("later", "3")];
+    let (note_of_held, mut noted) = (|| files_under(&archive.data_dir().join("held")).remove(0), Vec::new());
     for (name, text) in saved {
         mesh["gateway-0"].put_replicated(name, text.as_bytes())?;
         starts.push(length(&last_segment(archive)));
+        noted.push(length(&note_of_held()));
     }
     archive.kill();
     let latest_without = |lost: usize| -> BTreeMap<_, _> {
@@ -574,8 +588,11 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
         spoil(&last_segment(archive), start + 60, 8)?;
     }
 
-    // A write that a crash cut short was never acknowledged.
     fs::File::options().write(true).open(last_segment(archive))?.set_len(starts[3] + 60)?;
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, files), (UNHEALTHY, latest_without(3)), "{said}");
+    // A write that a crash cut short was never noted, or acknowledged.
+    fs::File::options().write(true).open(note_of_held())?.set_len(noted[2])?;
     let (code, files, said) = rescue(&mesh, &[])?;
     assert_eq!((code, files), (0, latest_without(3)), "{said}");
     Ok(())
