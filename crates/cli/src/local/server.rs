@@ -39,10 +39,7 @@ pub struct Caller {
 #[derive(Clone)]
 pub enum Beside {
     /// With the monitor that it has started, if any.
-    Run(
-        #[cfg_attr(not(feature = "full"), expect(dead_code, reason = "its commands are left out"))]
-        Option<Monitor>,
-    ),
+    Run(Option<Monitor>),
     StandIn(Arc<StandIn>),
 }
 
