@@ -24,7 +24,7 @@ NOT_DRAWN = {
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
     "remove --admitted-by --keep": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",
-    "keep --admitted-by --yes --dry-run --sync-timeout": "The same.",
+    "keep --admitted-by --doubted --yes --dry-run --sync-timeout": "The same.",
     "readmit --all --admin --sync-timeout": "The same.",
     "recover restate --keep --undo-removals --dry-run --sync-timeout": "The same.",
     "remove --trust-batch": "Only an operator can choose among rival histories. See crates/cli/tests/revocation/cutoffs.rs.",
