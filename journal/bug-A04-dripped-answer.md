@@ -16,5 +16,12 @@ A laptop that keeps everything is not asked before it is sent an object, so ther
 
 **Attacked.** One liar that dripped, and hung up after 25 s to begin again, did not stop a repair. Two that drip do.
 
-**Still open.** A second hostile archive takes the one request that goes on beside the overdue one, and nothing more of that gateway is
-fetched. To lift the bound would split an honest thin line among all the archives, and no fix was tried.
+**Fix, for any number of them.** A second archive that dripped took the one request that went on beside the overdue one. Now any number of answers may be overdue
+if they keep up 4 kB/s. Of those that do not, a producer keeps the first, and any later one is withdrawn, with its spool kept. Archives that have been overdue are asked
+only while the others claim nothing that we lack, and then in turn. Overdue answers together count as one source against the line's budget.
+
+**Test.** `however_many_archives_drip_the_one_that_has_real_objects_is_asked` never saw the honest archive asked.
+`a_line_of_our_own_that_crawls_is_shared_by_two_answers_at_most_and_the_first_is_left_to_end` guards the honest case.
+
+**Cost.** On a line of under 8 kB/s, the second answer is broken off and resumed again and again until the first ends. Each liar can still put a repair off by one turn:
+15 s for a drip, and up to eight minutes if it claims a queue and sends a MiB first.

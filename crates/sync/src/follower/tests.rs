@@ -80,6 +80,31 @@ impl Arrivals for Endless {
     fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
 }
 
+/// Several such parcels.
+impl Arrivals for Vec<Endless> {
+    fn moved_at(&self, conn: ConnId) -> Now {
+        self.first().map_or(Now::ZERO, |parcel| parcel.moved_at(conn))
+    }
+
+    fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        self.iter().map(|parcel| parcel.bulk_bytes(conn)).sum()
+    }
+
+    fn is_receiving(&self, conn: ConnId, lane: Lane) -> bool {
+        self.is_receiving_large(conn, lane)
+    }
+
+    fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
+        self.iter().any(|parcel| parcel.is_receiving_large(conn, lane))
+    }
+
+    fn is_finishing_for(&self, _: MachineId) -> bool {
+        false
+    }
+
+    fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
+}
+
 /// An archive with an empty disk, and four peers that answer its pings.
 struct Scene {
     kit: Kit,
@@ -240,6 +265,47 @@ fn another_archive_is_asked_beside_a_large_answer_that_never_ends() {
         });
         assert!(asked_after_s.is_some_and(|s| expected_s.contains(&s)), "{asked_after_s:?}");
     }
+}
+
+#[test]
+fn however_many_archives_drip_the_one_that_has_real_objects_is_asked() {
+    for (bytes_per_s, within_s) in [(1, 20), (100_000, 290)] {
+        let mut scene = Scene::new();
+        // Each has made up an object of its own, which comes first and is as scarce as any.
+        for (liar, start) in [(0, 0), (1, 1), (2, 2), (3, 3)] {
+            let runs = vec![Run { start, ..runs(start + 1)[0] }];
+            let changes = vec![ProducerRuns { producer: id(GATEWAYS[0]), runs }];
+            scene.follower.on_have(&mut scene.kit.cx(), scene.peers[liar], changes, false, None).unwrap();
+        }
+        let (liars, began) = (scene.peers[..3].to_vec(), scene.kit.now);
+        let is_asked = (0..3 * within_s).any(|_| {
+            let drip = |&conn| Endless { conn, began, now: scene.kit.now, bytes_per_s };
+            let sent = scene.run_with(4 * STEP, &Vec::from_iter(liars.iter().map(drip)));
+            sent.iter().any(|(peer, message)| *peer == 3 && matches!(message, Message::Want(_)))
+        });
+        assert!(is_asked, "at {bytes_per_s} bytes a second");
+    }
+}
+
+#[test]
+fn a_line_of_our_own_that_crawls_is_shared_by_two_answers_at_most_and_the_first_is_left_to_end() {
+    let mut scene = Scene::new();
+    (0..4).for_each(|peer| scene.claim(peer, 10));
+    let ((first, _), began) = (scene.request(), scene.kit.now);
+    let mut open = 1;
+    for _ in 0..600 {
+        let drip = |&conn| Endless { conn, began, now: scene.kit.now, bytes_per_s: 500 };
+        for (peer, message) in scene.run_with(4 * STEP, &Vec::from_iter(scene.peers.iter().map(drip))) {
+            match message {
+                Message::Want(_) => open += 1,
+                Message::Withdraw(_) => open -= 1,
+                _ => continue,
+            }
+            assert_ne!(peer, first);
+        }
+        assert!(open <= 2);
+    }
+    assert_eq!(scene.follower.claims().live(), ARCHIVES.len());
 }
 
 #[test]

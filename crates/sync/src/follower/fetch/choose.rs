@@ -1,6 +1,6 @@
 //! What to ask for next of one producer: a gap, else the other side of a fork, else its own offer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -72,15 +72,19 @@ impl Fetcher {
     }
 
     /// A made-up claim has the fewest copies of all, and would always go first. So those of archives
-    /// that have let us down wait while the others' leave anything to ask for.
+    /// that have let us down wait while the others' leave anything to ask for. Those that were overdue take turns.
     fn claims_to_follow(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Vec<(ConnId, Run)> {
         let mut claims = self.reachable_claims(cx, view, producer);
-        let is_reliable = |(conn, _): &(ConnId, Run)| !view.is_last_choice(cx, *conn);
-        if !claims.iter().all(is_reliable) {
-            let runs: Vec<_> =
-                claims.iter().filter(|claim| is_reliable(claim)).map(|&(_, run)| run).collect();
+        let overdue_at =
+            |conn| self.pending.get(&producer)?.overdue_at.get(&cx.conns.get(conn)?.peer).copied();
+        let rank_of = |&(conn, _): &(ConnId, Run)| (conn, (overdue_at(conn), view.is_last_choice(cx, conn)));
+        let rank = BTreeMap::from_iter(claims.iter().map(rank_of));
+        for worst in BTreeSet::from_iter(rank.values()).into_iter().rev().skip(1).rev() {
+            let is_followed = |(conn, _): &(ConnId, Run)| rank[conn] <= *worst;
+            let runs = Vec::from_iter(claims.iter().filter(|it| is_followed(it)).map(|&(_, run)| run));
             if !Ours::of(cx, producer).gaps(&runs).is_empty() {
-                claims.retain(is_reliable);
+                claims.retain(is_followed);
+                break;
             }
         }
         claims

@@ -90,6 +90,8 @@ struct Pending {
     scarce: Option<(u64, Now)>,
     /// Archives whose last answer brought nothing, and when to try them again.
     fruitless: BTreeMap<MachineId, Now>,
+    /// Archives whose last answer was overdue, and when.
+    overdue_at: BTreeMap<MachineId, Now>,
     /// How many objects the last answer brought, if it had no room for all that were asked for.
     stride: Option<u64>,
     /// The last answer left a large object to be hashed, and we have yet to see what is lacking after it.
@@ -144,12 +146,13 @@ impl Fetcher {
     }
 
     fn pending(&mut self, producer: MachineId, now: Now) -> &mut Pending {
-        let (claimers, fruitless) = Default::default();
+        let (claimers, fruitless, overdue_at) = Default::default();
         self.pending.entry(producer).or_insert(Pending {
             claimers,
             since: now,
             scarce: None,
             fruitless,
+            overdue_at,
             stride: None,
             is_hashing: false,
             withdrawals: 0,

@@ -4,7 +4,8 @@
 //! gets the batches meanwhile, or if the source sends next to nothing, so that no byte comes twice.
 //!
 //! A large object cannot be checked before its end, so its answer can be neither blamed nor believed. It is left
-//! to go on, and once it is *overdue* another archive is asked beside it.
+//! to go on, and once it is *overdue* another archive is asked beside it. If that one *crawls* too, it is withdrawn, and
+//! the archives take turns. So no number of them can stop a repair, and a thin line of our own is split only in two.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -44,6 +45,8 @@ pub(super) struct Request {
     bulk_bytes_before: u64,
     /// It no longer keeps others from being asked.
     pub is_overdue: bool,
+    /// By then it had brought less than [`LEAST_BYTES_PER_S`].
+    is_crawling: bool,
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -92,6 +95,7 @@ impl Fetcher {
             must_queue: view.load.is_queuing(conn) && has_prompt_source(cx, view, producer, positions.start),
             bulk_bytes_before: view.arrivals.bulk_bytes(conn),
             is_overdue: false,
+            is_crawling: false,
         };
         self.open.insert((producer, number), request);
 
@@ -121,6 +125,9 @@ impl Fetcher {
         let is_hashing = view.arrivals.is_finishing_for(producer);
         let pending = self.pending(producer, cx.now);
         (pending.since, pending.is_hashing) = (cx.now, is_hashing);
+        if gained > 0 {
+            pending.overdue_at.remove(&open.peer);
+        }
         if gained > 0 || is_hashing {
             self.object_size.observe(bytes, gained + u64::from(is_hashing));
             let is_radio = cx.role == Role::Gateway || !open.is_archive();
@@ -186,12 +193,19 @@ impl Fetcher {
         }
     }
 
-    /// One for each producer, since on a thin line of our own, every further answer would be slower still.
-    pub(super) fn mark_overdue_requests(&mut self, cx: &Cx, view: &View) {
+    /// Only one source may crawl for each producer, since on a thin line of our own every further answer would be
+    /// slower still. What another had sent is kept for its next turn.
+    pub(super) fn mark_overdue_requests(&mut self, cx: &mut Cx, view: &View) {
         let due = self.open.iter().filter(|(_, it)| !it.is_overdue && has_used_its_time(cx, view, it));
-        for (key @ (producer, _), conn) in due.map(|(&key, it)| (key, it.conn)).collect::<Vec<_>>() {
-            if self.all_open_for(producer).all(|other| !other.is_overdue || other.conn == conn) {
-                self.open.entry(key).and_modify(|request| request.is_overdue = true);
+        for key @ (producer, number) in due.map(|(&key, _)| key).collect::<Vec<_>>() {
+            let Some(request) = self.open.remove(&key) else { continue };
+            let (conn, is_crawling) = (request.conn, is_crawling(cx, view, &request));
+            let source = cx.conns.get(conn).map(|open| (open.peer, cx.now));
+            self.pending(producer, cx.now).overdue_at.extend(source);
+            if is_crawling && self.all_open_for(producer).any(|it| it.is_crawling && it.conn != conn) {
+                cx.send(conn, &Message::Withdraw(number));
+            } else {
+                self.open.insert(key, Request { is_overdue: true, is_crawling, ..request });
             }
         }
     }
@@ -241,6 +255,11 @@ fn has_used_its_time(cx: &Cx, view: &View, request: &Request) -> bool {
     cx.role != Role::Gateway
         && view.arrivals.is_receiving_large(conn, Lane::Bulk)
         && cx.now > request.asked_at + excused_wait(view, conn, open.peer) + WANT_TIMEOUT + earned
+}
+
+fn is_crawling(cx: &Cx, view: &View, request: &Request) -> bool {
+    let bytes = view.arrivals.bulk_bytes(request.conn) - request.bulk_bytes_before;
+    (bytes as f64) < LEAST_BYTES_PER_S * (cx.now - request.asked_at).as_secs_f64()
 }
 
 fn has_prompt_source(cx: &Cx, view: &View, producer: MachineId, position: u64) -> bool {

@@ -72,19 +72,20 @@ impl Fetcher {
     }
 
     /// Whether the open requests take up the downlink's budget. One that waits in a queue takes none of it, and
-    /// no source counts for more than a share, so that a slow one cannot take it all.
+    /// no source counts for more than a share, so that a slow one cannot take it all. Those that are overdue count as one.
     pub fn has_spent(&self, load: &Load) -> bool {
         let budget_bytes = load.downlink.budget_bytes();
-        let mut by_source = BTreeMap::<ConnId, u64>::new();
+        let mut by_source = BTreeMap::<Option<ConnId>, u64>::new();
         for request in self.open.values().filter(|request| !load.is_queuing(request.conn)) {
-            *by_source.entry(request.conn).or_default() += request.expected_bytes;
+            *by_source.entry((!request.is_overdue).then_some(request.conn)).or_default() +=
+                request.expected_bytes;
         }
         let share_bytes = budget_bytes.div_ceil(SHARES);
         by_source.values().map(|&bytes| bytes.min(share_bytes)).sum::<u64>() >= budget_bytes
     }
 
     fn can_fetch(&self, cx: &mut Cx, view: &View) -> bool {
-        let has_capacity = self.open.len() < WANTS
+        let has_capacity = self.open.values().filter(|request| !request.is_overdue).count() < WANTS
             && !self.has_spent(view.load)
             && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
         // While the index is being rebuilt, we may have it all already.
