@@ -156,3 +156,55 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
     // The host's own welcome is the third.
     assert_eq!(ring.overhear(guest).into_iter().map(count).sum::<usize>(), 2);
 }
+
+/// An archive swallows an upload, and admits to so many bytes a second. Says which, and when the object was replicated.
+fn swallow_upload(bytes_per_s: u64, claims_a_queue: bool) -> (Ring, Who, Duration) {
+    let (mut ring, liar) = settled_gateway();
+    let mut has_left = false;
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        None | Some(Message::Offer { .. }) if from == GATEWAY && !has_left => Vec::new(),
+        Some(Message::Progress(_) | Message::Queue(_)) if from == liar => Vec::new(),
+        said => {
+            has_left |= matches!(said, Some(Message::Visit { .. }));
+            vec![sent]
+        }
+    });
+    let (line, began) = (line_of_gateway(&ring).unwrap(), ring.now);
+    let object = ring.save_sized(GATEWAY, 3_000_000);
+    while !ring.replicated.contains(&object) && ring.now < began + 600 * SECOND {
+        if ring.lines().contains(&line) {
+            ring.say(line, &Message::Queue(if claims_a_queue { u32::MAX } else { 0 }));
+            ring.say(line, &Message::Progress(bytes_per_s * (ring.now - began).as_secs()));
+        }
+        ring.run_for(SECOND);
+    }
+    let took = ring.now - began;
+    (ring, liar, took)
+}
+
+fn alert_of_slow_archive(ring: &mut Ring) -> Option<String> {
+    let now = ring.now;
+    let mut alerts = ring.engine(GATEWAY).status(now).alerts.into_iter();
+    alerts.find(|alert| alert.code == "slow_archive").map(|alert| alert.message)
+}
+
+#[test]
+fn an_archive_that_admits_to_an_upload_slowly_is_left_and_named_until_its_removal() {
+    for bytes_per_s in [120, 5_000] {
+        let (mut ring, liar, took) = swallow_upload(bytes_per_s, false);
+        assert!(took < 130 * SECOND, "{bytes_per_s} bytes a second held the gateway for {took:?}");
+        assert!(alert_of_slow_archive(&mut ring).unwrap().contains(CAST.requests[liar].name()));
+
+        let removal = CAST.roster.clone().remove(&CAST.signers[ADMIN], vec![distrust(liar)]).unwrap();
+        let now = ring.now;
+        ring.engine(GATEWAY).add_records(now, &[removal.bytes().clone()]).unwrap();
+        assert_eq!(alert_of_slow_archive(&mut ring), None);
+    }
+}
+
+#[test]
+fn a_slow_archive_that_tells_of_a_queue_is_left_later_and_is_not_named() {
+    let (mut ring, _, took) = swallow_upload(120, true);
+    assert!((QUEUE_WAIT..QUEUE_WAIT + 70 * SECOND).contains(&took), "{took:?}");
+    assert_eq!(alert_of_slow_archive(&mut ring), None);
+}

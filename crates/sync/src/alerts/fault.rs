@@ -104,6 +104,9 @@ faults! {
     AuditFailed = 19, "audit_failed",
         "these archives could not produce data that they claim to have, so their copies are not counted",
         "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";
+    SlowArchive = 54, "slow_archive",
+        "an archive held up this machine's data and gave no reason, and another then took it at speed",
+        "Nothing is lost, and this ends within an hour. `blindmesh status` on this machine names the archive. Look at its line, and remove it if that is well.";
     OneSite = 25, "one_site",
         "all the archives that answer are at one site, so one fire could destroy every copy",
         "Bring back an archive at another site, or admit one.";

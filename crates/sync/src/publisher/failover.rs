@@ -49,10 +49,13 @@ impl Publisher {
             // No rival has answered either, so it is the link that is down, and home stays home.
             Verdict::Dead => cx.close(session.conn(), false),
             Verdict::TimedOut { pending, has_queued_too_long } => {
-                if has_queued_too_long {
-                    self.route.on_slow_archive();
-                }
+                let archive = session.archive();
                 self.on_timeout(cx, pending);
+                // It is the next archive that is waited for longer, and never this one.
+                if has_queued_too_long && !self.route.is_home(archive) {
+                    self.route.on_slow_archive();
+                    self.crawl.on_left(cx, archive);
+                }
             }
         }
     }
@@ -70,12 +73,34 @@ impl Publisher {
             Pending::Receipts { .. } if self.flights.upload_unsigned(session.archive()) => self.stir(cx),
             Pending::Receipts { .. } => self.leave(cx, "its receipts are overdue"),
             Pending::Reply(_) => self.leave(cx, "it does not answer"),
-            // A slow archive cannot be told from a slow link, except by trying another now and then.
-            Pending::Bytes(_) => {
-                self.route.on_slow_archive();
-                self.dial_rival(cx, Hedge::Slow);
-            }
+            Pending::Bytes => {}
         }
+    }
+
+    pub(super) fn judge_pace(&mut self, cx: &mut Cx) {
+        let is_publishing = self.wants_to_publish(cx);
+        let Some(session) = &mut self.session else { return };
+        let is_sending = is_publishing && session.is_cleared() && self.flights.is_sending(session.received());
+        // Leaving may lose what was sent of a large object, so then it takes a much slower archive.
+        let usual_rate = if self.flights.has_half_sent_object() { 0 } else { self.flights.pace().rate() };
+        let excused = session.watch().excused(self.route.backoff());
+        if self.crawl.judge(cx, session, is_sending, usual_rate, excused) {
+            self.dial_rival(cx, Hedge::Slow);
+        }
+    }
+
+    /// A rival has answered. That is only a trial, since the link may be what is slow, so it counts as no setback.
+    pub(super) fn leave_slow_archive(&mut self, cx: &mut Cx) {
+        let Some(session) = &self.session else { return };
+        tracing::info!(
+            archive = cx.name_of(session.archive()),
+            "an upload is slow, so trying another archive"
+        );
+        self.crawl.on_left(cx, session.archive());
+        self.route.on_slow_archive();
+        self.route.penalise(cx, session.archive());
+        cx.counters.archives_left += 1;
+        session.give_up(cx);
     }
 
     pub(super) fn dial_rival(&mut self, cx: &mut Cx, hedge: Hedge) {
@@ -87,7 +112,10 @@ impl Publisher {
             cx.wake_by(cx.now);
         } else if cx.conns.archives().nth(1).is_some() {
             // An analyst is connected to its rivals already.
-            self.leave(cx, "it is slow or silent");
+            match hedge {
+                Hedge::Slow => self.leave_slow_archive(cx),
+                Hedge::Silent(_) => self.leave(cx, "it is silent"),
+            }
         }
     }
 

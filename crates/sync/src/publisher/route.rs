@@ -65,7 +65,7 @@ pub(super) struct Route {
     failures: u32,
     /// The sessions among those. Dials fail whenever the link is down, which says nothing against home.
     hangups: u32,
-    /// How often we left an archive for being slow.
+    /// How often we left an archive for being slow, since we last had nothing to publish.
     crawls: u32,
     /// We have left a thin archive for this backlog. If the next is thin too, no fast one is in reach.
     has_moved: bool,
@@ -126,6 +126,10 @@ impl Route {
         self.dials.set_rtt(open.rtt);
         self.call_off_dials(cx);
         Some((conn, open.peer))
+    }
+
+    pub fn is_home(&self, archive: MachineId) -> bool {
+        self.home == Some(archive)
     }
 
     fn is_penalised(&self, cx: &Cx, archive: MachineId) -> bool {
@@ -196,7 +200,7 @@ impl Route {
 
     /// There is nothing to publish.
     pub fn on_idle(&mut self) {
-        self.has_moved = false;
+        (self.has_moved, self.crawls) = (false, 0);
     }
 
     pub fn on_session_ended(&mut self, cx: &mut Cx, was_waiting: bool, next_visit: Now) {

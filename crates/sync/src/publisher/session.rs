@@ -46,6 +46,8 @@ pub(super) struct Session {
     /// What the latest welcome said.
     has_room: Option<bool>,
     was_referred: bool,
+    /// Whether it has told of a queue, or of a thin line.
+    has_given_excuse: bool,
     /// Whether the latest welcome asked us to stay and mend the archive, and how many have.
     is_mending: bool,
     mending_visits: u8,
@@ -85,6 +87,7 @@ impl Session {
             next_visit: cx.now,
             has_room: None,
             was_referred: false,
+            has_given_excuse: false,
             is_mending: false,
             mending_visits: 0,
             sent: 0,
@@ -320,6 +323,14 @@ impl Session {
 
     pub fn is_waiting(&self) -> bool {
         self.watch.is_waiting()
+    }
+
+    pub fn on_excuse(&mut self) {
+        self.has_given_excuse = true;
+    }
+
+    pub fn has_given_excuse(&self) -> bool {
+        self.has_given_excuse
     }
 
     /// What we wait for first, if our flights wait for this.

@@ -6,6 +6,7 @@
 //! own words count, since the host of a frozen archive goes on taking bytes.
 //!
 //! Or it may talk, and not deliver. At any moment one thing is [`Pending`] first, and that can **time out**.
+//! The pace of an upload is for `crawl` to judge.
 
 use std::time::Duration;
 
@@ -22,10 +23,6 @@ const ARCHIVE_BYTES_PER_MS: u64 = 500;
 /// How late a word may be. There is no room for a lost packet: its second try is back before a rival's
 /// handshake is done, and by then the hedge has cost only a few small packets.
 const WORD_SLACK: Duration = Duration::from_millis(400);
-/// A crawl is judged over this long.
-const CRAWL_WINDOW: Duration = Duration::from_secs(60);
-/// Slower than any link that we expect. It is there for an archive that drips on purpose.
-const CRAWL_BYTES_PER_S: u64 = 100;
 
 /// What we are waiting for. Its time runs for as long as it stays the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,28 +31,20 @@ pub(super) enum Pending {
     Roster,
     /// Three receipts for a batch of this size, which the archive has.
     Receipts { batch: BatchId, bytes: u64 },
-    /// Word that it has received this many bytes.
-    Bytes(u64),
+    /// Word that it has received what is being sent.
+    Bytes,
     /// The answer to the visit or the query with this number.
     Reply(u64),
 }
 
 impl Pending {
-    /// The next milestone of an upload, for a link that usually carries `bytes_per_s`.
-    pub fn bytes(received: u64, bytes_per_s: u64) -> Self {
-        let step = CRAWL_BYTES_PER_S.max(bytes_per_s / 8) * CRAWL_WINDOW.as_secs();
-        Self::Bytes((received / step + 1) * step)
-    }
-
-    fn timeout(self, rtt: Duration, backoff: Backoff) -> Duration {
-        match self {
-            Self::Bytes(_) => CRAWL_WINDOW * backoff.slowness,
-            Self::Roster | Self::Reply(_) => (RECEIPTS_DUE + 3 * rtt) * backoff.answers,
-            Self::Receipts { bytes, .. } => {
-                let handling = Duration::from_millis(bytes / ARCHIVE_BYTES_PER_MS);
-                (RECEIPTS_DUE + 3 * rtt + handling) * backoff.answers
-            }
-        }
+    fn timeout(self, rtt: Duration, backoff: Backoff) -> Option<Duration> {
+        let handling = match self {
+            Self::Bytes => return None,
+            Self::Roster | Self::Reply(_) => Duration::ZERO,
+            Self::Receipts { bytes, .. } => Duration::from_millis(bytes / ARCHIVE_BYTES_PER_MS),
+        };
+        Some((RECEIPTS_DUE + 3 * rtt + handling) * backoff.answers)
     }
 }
 
@@ -73,7 +62,7 @@ pub(super) enum Hedge {
 pub(super) struct Backoff {
     /// For answers, after sessions that came to nothing.
     pub answers: u32,
-    /// For crawls and queues, after archives that were slow.
+    /// For queues, after archives that were slow.
     pub slowness: u32,
 }
 
@@ -108,6 +97,8 @@ pub(super) struct Watch {
     queue_wait: Duration,
     /// How late it has been in all, since we last had nothing to publish.
     lateness: Duration,
+    /// How late what is pending is, on top of that.
+    overdue_for: Duration,
 }
 
 impl Watch {
@@ -144,6 +135,20 @@ impl Watch {
     /// them busier. So we wait our turn. A liar gains [`QUEUE_WAIT`], and then goes to the back of the line.
     pub fn on_queue(&mut self, tenths: u32) {
         self.queue_wait = QUEUE_WAIT.min(QUEUE_STEP * tenths);
+    }
+
+    /// How much later it may be for its queue. All such waits share one limit, or a liar could deliver every batch at
+    /// the last moment.
+    pub fn excused(&self, backoff: Backoff) -> Duration {
+        self.queue_wait.min((QUEUE_WAIT * backoff.slowness).saturating_sub(self.lateness))
+    }
+
+    pub fn add_lateness(&mut self, late_by: Duration) {
+        self.lateness += late_by;
+    }
+
+    pub fn lateness(&self) -> Duration {
+        self.lateness + self.overdue_for
     }
 
     pub fn forget_lateness(&mut self) {
@@ -188,22 +193,25 @@ impl Watch {
             if Some(old) == pending {
                 return;
             }
-            self.lateness += now.saturating_sub(since + old.timeout(open.rtt, backoff));
+            let due = old.timeout(open.rtt, backoff).map_or(now, |timeout| since + timeout);
+            self.add_lateness(now.saturating_sub(due));
         }
-        self.pending = pending.map(|pending| (pending, now));
+        (self.pending, self.overdue_for) = (pending.map(|pending| (pending, now)), Duration::ZERO);
     }
 
     fn judge_pending(&mut self, open: &Conn, backoff: Backoff) -> Verdict {
         let Some((pending, since)) = self.pending else { return Verdict::Unchanged };
-        // All waits for its queue share one limit, or a liar could deliver every batch at the last moment.
-        let queue_wait_left = (QUEUE_WAIT * backoff.slowness).saturating_sub(self.lateness);
-        let deadline = since + pending.timeout(open.rtt, backoff) + self.queue_wait.min(queue_wait_left);
+        let Some(timeout) = pending.timeout(open.rtt, backoff) else { return Verdict::Unchanged };
+        let excused = self.excused(backoff);
+        let deadline = since + timeout + excused;
+        self.overdue_for = open.heard_at.saturating_sub(since + timeout);
         // Only an archive that talks after the deadline is refusing. Silence is for a hedge to settle.
         if open.heard_at <= deadline {
             return Verdict::Unchanged;
         }
         self.pending = None;
-        Verdict::TimedOut { pending, has_queued_too_long: queue_wait_left < self.queue_wait }
+        self.lateness += std::mem::take(&mut self.overdue_for);
+        Verdict::TimedOut { pending, has_queued_too_long: excused < self.queue_wait }
     }
 
     fn judge_silence(&self, cx: &mut Cx, open: &Conn, backoff: Backoff) -> Verdict {

@@ -1,5 +1,6 @@
 //! The publisher alone. The tests play its archives.
 
+mod crawls;
 mod newest;
 mod receipts;
 mod referrals;
