@@ -92,7 +92,10 @@ impl Engine {
 
     /// Counts bytes that have arrived, so that a reply which is slow is not taken for one that has failed.
     pub fn count_received(&mut self, conn: ConnId, bytes: usize) {
+        // First, since these may be the end of the frame.
+        self.check_unframed(conn);
         if let Some(open) = self.conns.get_mut(conn) {
+            open.unframed_bytes += bytes as u64;
             open.received_bytes += bytes as u64;
         }
     }
@@ -144,6 +147,7 @@ impl Engine {
         if !flush {
             self.out.take_queue(id);
         }
+        self.close_tab(id);
         let Some(conn) = self.conns.remove(id) else { return };
         if conn.role.is_some() {
             cx!(self).emit(Event::Disconnected(conn.peer));

@@ -5,7 +5,7 @@ use blindmesh_roster::Role;
 use super::side::Side;
 use crate::limits::TRANSMIT_BYTES;
 use crate::line::Priority;
-use crate::peers::Peer;
+use crate::peers::{Expense, Peer};
 use crate::query::View;
 use crate::{ConnId, Engine, Now};
 
@@ -27,11 +27,14 @@ impl Engine {
                 // On a slow radio, a TLS record takes seconds, and none of it can be read before its end.
                 if out.len() == start {
                     self.side.with_publisher(|it| it.transmit(cx!(self), conn, out));
-                    self.credit(conn, out.len() - start);
+                    self.credit(conn, &out[start..]);
                 }
+                let start_of_copies = out.len();
                 if let Some(peer) = peer {
                     self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + TRANSMIT_BYTES);
                 }
+                self.charge(conn, Expense::Copies, out.len() - start_of_copies);
+                self.credit(conn, &out[start_of_copies..]);
             }
         }
         if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
@@ -84,7 +87,9 @@ impl Engine {
         }
         let was_paused = !self.wants_input(conn);
         self.out.take_frames(conn, out, max_bytes);
+        let queued_bytes = self.out.queued_bytes(conn);
         self.membership.on_sent(cx!(self), conn);
+        self.charge(conn, Expense::Records, self.out.queued_bytes(conn) - queued_bytes);
         if let Side::Archive { responder, keys, holder, .. } = &mut self.side {
             responder.on_sent(cx!(self), View { follower: &self.follower, keys, holder }, conn);
         }

@@ -178,6 +178,11 @@ impl Membership {
         Ok(())
     }
 
+    /// Whether we have asked on a connection for some of a restatement's past.
+    pub fn awaits_past(&self, conn: ConnId) -> bool {
+        self.pulls.is_asking(conn)
+    }
+
     pub fn on_past(&mut self, cx: &mut Cx, conn: ConnId, records: &[Bytes]) -> Handled {
         self.pulls.on_past(cx, conn, records)
     }

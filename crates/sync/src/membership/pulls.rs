@@ -46,6 +46,10 @@ impl Pulls {
         Ok(())
     }
 
+    pub fn is_asking(&self, conn: ConnId) -> bool {
+        self.by_conn.get(&conn).is_some_and(|pull| pull.is_asking)
+    }
+
     pub fn on_past(&mut self, cx: &mut Cx, conn: ConnId, records: &[Bytes]) -> Handled {
         let pull = self.by_conn.get_mut(&conn).filter(|pull| pull.is_asking).ok_or(Refusal::Unexpected)?;
         pull.is_asking = false;

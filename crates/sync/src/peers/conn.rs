@@ -8,7 +8,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::Penalties;
 use super::frames::FrameQueue;
-use super::tab::Tab;
+use super::tab::Tabs;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
@@ -47,6 +47,8 @@ pub(crate) struct Conn {
     pub framed_at: Now,
     /// How many bytes have arrived, if the driver counts them.
     pub received_bytes: u64,
+    /// Those of them that have come since a frame was last complete.
+    pub unframed_bytes: u64,
     pub sent_at: Now,
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
@@ -66,7 +68,6 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
 
     pub frames: FrameQueue,
-    pub tab: Tab,
 }
 
 impl Conn {
@@ -87,6 +88,7 @@ impl Conn {
             heard_at: now,
             framed_at: now,
             received_bytes: 0,
+            unframed_bytes: 0,
             sent_at: now,
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
@@ -97,7 +99,6 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
-            tab: Tab::default(),
         }
     }
 
@@ -133,6 +134,8 @@ pub(crate) struct Conns {
     /// The one connection to each archive, while both ends are members.
     archives: BTreeMap<MachineId, ConnId>,
     penalties: Penalties,
+    /// Empty, except on a gateway.
+    pub tabs: Tabs,
 }
 
 impl Conns {
@@ -189,6 +192,7 @@ impl Conns {
         if conn.is_archive() {
             self.archives.insert(conn.peer, id);
         }
+        self.tabs.on_opened(conn.peer);
         self.by_peer.insert((conn.peer, id));
         self.open.insert(id, conn);
     }
@@ -226,7 +230,7 @@ impl Conns {
     }
 
     pub fn on_roster_changed(&mut self) {
-        self.open.values_mut().for_each(|conn| conn.tab.on_roster_changed());
+        self.tabs.on_roster_changed();
     }
 
     pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {

@@ -8,6 +8,7 @@ mod lifecycle;
 mod sightings;
 mod tab;
 
+pub(crate) use self::tab::{Expense, GRACE_BYTES};
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use conn::{Conn, Conns, Peer};

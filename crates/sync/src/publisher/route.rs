@@ -79,7 +79,7 @@ impl Route {
         // A file that cannot be read costs only part of an object sent again.
         let saved = cx.store.load_file(HOME_FILE).ok().flatten();
         self.saved_home = saved.and_then(|bytes| bytes[..].try_into().ok()).map(MachineId::from_bytes);
-        self.home = self.saved_home.filter(|_| has_work);
+        self.home = self.saved_home.filter(|&home| has_work && !cx.conns.tabs.is_shunned(home));
     }
 
     /// A large object is setting out, and a restart must find the archive that has its start.
@@ -99,7 +99,7 @@ impl Route {
             None => (false, affinity(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
-        let penalty = self.penalties.left(archive, cx.now);
+        let penalty = (cx.conns.tabs.is_shunned(archive), self.penalties.left(archive, cx.now));
         (is_out, self.home != Some(archive), penalty, !self.referral.names(archive), place)
     }
 
@@ -133,7 +133,8 @@ impl Route {
     }
 
     fn is_penalised(&self, cx: &Cx, archive: MachineId) -> bool {
-        self.home != Some(archive) && self.penalties.has(archive, cx.now)
+        self.home != Some(archive)
+            && (self.penalties.has(archive, cx.now) || cx.conns.tabs.is_shunned(archive))
     }
 
     pub fn penalise(&mut self, cx: &mut Cx, archive: MachineId) {

@@ -1,6 +1,7 @@
 //! Attacks on real engines, in virtual time. Each must fail, while honest traffic goes on.
 
 mod archives;
+mod budgets;
 mod corpus;
 mod disks;
 mod gateways;
