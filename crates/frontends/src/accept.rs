@@ -1,23 +1,36 @@
-//! Serving a bounded number of connections on a local port.
+//! Serving a bounded number of connections on a local port, and sharing them out among addresses.
+//!
+//! The kernel's queue is first come, first served, so connections wait here instead. Addresses take turns at the places
+//! that come free, and one that has many places is asked to give up those on which it has shown no right to stay.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use blindmesh_node::Node;
+use blindmesh_platform::process::file_limit;
+use blindmesh_platform::tcp;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{mpsc, watch};
 
 /// A process that is out of descriptors gets some back as connections end.
 const RETRY: Duration = Duration::from_millis(100);
+/// How long a connection has to show what it has come for, before it may lose its place to one that waits.
+const GRACE: Duration = Duration::from_secs(1);
+/// An address with no more places than this keeps them, unless none has more.
+const FEW_PLACES: usize = 4;
+/// Beyond this, or an eighth of the process's descriptors, the address with the most that wait loses its newest.
+const MAX_WAITING: u64 = 1024;
 
 /// Tells a connection when another is waiting for its place.
 pub(crate) struct Queue(watch::Receiver<bool>);
 
 impl Queue {
-    /// Returns once a client is waiting, or none ever will.
+    /// Returns once this connection has had its chance and its place is wanted, or never will be.
     pub async fn forms(&mut self) {
-        // The error says that none ever will.
-        let _ = self.0.wait_for(|is_waiting| *is_waiting).await;
+        tokio::time::sleep(GRACE).await;
+        // The error says that it never will be.
+        let _ = self.0.wait_for(|is_wanted| *is_wanted).await;
     }
 }
 
@@ -28,26 +41,114 @@ pub(crate) fn spawn<F: Future + Send + 'static>(
     at_once: usize,
     serve: impl Fn(TcpStream, Queue) -> F + Send + 'static,
 ) {
-    let (spawner, slots) = (node.clone(), Arc::new(Semaphore::new(at_once)));
+    let (spawner, most_waiting) = (node.clone(), (file_limit() / 8).min(MAX_WAITING) as usize);
     node.spawn(async move {
-        let is_waiting = watch::Sender::new(false);
+        let (mut lobby, (leave, mut left)) = (Lobby::default(), mpsc::unbounded_channel());
         loop {
-            let Ok((socket, _)) = listener.accept().await else {
-                tokio::time::sleep(RETRY).await;
-                continue;
-            };
-            is_waiting.send_if_modified(|it| {
-                *it = slots.available_permits() == 0;
-                *it
-            });
-            let Ok(slot) = slots.clone().acquire_owned().await else { return };
-            is_waiting.send_if_modified(std::mem::take);
-            let serving = serve(socket, Queue(is_waiting.subscribe()));
-            spawner.spawn(async move {
-                // A client that hangs up knows that it did.
-                drop(serving.await);
-                drop(slot);
-            });
+            tokio::select! {
+                Some(origin) = left.recv() => lobby.leave(origin),
+                accepted = listener.accept() => match accepted {
+                    Ok((socket, from)) => lobby.arrive(tcp::origin(from), socket, most_waiting),
+                    Err(_) => tokio::time::sleep(RETRY).await,
+                },
+            }
+            while let Some((origin, socket, queue)) = lobby.admit(at_once) {
+                let (serving, place) = (serve(socket, queue), Place { origin, leave: leave.clone() });
+                spawner.spawn(async move {
+                    // A client that hangs up knows that it did.
+                    drop(serving.await);
+                    drop(place);
+                });
+            }
+            lobby.ask_for_places();
         }
     });
+}
+
+/// Comes free when it is dropped.
+struct Place {
+    origin: IpAddr,
+    leave: mpsc::UnboundedSender<IpAddr>,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        // The node may be shutting down.
+        self.leave.send(self.origin).ok();
+    }
+}
+
+#[derive(Default)]
+struct Lobby {
+    guests: BTreeMap<IpAddr, Guest>,
+    /// The addresses that have connections waiting, the next first.
+    turns: VecDeque<IpAddr>,
+    served: usize,
+    waiting: usize,
+}
+
+/// One address's connections.
+#[derive(Default)]
+struct Guest {
+    places: usize,
+    waiting: VecDeque<TcpStream>,
+    are_places_wanted: watch::Sender<bool>,
+}
+
+impl Lobby {
+    fn arrive(&mut self, origin: IpAddr, socket: TcpStream, most_waiting: usize) {
+        let guest = self.guests.entry(origin).or_default();
+        if guest.waiting.is_empty() {
+            self.turns.push_back(origin);
+        }
+        guest.waiting.push_back(socket);
+        self.waiting += 1;
+        if self.waiting > most_waiting {
+            self.turn_one_away();
+        }
+    }
+
+    fn turn_one_away(&mut self) {
+        let Some((&origin, guest)) = self.guests.iter_mut().max_by_key(|(_, it)| it.waiting.len()) else {
+            return;
+        };
+        guest.waiting.pop_back();
+        self.waiting -= 1;
+        if guest.waiting.is_empty() {
+            self.turns.retain(|&it| it != origin);
+        }
+        self.forget_if_gone(origin);
+    }
+
+    fn admit(&mut self, at_once: usize) -> Option<(IpAddr, TcpStream, Queue)> {
+        let origin = self.turns.pop_front_if(|_| self.served < at_once)?;
+        let guest = self.guests.get_mut(&origin)?;
+        let socket = guest.waiting.pop_front()?;
+        if !guest.waiting.is_empty() {
+            self.turns.push_back(origin);
+        }
+        guest.places += 1;
+        (self.served, self.waiting) = (self.served + 1, self.waiting - 1);
+        Some((origin, socket, Queue(guest.are_places_wanted.subscribe())))
+    }
+
+    fn leave(&mut self, origin: IpAddr) {
+        self.served -= 1;
+        self.guests.entry(origin).and_modify(|guest| guest.places -= 1);
+        self.forget_if_gone(origin);
+    }
+
+    fn forget_if_gone(&mut self, origin: IpAddr) {
+        if self.guests.get(&origin).is_some_and(|guest| guest.places == 0 && guest.waiting.is_empty()) {
+            self.guests.remove(&origin);
+        }
+    }
+
+    fn ask_for_places(&self) {
+        let most = self.guests.values().map(|guest| guest.places).max().unwrap_or(0);
+        for guest in self.guests.values() {
+            let is_wanted = self.waiting > 0 && (guest.places > FEW_PLACES || guest.places == most);
+            guest.are_places_wanted.send_if_modified(|it| std::mem::replace(it, is_wanted) != is_wanted);
+        }
+    }
 }

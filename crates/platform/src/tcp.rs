@@ -1,7 +1,7 @@
 //! Making TCP connections, tuned for long, thin and lossy links.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 #[cfg(unix)]
 use std::os::fd::AsFd as AsSocket;
 #[cfg(windows)]
@@ -34,6 +34,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = socket.listen(BACKLOG)?;
     delay_acks(&listener);
     Ok(listener)
+}
+
+/// Under which name a connection counts, where strangers share places. One host can have a whole IPv6 network.
+pub fn origin(from: SocketAddr) -> IpAddr {
+    match from.ip().to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 /// Tries each address in turn, and sends `first_bytes`: with the SYN, if it can.

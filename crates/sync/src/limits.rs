@@ -24,6 +24,8 @@ pub const TRANSMIT_BYTES: usize = 192 * KIB;
 pub const BACKLOG_PAUSE_BYTES: usize = MIB;
 /// With this much unsent, the peer is not reading, and is dropped.
 pub const BACKLOG_BYTES: usize = 16 * MIB;
+/// The same for all connections together that have more than twice [`BACKLOG_PAUSE_BYTES`]. The longest is dropped.
+pub const ALL_BACKLOG_BYTES: usize = 2 * BACKLOG_BYTES;
 /// Roster records held for one connection until the rest of their lot arrives. A full roster fits.
 pub const PENDING_RECORD_BYTES: usize = 5 * MIB;
 /// The same for all connections together. Beyond it, whoever holds the most is dropped.
@@ -146,8 +148,12 @@ pub const RUNS_SIDE_BY_SIDE: usize = 32;
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.
 pub const RUNS_PER_LIST: usize = 65_536;
-/// Runs in all the have-lists that one archive relays to us. The heartbeats of further ones do not count.
+/// Runs in all the have-lists that are relayed to us, and again in those that we remember relaying.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
+/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own.
+pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
+/// What all archives together may have beyond that. Then the one with the most is dropped, and its list with it.
+pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
 /// Batches that may wait to be read back for a receipt.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use crate::limits::BACKLOG_BYTES;
+use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Action, ConnId, Now, wire};
 
@@ -68,6 +68,18 @@ impl Outputs {
         self.queued_bytes(conn) > BACKLOG_BYTES
     }
 
+    /// The connections that have to go, for the long queues to fit their common bound.
+    pub fn longest_queues_beyond_bound(&self) -> Vec<ConnId> {
+        let lengths = self.queues.iter().map(|(&conn, queue)| (queue.len(), conn));
+        let long = BTreeSet::from_iter(lengths.filter(|&(bytes, _)| bytes > 2 * BACKLOG_PAUSE_BYTES));
+        let mut sum = 0;
+        let is_beyond = |&(bytes, _): &(usize, ConnId)| {
+            sum += bytes;
+            sum > ALL_BACKLOG_BYTES
+        };
+        long.into_iter().filter(is_beyond).map(|(_, conn)| conn).collect()
+    }
+
     /// Moves queued frames to `out`, up to the one that reaches `max_bytes`.
     pub fn take_frames(&mut self, conn: ConnId, out: &mut Vec<u8>, max_bytes: usize) {
         match self.queues.get_mut(&conn).filter(|queue| queue.len() > max_bytes) {
@@ -111,5 +123,19 @@ impl Outputs {
     pub fn next_number(&mut self) -> u64 {
         self.last_number += 1;
         self.last_number
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_that_do_not_read_share_one_bound_and_short_queues_are_never_dropped() {
+        let mut out = Outputs::default();
+        for (conn, mib) in [15, 14, 13, 12].into_iter().chain([1; 40]).enumerate() {
+            out.queue(ConnId(conn as u64), &vec![0; mib << 20]);
+        }
+        assert_eq!(out.longest_queues_beyond_bound(), [ConnId(1), ConnId(0)]);
     }
 }

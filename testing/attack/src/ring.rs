@@ -1,6 +1,7 @@
 //! Real engines, joined by links that neither delay nor lose.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,8 +169,17 @@ impl Ring {
 
     /// The same, in any version of the protocol.
     pub fn break_in_speaking(&mut self, version: u32, stolen: Who, victim: Who) -> Line {
+        self.break_in_with(version, None, stolen, victim)
+    }
+
+    /// The same, from an address.
+    pub fn break_in_from(&mut self, origin: IpAddr, stolen: Who, victim: Who) -> Line {
+        self.break_in_with(wire::VERSION, Some(origin), stolen, victim)
+    }
+
+    fn break_in_with(&mut self, version: u32, origin: Option<IpAddr>, stolen: Who, victim: Who) -> Line {
         let now = self.now;
-        let line = (victim, self.engine(victim).opened(now, CAST.signers[stolen].id(), None));
+        let line = (victim, self.engine(victim).opened_from(now, CAST.signers[stolen].id(), None, origin));
         self.ends.insert(line, FarEnd::Thief(Vec::new()));
         let (mesh, heads) = (CAST.roster.mesh(), self.roster.heads().clone());
         self.say(line, &Message::hello(version, mesh, heads));

@@ -239,6 +239,34 @@ fn its_floods_take_bounded_memory_on_an_archive() {
 }
 
 #[test]
+fn the_lists_of_many_hostile_archives_share_one_bound_on_memory() {
+    let fleet = mesh_with_absentees();
+    let (admin, victim, liars) = (&fleet["analyst-0"], &fleet["archive-1"], keys(12));
+    let mut roster = roster_of(admin);
+    let admissions = roster.admit(&signer_of(admin), &requests(Kind::Archive, &liars), false).unwrap();
+    let mut line = Intruder::dial(&key_of(admin), victim).unwrap();
+    line.hand_over(&admissions).and_then(|()| line.settle()).unwrap();
+
+    let of = |n| ProducerRuns { producer: MachineId::from_bytes(id_bytes(n)), runs: vec![made_up(0, 1, 0)] };
+    let list: Vec<_> = (0..RUNS_PER_LIST as u64).map(of).collect();
+    let lie = |line: &mut Intruder, of| {
+        let have = |lot: &[ProducerRuns]| Message::Have { changes: lot.to_vec(), fresh: false, of };
+        line.write(&frames(list.chunks(8_192).map(have))).and_then(|()| line.settle())
+    };
+    let probed = |heard| if let Message::Probe { archive, .. } = heard { Some(archive) } else { None };
+    let mut lines = Vec::new();
+    for key in &liars {
+        let mut line = Intruder::dial_knowing(key, victim, roster.heads()).unwrap();
+        _ = lie(&mut line, None).and_then(|()| {
+            (0..4).try_for_each(|_| line.hear(probed).and_then(|archive| lie(&mut line, Some(archive))))
+        });
+        lines.push(line);
+        assert_within_bounds(&fleet);
+    }
+    assert_unharmed(&fleet);
+}
+
+#[test]
 fn it_cannot_write_to_a_laptops_disk_what_was_never_asked_for() {
     let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
     let (lair, analyst) = (Lair::seize(&fleet), &fleet["analyst-0"]);

@@ -64,3 +64,40 @@ fn huge_claims_and_garbage_on_the_local_ports_get_nothing() {
     }
     assert_unharmed(&fleet);
 }
+
+/// Only Linux has a second loopback address without being asked.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_client_does_not_wait_behind_the_strangers_of_another_address() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+    raise_file_limit();
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    for (flag, places) in [("--s3", 128), ("--http", 64)] {
+        let gateway = &fleet["gateway-0"];
+        gateway.stop();
+        gateway.add_flags([flag, "0"]);
+        let earlier = gateway.log().len();
+        gateway.start().unwrap();
+        let log = gateway.log().split_off(earlier);
+        let line =
+            log.lines().find(|line| line.contains("http://") && line.contains("S3") == (flag == "--s3"));
+        let address = line.unwrap().split("http://").nth(1).unwrap().split(['/', ' ']).next().unwrap();
+        let stranger = |_| {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            runtime.block_on(socket.connect(address.parse().unwrap())).unwrap().into_std().unwrap()
+        };
+        let is_open =
+            |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock);
+        // In a plain queue, only those that were being served beside us could be left. No try could pass there,
+        // but here one can fail because this thread is late in counting them.
+        let has_overtaken = (0..3).any(|_| {
+            let strangers = Vec::from_iter((0..8 * places).map(stranger));
+            assert!(
+                ask(address, b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").starts_with("HTTP/1.1")
+            );
+            strangers.iter().filter(|it| is_open(it)).count() > places
+        });
+        assert!(has_overtaken, "{flag}");
+    }
+}

@@ -60,7 +60,17 @@ pub async fn start(node: &Node, monitor: Option<Monitor>, address: SocketAddr) -
     let dashboard =
         Arc::new(Dashboard { node: node.clone(), monitor, history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
-    let serve = move |socket, _| timeout(CONNECTION_TIMEOUT, dashboard.clone().serve(socket));
+    let serve = move |socket, mut queue: accept::Queue| {
+        let serving = timeout(CONNECTION_TIMEOUT, dashboard.clone().serve(socket));
+        async move {
+            // Nobody has credentials here, so any connection makes way.
+            tokio::select! {
+                biased;
+                _ = serving => {}
+                () = queue.forms() => {}
+            }
+        }
+    };
     accept::spawn(node, listener, MAX_CONNECTIONS, serve);
     Ok(address)
 }

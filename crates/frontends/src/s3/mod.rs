@@ -55,9 +55,6 @@ const MAX_XML_BYTES: usize = 4 << 20;
 /// Also how long an idle connection is kept.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How long a connection has to show a signed request, before it may lose its place to one that waits.
-const UNSIGNED_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// Why the bucket could not be served.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
@@ -99,7 +96,6 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
 async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
     let signed = guard::Signed::default();
     let turned_out = async {
-        tokio::time::sleep(UNSIGNED_TIMEOUT).await;
         queue.forms().await;
         !signed.is_seen()
     };

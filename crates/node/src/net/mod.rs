@@ -15,14 +15,14 @@ mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_platform::process::file_limit;
 use blindmesh_platform::tcp;
 use blindmesh_seal::{MachineId, MachineKey};
-use blindmesh_sync::DialId;
+use blindmesh_sync::{DialId, first_of_the_commonest};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -44,7 +44,7 @@ use crate::{Error, Fault, NetOptions, Result, Role};
 
 /// Long enough for a few lost packets on a satellite link.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Beyond this the oldest is dropped, so those who never finish cannot shut out those who would.
+/// Beyond this the oldest of the address with the most is dropped, so those who never finish cannot shut out those who would.
 const MAX_HANDSHAKES: usize = 2048;
 const MAX_ACCEPTED: u64 = 16_384;
 /// File descriptors that connections may not have, so that a flood of them cannot stop the disk.
@@ -124,7 +124,7 @@ pub async fn dial(driver: Arc<Driver>, dial: DialId, peer: MachineId, address: S
     match in_time(network.connect(peer, &address, queue, fast_open, || driver.dial_answered(dial))).await {
         Ok((link, _)) => {
             network.unreachable.lock().remove(&peer);
-            connection::serve(driver, link, peer, Some(dial)).await;
+            connection::serve(driver, link, peer, Some(dial), None).await;
         }
         Err(error) => {
             if network.unreachable.lock().insert(peer) {
@@ -147,9 +147,8 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {
         match driver.cx().alerts.track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
-            Some((stream, from)) => {
-                handshakes.add(driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place)))
-            }
+            Some((stream, from)) => handshakes
+                .add(tcp::origin(from), driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place))),
             None => sleep(ACCEPT_RETRY).await,
         }
     }
@@ -165,7 +164,7 @@ async fn answer(driver: Arc<Driver>, stream: TcpStream, from: SocketAddr, place:
             }
             // In a task of its own, which no newer handshake can push out.
             driver.clone().cx().tasks.spawn(async move {
-                connection::serve(driver, link, peer, None).await;
+                connection::serve(driver, link, peer, None, Some(tcp::origin(from))).await;
                 drop(place);
             });
         }
@@ -180,19 +179,21 @@ async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Resul
 
 /// Incoming handshakes, oldest first.
 struct Handshakes {
-    tasks: VecDeque<AbortHandle>,
+    tasks: VecDeque<(IpAddr, AbortHandle)>,
     max: usize,
 }
 
 impl Handshakes {
-    fn add(&mut self, task: AbortHandle) {
-        while self.tasks.pop_front_if(|task| task.is_finished()).is_some() {}
+    fn add(&mut self, origin: IpAddr, task: AbortHandle) {
+        while self.tasks.pop_front_if(|(_, task)| task.is_finished()).is_some() {}
         if self.tasks.len() >= self.max {
-            self.tasks.retain(|task| !task.is_finished());
+            self.tasks.retain(|(_, task)| !task.is_finished());
         }
-        if self.tasks.len() >= self.max {
-            self.tasks.drain(..1).for_each(|oldest| oldest.abort());
+        if self.tasks.len() >= self.max
+            && let Some(place) = first_of_the_commonest(self.tasks.iter().map(|(origin, _)| origin))
+        {
+            self.tasks.remove(place).inspect(|(_, oldest)| oldest.abort());
         }
-        self.tasks.push_back(task);
+        self.tasks.push_back((origin, task));
     }
 }

@@ -1,5 +1,7 @@
 //! Connections opening, going quiet and closing, and which parts hear of it.
 
+use std::net::IpAddr;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
@@ -30,9 +32,20 @@ impl Engine {
 
     /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
     pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
+        self.opened_from(now, peer, dial, None)
+    }
+
+    /// The same, with the address under which the peer counts if it is a stranger.
+    pub fn opened_from(
+        &mut self,
+        now: Now,
+        peer: MachineId,
+        dial: Option<DialId>,
+        origin: Option<IpAddr>,
+    ) -> ConnId {
         self.begin_activity(now);
         let id = ConnId(self.out.next_number());
-        let conn = self.new_conn(id, peer, dial);
+        let conn = Conn { origin, ..self.new_conn(id, peer, dial) };
         let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());
         if !self.make_room_for(&conn) {
             self.out.act(Action::Close { conn: id, flush: false });

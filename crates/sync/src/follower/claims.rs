@@ -12,7 +12,7 @@ use super::have::{is_well_formed, is_within};
 use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
-use crate::limits::{LIVE_AFTER_CLOSE, LIVE_FOR, STRANDED_RUNS};
+use crate::limits::{EXTRA_CLAIMS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
 use crate::peers::Conn;
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
@@ -134,6 +134,23 @@ impl Claims {
             holder.before_hearsay.entry(producer).or_insert(known);
             self.version += 1;
         }
+    }
+
+    /// If lists that are much longer than ours take too much memory between them, forgets the longest, and says whose
+    /// it was. None is cut short, since it would then pass for all that its archive has.
+    pub fn shed_longest(&mut self, me: MachineId, our_entries: usize) -> Option<MachineId> {
+        let extra = |it: &Claimant| {
+            let entries = it.list.entries() + it.first_list.entries() + it.placed.entries();
+            entries.saturating_sub(ORDINARY_CLAIMS + 3 * our_entries)
+        };
+        let others = || self.iter().filter(|&(id, _)| id != me).map(|(id, it)| (extra(it), id));
+        let is_too_much = others().map(|(extra, _)| extra).sum::<usize>() > EXTRA_CLAIMS;
+        let (_, archive) = others().max().filter(|_| is_too_much)?;
+        let holder = self.holders.get_mut(&archive)?;
+        (holder.list, holder.first_list, holder.placed, holder.before_hearsay) = Default::default();
+        (holder.live_until, holder.is_live) = (Now::ZERO, false);
+        self.version += 1;
+        Some(archive)
     }
 
     /// Remembers each live archive's runs of a producer, if they `are_placed` on our own.

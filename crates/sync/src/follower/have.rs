@@ -38,6 +38,11 @@ impl HaveList {
         self.total_runs
     }
 
+    /// Its runs and producers, each of which takes about as much memory.
+    pub fn entries(&self) -> usize {
+        self.total_runs + self.runs.len()
+    }
+
     /// How many positions it claims.
     pub fn objects(&self) -> u64 {
         self.objects.try_into().unwrap_or(u64::MAX)

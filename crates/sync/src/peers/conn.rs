@@ -1,6 +1,7 @@
 //! What we keep for each connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -39,6 +40,8 @@ pub(crate) struct Conn {
     /// standing ends the connection, so this never changes.
     pub role: Option<Role>,
     pub dialled: bool,
+    /// Where it came from, if the peer dialled and the driver can tell.
+    pub origin: Option<IpAddr>,
     /// A gateway dialled it as a witness. It then has no role, and lasts until the gateway ends it.
     pub is_witness: bool,
     pub opened_at: Now,
@@ -83,6 +86,7 @@ impl Conn {
             peer,
             role,
             dialled: dial_rtt.is_some(),
+            origin: None,
             is_witness: false,
             opened_at: now,
             heard_at: now,
@@ -158,10 +162,6 @@ impl Conns {
 
     pub fn ids(&self) -> Vec<ConnId> {
         self.open.keys().copied().collect()
-    }
-
-    pub fn select(&self, wanted: impl Fn(&Conn) -> bool) -> Vec<ConnId> {
-        self.iter().filter(|(_, conn)| wanted(conn)).map(|(id, _)| id).collect()
     }
 
     /// A peer's connections, oldest first.

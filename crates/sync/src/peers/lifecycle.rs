@@ -1,5 +1,7 @@
 //! Which connections are kept: when a new one opens, and when one goes quiet.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -35,9 +37,13 @@ pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> boo
         _ if new.peer == cx.me() => None,
         None => {
             // The oldest gives way, so that strangers cannot keep out a newly admitted machine by sitting still.
-            let mut outsiders = cx.conns.select(|conn| conn.role.is_none() && !conn.dialled);
-            outsiders.truncate((outsiders.len() + 1).saturating_sub(OUTSIDER_CONNS));
-            Some(outsiders)
+            // It is one from the address that has the most, so that they cannot do so by coming often either.
+            let outsiders =
+                Vec::from_iter(cx.conns.iter().filter(|(_, it)| it.role.is_none() && !it.dialled));
+            let origins = outsiders.iter().map(|(_, conn)| conn.origin).chain([new.origin]);
+            let oldest =
+                (outsiders.len() >= OUTSIDER_CONNS).then(|| first_of_the_commonest(origins)).flatten();
+            Some(Vec::from_iter(oldest.and_then(|place| outsiders.get(place)).map(|&(id, _)| id)))
         }
         Some(Role::Archive) => {
             let old = cx.conns.to_archive(new.peer);
@@ -53,6 +59,13 @@ pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> boo
             Some(superseded.map(|(_, (id, _))| id).collect())
         }
     }
+}
+
+/// The first place at which the commonest of these stands.
+pub fn first_of_the_commonest<T: Ord>(all: impl Iterator<Item = T>) -> Option<usize> {
+    let mut tally = BTreeMap::new();
+    all.enumerate().for_each(|(place, it)| tally.entry(it).or_insert((0, Reverse(place))).0 += 1_usize);
+    tally.into_values().max().map(|(_, Reverse(place))| place)
 }
 
 /// When two archives dial each other at once, both keep the one that the lower key dialled.
@@ -81,6 +94,7 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
             cx.close(id, false);
         }
     }
+    cx.out.longest_queues_beyond_bound().into_iter().for_each(|id| cx.close(id, false));
 }
 
 /// If it is we who are out, a member may be sending the records that let us back in, over a slow radio.

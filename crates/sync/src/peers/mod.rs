@@ -8,6 +8,7 @@ mod lifecycle;
 mod sightings;
 mod tab;
 
+pub use self::lifecycle::first_of_the_commonest;
 pub(crate) use self::tab::{Expense, GRACE_BYTES};
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;

@@ -61,3 +61,19 @@ fn strangers_share_one_bound_on_the_records_that_they_leave_pending() {
     }
     assert_eq!(ring.lines().len(), blindmesh_sync::limits::ALL_PENDING_RECORD_BYTES / 3_000_000);
 }
+
+#[test]
+fn strangers_who_come_often_do_not_crowd_out_a_new_machine_at_another_address() {
+    let (mut ring, mut roster) = (Ring::of([ARCHIVES[0]], |_| {}), CAST.roster.clone());
+    let records = roster.admit(&CAST.signers[ADMIN], &CAST.requests[STRANGER..], false).unwrap();
+    let newcomer = ring.break_in_from([10, 0, 0, 1].into(), STRANGER, ARCHIVES[0]);
+    for host in (0..8).cycle().take(20 * OUTSIDER_CONNS) {
+        ring.break_in_from([10, 6, 6, host].into(), STRANGER, ARCHIVES[0]);
+        ring.settle();
+    }
+    assert_eq!(ring.lines().len(), OUTSIDER_CONNS);
+    let records = records.iter().map(|record| record.bytes().clone()).collect();
+    ring.say(newcomer, &Message::Records { records, heads: Some(roster.heads().clone()) });
+    ring.settle();
+    assert!(ring.engine(ARCHIVES[0]).roster().member(CAST.signers[STRANGER].id()).is_some());
+}

@@ -92,7 +92,22 @@ async fn a_rate_limit_is_kept() {
 async fn a_new_handshake_pushes_out_the_oldest_unfinished_one() {
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: 2 };
     let [oldest, second, third] = [(); 3].map(|()| tokio::spawn(std::future::pending::<()>()));
-    [&oldest, &second, &third].into_iter().for_each(|task| handshakes.add(task.abort_handle()));
+    [&oldest, &second, &third]
+        .into_iter()
+        .for_each(|task| handshakes.add([10, 0, 0, 1].into(), task.abort_handle()));
     assert!(oldest.await.unwrap_err().is_cancelled());
     assert!(!second.is_finished() && !third.is_finished());
+}
+
+#[tokio::test]
+async fn handshakes_that_never_end_push_out_only_those_of_their_own_address() {
+    let mut handshakes = Handshakes { tasks: Default::default(), max: 4 };
+    let mut begin = |host| {
+        let task = tokio::spawn(std::future::pending::<()>()).abort_handle();
+        handshakes.add([10, 0, 0, host].into(), task.clone());
+        task.id()
+    };
+    let newcomer = begin(1);
+    (0..100).for_each(|_| _ = begin(2));
+    assert_eq!((handshakes.tasks.len(), handshakes.tasks[0].1.id()), (4, newcomer));
 }

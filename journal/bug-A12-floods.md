@@ -1,0 +1,19 @@
+# A12: strangers took every place, and hostile archives' lists added up
+
+**How it showed.** A stranger who held connections to the S3 or dashboard port kept others out. Strangers on an archive's port pushed out a machine that it did not yet know.
+Hostile archives could each add about 75 MiB of have-lists to another.
+
+**Cause.** Places went to whoever came first or last, and each bound on memory was for one connection.
+
+**Fix.** On the local ports, connections wait in the process, and addresses take turns (`frontends/accept.rs`). One with many places gives up those that have shown no
+signed request within a second. On an archive's port, the stranger or handshake that makes way is from the address with the most. An IPv6 /64 counts as one address.
+Relayed lists, the copies of those that we relay, long queues of unsent messages, and lists that are much longer than our own each have one bound for all peers.
+Whoever has the most is dropped. No list is cut short, since it would pass for all that its archive has.
+
+**Test.** `a_client_does_not_wait_behind_the_strangers_of_another_address` waited behind them all. In `the_lists_of_many_hostile_archives_share_one_bound_on_memory` the archive took 313 MiB.
+`strangers_who_come_often_do_not_crowd_out_a_new_machine_at_another_address`, `handshakes_that_never_end_push_out_only_those_of_their_own_address` and
+`peers_that_do_not_read_share_one_bound_and_short_queues_are_never_dropped` use calls that are new.
+
+**Cost.** With more than 1,024 connections waiting at a local port, the newest of the busiest address is closed. While any wait, a slow client of a crowded address can lose
+its dashboard connection after a second. A stranger who shares the client's address, or has more addresses than there are places, is not told apart.
+These bounds are beside that on uploads, and an attack during a storm that fills that one too was not measured.
