@@ -50,7 +50,7 @@ impl World {
         self.dice.choice(fit)
     }
 
-    fn save(&mut self) -> Result<(), Violation> {
+    pub fn save(&mut self) -> Result<(), Violation> {
         let role = if self.dice.u8(..6) == 0 { Role::Analyst } else { Role::Gateway };
         let now = self.now;
         let Some(machine) = self.pick(|machine| machine.role == role && machine.paused_until <= now) else {
@@ -227,7 +227,7 @@ impl World {
         {
             let liar = Liar::new(machine, &mut self.dice);
             self.fault(machine, format_args!("starts to lie: {:?}", liar.lie));
-            self.ledger.has_garbled_bodies |= matches!(liar.lie, Lie::GarblesBodies);
+            self.ledger.has_garbled_bodies |= matches!(liar.lie, Some(Lie::GarblesBodies));
             self.ledger.liars.insert(self.machines[machine].id());
             self.liar = Some(liar);
         }

@@ -21,6 +21,8 @@ pub enum Violation {
     Replicated(String),
     #[error("saved: {0}")]
     Saved(String),
+    #[error("read: {0}")]
+    Read(String),
     #[error("deleted: {0}")]
     Deleted(String),
     #[error("converges: {0}")]

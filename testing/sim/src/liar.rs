@@ -1,15 +1,24 @@
 //! A lying archive: an honest engine, whose frames are rewritten on their way out.
 
+use std::collections::BTreeSet;
+
 use blindmesh_seal::{BatchId, Signature};
 use blindmesh_sync::wire::{self, Frame, Message, Reply};
+use blindmesh_sync::{ConnId, Now};
 use bytes::Bytes;
 use fastrand::Rng;
 
+use crate::network::Process;
+use crate::tricks::Trick;
 use crate::world::World;
 
 pub struct Liar {
     pub machine: usize,
-    pub lie: Lie,
+    pub lie: Option<Lie>,
+    pub tricks: Vec<Trick>,
+    pub next_trick: Now,
+    /// The connections on which it has begun a parcel that never ends.
+    pub dripping: BTreeSet<(Process, ConnId)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +47,12 @@ impl Liar {
             InflatesClaims,
             DeniesEverything,
         ];
-        Self { machine, lie: lies[dice.usize(..lies.len())] }
+        Self::telling(machine, lies[dice.usize(..lies.len())])
+    }
+
+    pub fn telling(machine: usize, lie: Lie) -> Self {
+        let (tricks, next_trick, dripping) = Default::default();
+        Self { machine, lie: Some(lie), tricks, next_trick, dripping }
     }
 }
 
@@ -46,7 +60,7 @@ impl World {
     /// What a machine really sends in place of a frame.
     pub fn tamper(&mut self, from: usize, frame: Bytes) -> Option<Bytes> {
         let lie = match &self.liar {
-            Some(liar) if liar.machine == from => liar.lie,
+            &Some(Liar { machine, lie: Some(lie), .. }) if machine == from => lie,
             _ if self.network.never_last.contains(&from) => Lie::NeverEndsAnswers,
             _ => return Some(frame),
         };

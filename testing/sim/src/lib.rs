@@ -23,6 +23,7 @@ mod speeds;
 mod theft;
 #[cfg(test)]
 mod thin_lines;
+mod tricks;
 mod verdict;
 mod world;
 
@@ -31,6 +32,7 @@ use std::time::Duration;
 pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use theft::{run_eclipse, run_siege, run_theft};
+pub use tricks::run_tricks;
 use world::World;
 
 /// What a run that kept every promise did.

@@ -36,6 +36,9 @@ struct Args {
     /// Also give producers' cards read errors that pass, and sectors that stay bad.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege"])]
     cards: bool,
+    /// Have one archive play every known trick, at random, until it is removed.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards"])]
+    tricks: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -51,6 +54,8 @@ impl Args {
             blindmesh_sim::run_siege(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
+        } else if self.tricks {
+            blindmesh_sim::run_tricks(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {

@@ -66,6 +66,16 @@ impl End {
         }
     }
 
+    fn queue(&mut self, bytes: usize, frame: Option<Bytes>) {
+        self.unsent_bytes += bytes;
+        self.unsent.push_back((bytes, frame));
+    }
+
+    /// Whether it has had time for its `Hello`, and has nothing waiting.
+    pub fn is_idle(&self, now: Now) -> bool {
+        now > self.opened_at && self.unsent.is_empty()
+    }
+
     /// A paused process's host goes on acknowledging, and a cut one does not.
     fn take_acknowledgements(&mut self, now: Now) {
         while self.in_flight.pop_front_if(|(at, _)| *at <= now).is_some() {}
@@ -181,12 +191,16 @@ impl World {
         while let Some(frame) = wire::split_frame(&mut lot).expect("the engine frames what it sends") {
             self.witness(process.0, peer.0.0, &frame)?;
             let (bytes, frame) = (frame.len(), self.tamper(process.0, frame));
-            self.network.ends.entry((process, conn)).and_modify(|end| {
-                end.unsent_bytes += bytes;
-                end.unsent.push_back((bytes, frame));
-            });
+            let frame = frame.and_then(|frame| self.twist((process, conn), frame));
+            self.network.ends.entry((process, conn)).and_modify(|end| end.queue(bytes, frame));
         }
         Ok(has_frames)
+    }
+
+    /// Sends a frame that no engine made.
+    pub fn inject(&mut self, process: Process, conn: ConnId, frame: Bytes) {
+        self.network.ends.entry((process, conn)).and_modify(|end| end.queue(frame.len(), Some(frame)));
+        self.wake(process, conn);
     }
 
     /// A connection's next bytes are on their way. The frames that they complete arrive with them.

@@ -144,7 +144,7 @@ fn an_archive_that_boasts_gets_one_share_of_the_gateways_and_loses_those_referre
     let lured = count(&sync(&mut world)?, boaster..boaster + 1);
     assert!(by_affinity < lured && lured < 2 * GATEWAYS.len() / (FAST.len() + 1), "{by_affinity} {lured}");
 
-    world.liar = Some(Liar { machine: boaster, lie: Lie::SwallowsReceipts });
+    world.liar = Some(Liar::telling(boaster, Lie::SwallowsReceipts));
     sync(&mut world)?;
     world.liar = None;
     assert!(count(&sync(&mut world)?, boaster..boaster + 1) <= by_affinity);

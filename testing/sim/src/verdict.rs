@@ -23,6 +23,11 @@ impl World {
             .collect()
     }
 
+    /// Whether its latest sync has returned.
+    pub fn has_synced(&self, machine: usize) -> bool {
+        self.ledger.synced.get(&machine) >= self.ledger.nudged.get(&machine)
+    }
+
     fn status(&mut self, machine: usize) -> Status {
         self.call((machine, self.machines[machine].life), Engine::status)
     }
@@ -50,8 +55,7 @@ impl World {
             if let Some(complaint) = complaint {
                 return Err(Violation::Converges(format!("{complaint}\n{status:?}\nagainst\n{expected:?}")));
             }
-            let was_synced = self.ledger.synced.get(&machine) >= self.ledger.nudged.get(&machine);
-            if role != Role::Archive && !was_synced {
+            if role != Role::Archive && !self.has_synced(machine) {
                 return Err(Violation::Converges(format!("{}'s sync never returned", status.name)));
             }
         }
@@ -146,7 +150,7 @@ impl World {
     }
 
     /// What a machine's disk lists, or holds intact, by a scan that does not ask the node.
-    fn objects_on(&self, machine: usize, with_bodies: bool) -> BTreeSet<ObjectId> {
+    pub fn objects_on(&self, machine: usize, with_bodies: bool) -> BTreeSet<ObjectId> {
         let found = if with_bodies { self.held_on(machine) } else { self.found_on(machine) }.into_iter();
         found.flat_map(|found| found.batch.items().map(|item| item.id).collect::<Vec<_>>()).collect()
     }

@@ -160,7 +160,15 @@ impl World {
 
     /// Runs until `check` passes, and fails with its last complaint if it never does.
     pub fn run_until(&mut self, check: fn(&mut Self) -> Result<(), Violation>) -> Result<(), Violation> {
-        let deadline = self.now + PATIENCE;
+        self.run_within(PATIENCE, check)
+    }
+
+    pub fn run_within(
+        &mut self,
+        time: Duration,
+        check: fn(&mut Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        let deadline = self.now + time;
         loop {
             self.run_for(Duration::from_secs(3))?;
             match check(self) {
@@ -180,6 +188,7 @@ impl World {
                     .for_each(|node| _ = node.tick_at.take_if(|at| *at <= now));
                 self.drive(process, |engine, now| _ = (now >= engine.next_tick()).then(|| engine.tick(now)))?;
                 self.machines[process.0].node.iter_mut().for_each(|node| node.has_ticked = true);
+                self.play_tricks(process);
                 Ok(())
             }
             Happening::Answer(dial, to) => self.answer_dial(process, dial, to),

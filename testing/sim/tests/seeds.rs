@@ -40,6 +40,16 @@ fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
 }
 
 #[test]
+fn a_hostile_archive_costs_time_and_nothing_else_whatever_tricks_it_draws() {
+    // This found a claim of a queue that earned its two minutes again and again.
+    for seed in [50].into_iter().chain(0..30) {
+        if let Err(violation) = blindmesh_sim::run_tricks(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --tricks --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn the_handbook_ends_every_theft() {
     for seed in [720, 1024, 1157, 9163, 32943].into_iter().chain(2_000..4_000) {
         if let Err(violation) = blindmesh_sim::run_theft(seed, false) {
