@@ -111,7 +111,11 @@ impl Store for ReaderHost {
     }
 
     fn batch(&self, batch: &BatchRef) -> Result<Batch> {
-        self.store.read_here(|store| store.batch(batch))
+        self.store.read_here(|store| match store.batch(batch) {
+            // It may yet be found, and must not be given up.
+            Err(Error::Missing) if store.is_indexing() => Err(Error::Index),
+            read => read,
+        })
     }
 
     fn is_held(&self, batch: &BatchRef) -> bool {
@@ -161,16 +165,8 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn done_before(&self, producer: MachineId) -> Option<u64> {
-        self.driver.with_engine(|engine, _| engine.done_before(producer))
-    }
-
-    fn has_signed_report(&self, producer: MachineId) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_signed_report(producer))
-    }
-
-    fn has_reported_loss(&self, producer: MachineId) -> bool {
-        self.driver.with_engine(|engine, _| engine.has_reported_loss(producer))
+    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account {
+        self.driver.with_engine(|engine, _| engine.account_of(producer))
     }
 }
 

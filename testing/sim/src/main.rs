@@ -37,8 +37,11 @@ struct Args {
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege"])]
     cards: bool,
     /// Have one archive play every known trick, at random, until it is removed.
-    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards"])]
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps"])]
     tricks: bool,
+    /// Play one mishap of a gateway's outbox instead: a spoilt capsule, a torn first write, or receipts for held rows.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards"])]
+    mishaps: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -56,6 +59,8 @@ impl Args {
             blindmesh_sim::run_erasure(seed, verbose)
         } else if self.tricks {
             blindmesh_sim::run_tricks(seed, verbose)
+        } else if self.mishaps {
+            blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {

@@ -97,19 +97,78 @@ fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
     assert!(second.store.has_note(&envelope.id()));
 }
 
+/// Lets an analyst's garbage rewrap stand for a grace period, and gives the capsule's reseals.
+fn retire_on(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -> Vec<Note> {
+    keys.on_roster_changed(&mut kit.cx());
+    while keys.is_surveying() {
+        kit.advance(std::time::Duration::from_secs(1));
+        keys.tick(&mut kit.cx());
+    }
+    push_rewrap(kit, keys, author, capsule).unwrap();
+    kit.store.commit().unwrap();
+    keys.on_committed(&mut kit.cx());
+    kit.advance(kit.config.retire_after);
+    keys.keep_house(&mut kit.cx());
+    kit.store.rewraps(&capsule).unwrap().into_iter().filter(Note::is_reseal).collect()
+}
+
 #[test]
-fn a_seal_is_not_erased_on_the_word_of_one_analyst_who_is_no_admin() {
+fn a_seal_is_resealed_and_not_lost_on_the_word_of_one_analyst_who_is_no_admin() {
     let (mut kit, mut keys, capsule) = after_a_removal();
-    kit.roster
-        .admit(&signer(ADMIN), &["ben", "cara"].map(|name| request(name, Role::Analyst)), false)
-        .unwrap();
-    keys.access(&mut kit.cx());
-    for (author, is_kept) in [("ben", true), ("cara", false)] {
-        push_rewrap(&mut kit, &mut keys, author, capsule).unwrap();
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    let reseals = retire_on(&mut kit, &mut keys, "ben", capsule);
+    assert!(!has_old_seal(&kit, capsule));
+    assert!(matches!(&reseals[..], [reseal] if reseal.is_reader_seal_kept_by(id(ARCHIVES[0]))));
+}
+
+#[test]
+fn a_reseal_is_sealed_again_when_a_laptop_is_removed_and_does_not_grow_when_a_gateway_is() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
+    let first = retire_on(&mut kit, &mut keys, ADMIN, capsule);
+    for (machine, is_same) in [(GATEWAYS[1], true), ("ben", false)] {
+        let trust = blindmesh_roster::Trust { machine: id(machine), tips: Vec::new() };
+        kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
+        kit.roster.mint(&signer(ADMIN), sealing_key(machine)).unwrap();
+        let reseals = retire_on(&mut kit, &mut keys, ADMIN, capsule);
+        assert!(matches!(&reseals[..], [reseal] if reseal.is_reader_seal_kept_by(id(ARCHIVES[0]))));
+        assert_eq!(reseals == first, is_same, "after {machine}'s removal");
+    }
+}
+
+/// An envelope of the current generation, which differs for each number.
+fn envelope(kit: &Kit, author: &str, recipient: MachineId, number: u8) -> bytes::Bytes {
+    let (subject, generation) = (Subject::Envelope { recipient }, kit.roster.current_generation().unwrap());
+    let payload = vec![number; subject.payload_len()];
+    Note::sign(&signer(author), kit.roster.heads(), generation, subject, &payload).unwrap().bytes().clone()
+}
+
+#[test]
+fn an_archive_with_a_removed_laptops_key_cannot_push_out_the_envelopes_that_a_gateway_relays() {
+    let (mut kit, mut relayed) = (Kit::new(GATEWAYS[0]), Relayed::default());
+    kit.roster = after_a_removal().0.roster;
+    let real = envelope(&kit, ADMIN, id(ADMIN), 0);
+    relayed.keep(&mut kit.cx(), id(ARCHIVES[0]), vec![real.clone()]).unwrap();
+    for round in 0..2 {
+        let forged = (0..64).map(|number| envelope(&kit, "stolen", id(ADMIN), 64 * round + number)).collect();
+        relayed.keep(&mut kit.cx(), id(ARCHIVES[1]), forged).unwrap();
         kit.store.commit().unwrap();
-        keys.on_committed(&mut kit.cx());
-        kit.advance(kit.config.retire_after);
-        keys.keep_house(&mut kit.cx());
-        assert_eq!(has_old_seal(&kit, capsule), is_kept, "after {author}'s rewrap");
+        relayed = Relayed::load(&mut kit.cx());
+    }
+    let asker = kit.peer(ARCHIVES[2]);
+    relayed.give(&mut kit.cx(), asker);
+    assert!(matches!(&kit.sent(asker.conn)[..], [Message::Envelopes(given)] if given.contains(&real)));
+}
+
+#[test]
+fn nor_can_it_make_an_archive_stop_asking_for_them() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let (recovery, mesh) = (kit.roster.recovery_id(), kit.roster.mesh());
+    for (author, recipient, is_lacking) in
+        [("stolen", id(ADMIN), true), (ADMIN, recovery, true), (ADMIN, id(ADMIN), false)]
+    {
+        let note = Note::verify(mesh, envelope(&kit, author, recipient, 0)).unwrap();
+        keys.add_notes(&mut kit.cx(), &[note]).unwrap();
+        assert_eq!(keys.lacks_envelopes, is_lacking);
     }
 }
