@@ -23,5 +23,9 @@ only while the others claim nothing that we lack, and then in turn. Overdue answ
 **Test.** `however_many_archives_drip_the_one_that_has_real_objects_is_asked` never saw the honest archive asked.
 `a_line_of_our_own_that_crawls_is_shared_by_two_answers_at_most_and_the_first_is_left_to_end` guards the honest case.
 
+The simulator's new liar (`--tricks`, seeds 109 and 180) showed that one drip also held up for good the `sync` of a laptop that keeps everything, with no alert. An overdue answer now
+counts as silence, so after 45 s its archive is asked to show the signed batch. An honest one does. One that cannot stops counting, and `audit_failed` names it:
+`an_archive_cannot_hide_a_made_up_claim_behind_an_answer_that_never_ends`.
+
 **Cost.** On a line of under 8 kB/s, the second answer is broken off and resumed again and again until the first ends. Each liar can still put a repair off by one turn:
 15 s for a drip, and up to eight minutes if it claims a queue and sends a MiB first.

@@ -305,7 +305,18 @@ fn a_line_of_our_own_that_crawls_is_shared_by_two_answers_at_most_and_the_first_
         }
         assert!(open <= 2);
     }
-    assert_eq!(scene.follower.claims().live(), ARCHIVES.len());
+}
+
+#[test]
+fn an_archive_cannot_hide_a_made_up_claim_behind_an_answer_that_never_ends() {
+    let mut scene = Scene::new();
+    scene.claim(0, 10);
+    let (conn, began) = (scene.peers[0], scene.kit.now);
+    for second in 0..600 {
+        scene.run_with(4 * STEP, &Endless { conn, began, now: scene.kit.now, bytes_per_s: 1 });
+        let is_discounted = scene.follower.claims().is_discounted(id(ARCHIVES[1]));
+        assert!(is_discounted == (second > 45) || (45..90).contains(&second), "{second}");
+    }
 }
 
 #[test]

@@ -47,6 +47,21 @@ pub(super) struct Request {
     pub is_overdue: bool,
     /// By then it had brought less than [`LEAST_BYTES_PER_S`].
     is_crawling: bool,
+    /// Up to when its wait has been held against the claim that it is for.
+    doubted_until: Now,
+}
+
+impl Request {
+    /// Bytes that cannot be checked count as silence, so that its archive is soon asked to show the signed batch.
+    fn doubt(&mut self, cx: &Cx, producer: MachineId) -> Option<Unserved> {
+        let silence = Some(cx.now - std::mem::replace(&mut self.doubted_until, cx.now));
+        Some(Unserved {
+            archive: cx.conns.get(self.conn)?.peer,
+            producer,
+            position: self.positions.start,
+            silence,
+        })
+    }
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -96,6 +111,7 @@ impl Fetcher {
             bulk_bytes_before: view.arrivals.bulk_bytes(conn),
             is_overdue: false,
             is_crawling: false,
+            doubted_until: cx.now,
         };
         self.open.insert((producer, number), request);
 
@@ -198,7 +214,8 @@ impl Fetcher {
     pub(super) fn mark_overdue_requests(&mut self, cx: &mut Cx, view: &View) {
         let due = self.open.iter().filter(|(_, it)| !it.is_overdue && has_used_its_time(cx, view, it));
         for key @ (producer, number) in due.map(|(&key, _)| key).collect::<Vec<_>>() {
-            let Some(request) = self.open.remove(&key) else { continue };
+            let Some(mut request) = self.open.remove(&key) else { continue };
+            self.unserved.extend(request.doubt(cx, producer));
             let (conn, is_crawling) = (request.conn, is_crawling(cx, view, &request));
             let source = cx.conns.get(conn).map(|open| (open.peer, cx.now));
             self.pending(producer, cx.now).overdue_at.extend(source);
@@ -206,6 +223,14 @@ impl Fetcher {
                 cx.send(conn, &Message::Withdraw(number));
             } else {
                 self.open.insert(key, Request { is_overdue: true, is_crawling, ..request });
+            }
+        }
+    }
+
+    pub(super) fn doubt_overdue_claims(&mut self, cx: &Cx) {
+        for (&(producer, _), request) in &mut self.open {
+            if request.is_overdue && cx.now >= request.doubted_until + WANT_TIMEOUT {
+                self.unserved.extend(request.doubt(cx, producer));
             }
         }
     }

@@ -28,6 +28,7 @@ impl Fetcher {
         self.withdraw_stale_requests(cx, view);
         self.withdraw_late_requests(cx, view);
         self.mark_overdue_requests(cx, view);
+        self.doubt_overdue_claims(cx);
         if cx.now >= self.next_reconsidering {
             self.next_reconsidering = cx.now + RECONSIDER_EVERY;
             for producer in producers(cx.roster) {

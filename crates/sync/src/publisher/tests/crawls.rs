@@ -78,8 +78,11 @@ fn a_claim_of_a_queue_gains_no_time_by_hanging_up_or_by_our_restarts() {
             }
             let conn = gateway.check_in(ARCHIVES[0]);
             gateway.publisher.on_queue(&mut gateway.kit.cx(), conn, u32::MAX);
-            gateway.upload(conn);
-            let is_left = closes(&gateway.wait(70 * SECOND, Some(conn)));
+            let is_left = (0..80).any(|_| {
+                gateway.upload(conn);
+                gateway.publisher.on_progress(&mut gateway.kit.cx(), conn, u64::MAX);
+                closes(&gateway.wait(SECOND, Some(conn)))
+            });
             gateway.hang_up(conn);
             is_left
         });
