@@ -253,6 +253,7 @@ impl World {
                 let dark = self.pick(|machine| machine.role == Role::Archive)?;
                 Message::Stranded {
                     archive: self.machines[dark].id(),
+                    witness: None,
                     runs: claim(made_up(self.dice.u64(..1 << 40), 5)),
                 }
             }
