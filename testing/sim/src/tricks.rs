@@ -111,6 +111,8 @@ impl World {
                 Err(Violation::Read(format!("{}'s sync never returned", world.machines[n].name)))
             })
         })?;
+        // The check scans the disk, which the last batch may take a job to reach.
+        self.run_for(SECOND)?;
         laptops.into_iter().try_for_each(|laptop| self.check_catalog(laptop))
     }
 
