@@ -7,7 +7,7 @@ Hostile archives could each add about 75 MiB of have-lists to another.
 
 **Fix.** On the local ports, connections wait in the process, and addresses take turns (`frontends/accept.rs`). One with many places gives up those that have shown no
 signed request within a second. On an archive's port, the stranger or handshake that makes way is from the address with the most. An IPv6 /64 counts as one address.
-Relayed lists, the copies of those that we relay, long queues of unsent messages, and lists that are much longer than our own each have one bound for all peers.
+Relayed lists, the copies of those that we relay, hearsay, long queues of unsent messages, and lists that are much longer than our own each have one bound for all peers.
 Whoever has the most is dropped. No list is cut short, since it would pass for all that its archive has.
 
 **Test.** `a_client_does_not_wait_behind_the_strangers_of_another_address` waited behind them all. In `the_lists_of_many_hostile_archives_share_one_bound_on_memory` the archive took 313 MiB.

@@ -156,6 +156,8 @@ pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
 pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
+/// The same for all of them, from all senders together.
+pub const HEARSAY_RUNS: usize = 4 * RUNS_PER_LIST;
 /// Batches that may wait to be read back for a receipt.
 pub const REREADS: usize = 1_024;
 /// Requests for batches that we have open, in all.

@@ -13,7 +13,7 @@ use super::have::{is_well_formed, is_within};
 use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
-use crate::limits::{EXTRA_CLAIMS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
+use crate::limits::{EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
 use crate::peers::Conn;
 use crate::wire::ProducerRuns;
 
@@ -182,8 +182,28 @@ impl Claims {
     /// Takes back all that rests on the word of a machine that is out. An archive that is connected has been sent the
     /// hash of its list as it is, and is about to put it right.
     pub fn forget_hearsay_of_the_removed(&mut self, cx: &Cx) {
-        let stands =
-            |word: &Word| [word.sender, word.witness].iter().all(|&id| cx.roster.member(id).is_some());
+        self.retain_hearsay(cx, |word| {
+            [word.sender, word.witness].iter().all(|&id| cx.roster.member(id).is_some())
+        });
+    }
+
+    /// If there is too much hearsay in all, forgets that of the sender who has told the most.
+    pub fn shed_hearsay(&mut self, cx: &Cx) {
+        if self.holders.values().map(|it| it.hearsay.len() * STRANDED_RUNS).sum::<usize>() <= HEARSAY_RUNS {
+            return;
+        }
+        let mut told = BTreeMap::<MachineId, usize>::new();
+        for (word, _, runs) in self.holders.values().flat_map(Claimant::hearsay) {
+            *told.entry(word.sender).or_default() += runs.len();
+        }
+        if told.values().sum::<usize>() > HEARSAY_RUNS
+            && let Some((greediest, _)) = told.into_iter().max_by_key(|&(_, runs)| runs)
+        {
+            self.retain_hearsay(cx, |word| word.sender != greediest);
+        }
+    }
+
+    fn retain_hearsay(&mut self, cx: &Cx, stands: impl Fn(&Word) -> bool) {
         for (&archive, holder) in &mut self.holders {
             if holder.hearsay.keys().all(|(_, word)| stands(word)) || cx.conns.to_archive(archive).is_some() {
                 continue;
@@ -210,8 +230,8 @@ impl Claims {
         let is_too_much = others().map(|(extra, _)| extra).sum::<usize>() > EXTRA_CLAIMS;
         let (_, archive) = others().max().filter(|_| is_too_much)?;
         let holder = self.holders.get_mut(&archive)?;
-        (holder.list, holder.first_list, holder.placed, holder.before_hearsay) = Default::default();
-        holder.hearsay.clear();
+        (holder.list, holder.first_list, holder.placed) = Default::default();
+        holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
         self.version += 1;
         Some(archive)

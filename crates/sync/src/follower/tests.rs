@@ -835,3 +835,22 @@ fn an_archive_is_not_dark_while_its_heartbeat_waits_behind_what_is_arriving() {
     assert!(lasts_unanswered(400, true, Duration::ZERO) < 30);
     assert_eq!(lasts_unanswered(12_000, false, LIVE_FOR), 0);
 }
+
+#[test]
+fn too_much_hearsay_costs_only_the_sender_who_has_told_the_most() {
+    use super::claims::{Claims, Word};
+    use crate::limits::{HEARSAY_RUNS, STRANDED_RUNS};
+
+    let (mut kit, mut claims) = (Kit::new(ARCHIVES[0]), Claims::default());
+    let [dark, honest, liar] = [1, 2, 3].map(|n| id(ARCHIVES[n]));
+    claims.set_archives(&kit.roster, id(ARCHIVES[0]), kit.now);
+    claims.hear_of(dark, Word { sender: honest, witness: honest }, id(GATEWAYS[0]), &runs(10));
+    let made_up =
+        Vec::from_iter((0..STRANDED_RUNS as u64).map(|n| Run { start: 2 * n, ..runs(2 * n + 1)[0] }));
+    for number in 0..HEARSAY_RUNS / STRANDED_RUNS {
+        let producer = MachineId::from_bytes(*blake3::hash(&number.to_le_bytes()).as_bytes());
+        claims.hear_of(dark, Word { sender: liar, witness: liar }, producer, &made_up);
+    }
+    claims.shed_hearsay(&kit.cx());
+    assert_eq!(Vec::from_iter(claims.list_of(dark).unwrap().iter()), [(id(GATEWAYS[0]), &runs(10)[..])]);
+}
