@@ -14,3 +14,6 @@ when that machine is removed, unless its gateway has signed. Trouble that nobody
 now warns, where it stopped the read. An alert that only a retired archive had heard is gone until the gateway's next visit.
 
 A liar can still say that all is well, or repeat a loss that the gateway once signed, until the gateway's next report. Both are what an honest archive says that has missed a visit.
+
+**Attacked.** The simulator's liar (`--tricks`) sent invented losses of gateways and laptops, with random stamps, until it was removed. Every alert ended. But the opposite lie worked: a made-up
+report that all is well took back a signed loss, and reads gave an old version in silence, even after the liar's removal. That is [A15](bug-A15-loss-taken-back.md).

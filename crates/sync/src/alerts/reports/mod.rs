@@ -4,7 +4,8 @@
 //! agree however late, or by whatever way, a report comes.
 //!
 //! Reports are hearsay, with two safeguards. Trouble is passed on only with the signature of the machine that heard of it,
-//! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it.
+//! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it,
+//! and is then kept whatever is said later, but for a later loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -85,6 +86,8 @@ pub(crate) struct Reports {
 struct Visits {
     reported: Option<Heard>,
     silent: Option<Heard>,
+    /// The furthest loss that it has signed for. Any archive could make up a later report that has none.
+    loss: Option<Heard>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +103,10 @@ impl Heard {
 
     fn troubles(&self) -> impl PartialEq {
         (self.faults(), self.visit.report.unwrap_or_default().of_holes())
+    }
+
+    fn signed_loss(&self) -> Option<u64> {
+        self.visit.word_on_holes()?.done_before
     }
 
     /// Of two with one stamp, the one with more alerts wins, and then the one whose age is known.
@@ -124,6 +131,26 @@ impl Heard {
 impl Visits {
     fn iter(&self) -> impl Iterator<Item = &Heard> {
         self.reported.iter().chain(&self.silent)
+    }
+
+    /// The same, behind a signed loss that has since been overruled.
+    fn all(&self) -> impl Iterator<Item = &Heard> {
+        let is_overruled = |loss: &&Heard| self.reported.is_none_or(|it| it.rank() != loss.rank());
+        self.loss.iter().filter(is_overruled).chain(self.iter())
+    }
+
+    /// Keeps a signed loss if it goes further than ours, or `is_latest` and does not fall short. Says whether it is another.
+    fn note_loss(&mut self, heard: Heard, is_latest: bool) -> bool {
+        let (Some(theirs), ours) = (heard.signed_loss(), self.loss.and_then(|it| it.signed_loss())) else {
+            return false;
+        };
+        let is_beyond = |a: u64, b: u64| b < a && a - b < ONE_OUTBOX;
+        let is_kept =
+            ours.is_none_or(|ours| is_beyond(theirs, ours) || is_latest && !is_beyond(ours, theirs));
+        if is_kept {
+            self.loss = Some(heard);
+        }
+        is_kept && ours != Some(theirs)
     }
 
     fn latest(&self) -> Option<&Heard> {
@@ -153,7 +180,7 @@ impl Visits {
     }
 
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
-        let passed_on = self.iter().filter(|heard| heard.may_pass_on());
+        let passed_on = self.all().filter(|heard| heard.may_pass_on());
         passed_on.map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit })
     }
 }
@@ -256,10 +283,15 @@ impl Reports {
         let is_from_archive = is_archive(cx.roster, from);
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
-        for visit in relayed.into_iter().take(PER_MESSAGE) {
+        let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();
+        while let Some(visit) = relayed.next() {
             if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
                 let visit = checked(cx.roster, from, visit);
-                if (is_from_archive || visit.is_gateways_word()) && has_backing(cx.roster, &visit) {
+                // Its sender knows that this one is overruled, and needs no correcting.
+                let is_later = |next: &RelayedReport| next.gateway == visit.gateway && next.report.is_some();
+                if visit.word_on_holes().is_some() && relayed.peek().is_some_and(is_later) {
+                    self.take_loss(Heard { visit, learned_at: cx.now }, false);
+                } else if (is_from_archive || visit.is_gateways_word()) && has_backing(cx.roster, &visit) {
                     self.take_relayed(cx, from, visit);
                 }
             }
@@ -299,8 +331,9 @@ impl Reports {
         let (faults, of_holes) = (visits.faults(), visits.report().of_holes());
         let kept = if visit.report.is_some() { &mut visits.reported } else { &mut visits.silent };
         let is_news = kept.is_none_or(|kept| kept.rank() < heard.rank());
-        let is_overruled =
-            kept.is_some_and(|kept| kept.rank() > heard.rank() && kept.troubles() != heard.troubles());
+        let is_overruled = kept
+            .filter(Heard::may_pass_on)
+            .is_some_and(|kept| kept.rank() > heard.rank() && kept.troubles() != heard.troubles());
         if is_news {
             *kept = Some(heard);
         }
@@ -310,6 +343,14 @@ impl Reports {
             self.unrelayed.insert(visit.gateway);
         } else if is_news && heard.faults() != faults || is_overruled {
             self.unrelayed.insert(visit.gateway);
+        }
+        self.take_loss(heard, is_news);
+    }
+
+    fn take_loss(&mut self, heard: Heard, is_latest: bool) {
+        if self.gateways.entry(heard.visit.gateway).or_default().note_loss(heard, is_latest) {
+            self.unsaved_since.get_or_insert(heard.learned_at);
+            self.unrelayed.insert(heard.visit.gateway);
         }
     }
 
@@ -331,7 +372,7 @@ impl Reports {
 
     pub fn save(&mut self, cx: &mut Cx) {
         if self.unsaved_since.take().is_some() {
-            let visits: Vec<_> = self.gateways.values().flat_map(Visits::iter).map(|it| it.visit).collect();
+            let visits: Vec<_> = self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
             cx.save_state(REPORTS_FILE, &visits);
         }
     }
@@ -355,7 +396,17 @@ impl Reports {
 
     pub fn account(&self, gateway: MachineId) -> Account {
         let visits = self.gateways.get(&gateway).copied().unwrap_or_default();
-        Account::of(&visits.report(), visits.faults().contains(Fault::SavedLost), self.is_signed(gateway))
+        let (has_alert, is_signed) = (visits.faults().contains(Fault::SavedLost), self.is_signed(gateway));
+        let (latest, loss) = (visits.report(), visits.loss.and_then(|heard| heard.visit.report));
+        match loss.filter(|loss| !is_signed || loss.done_before != latest.done_before) {
+            None => Account::of(&latest, has_alert, is_signed),
+            // What it only could not read may since have been read, or have gone with its disk, so that just warns.
+            Some(Report { done_before, kept, .. }) => Account::of(
+                &Report { done_before, kept: None, ..latest },
+                has_alert && is_signed,
+                kept.is_none(),
+            ),
+        }
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {

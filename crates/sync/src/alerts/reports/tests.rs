@@ -255,3 +255,33 @@ fn a_carried_loss_outranks_a_report_whose_stamp_the_laptop_never_heard() {
     laptop.hear(archive.news());
     assert_eq!(laptop.reports.done_before(gateway), None);
 }
+
+#[test]
+fn no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed() {
+    let loss = |done| Report { done_before: Some(done), ..Report::default() }.signed(&signer(GATEWAYS[0]));
+    let made_up = Report { faults: Faults::from_iter([Fault::SavedLost]), ..Report::default() };
+    for lie in [Report::default(), made_up, loss(5)] {
+        let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
+        visited.visit(Some(loss(9)));
+        let truth = visited.news();
+        other.hear(truth.clone());
+        let lie = RelayedReport {
+            report: Some(lie),
+            stamp_ms: 1 << 43,
+            heard_by: None,
+            signature: None,
+            ..truth[0]
+        };
+        [&mut visited, &mut other].into_iter().for_each(|node| node.hear(vec![lie]));
+        other.restart();
+        analyst.hear(other.all());
+        for node in [&visited, &other, &analyst] {
+            let account = node.reports.account(id(GATEWAYS[0]));
+            assert_eq!((account.done_before, account.is_signed, account.has_alert), (Some(9), true, false));
+        }
+        visited.news();
+        visited.hear(other.all());
+        other.hear(visited.news());
+        assert!(other.news().is_empty(), "they correct each other for ever");
+    }
+}
