@@ -357,7 +357,11 @@ impl Audit<'_> {
     }
 
     /// It was asked for what it claims from a position on, and nothing came of it.
-    pub fn on_unserved(&mut self, cx: &mut Cx, Unserved { producer, position, silence, .. }: Unserved) {
+    pub fn on_unserved(
+        &mut self,
+        cx: &mut Cx,
+        Unserved { producer, position, silence, is_overdue, .. }: Unserved,
+    ) {
         let is_our_doing = !cx.has_room();
         // A gateway makes no audits, so it could never restore an archive that it had discounted.
         if is_our_doing || cx.role == Role::Gateway || self.claims.get(self.archive).is_none() {
@@ -380,7 +384,7 @@ impl Audit<'_> {
             deferrals: 0,
             is_false: false,
         });
-        if (it.producer, it.position) == (producer, position) {
+        if (it.producer, it.position) == (producer, position) || is_overdue {
             it.last_asked = cx.now;
             match silence {
                 Some(silence) => it.unanswered_for += silence.max(SILENCE),

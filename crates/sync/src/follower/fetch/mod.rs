@@ -80,6 +80,8 @@ pub(super) struct Unserved {
     pub position: u64,
     /// For how long it kept us waiting, and sent nothing at all. `None` if it did answer, with nothing.
     pub silence: Option<Duration>,
+    /// Its answer is overdue, and meanwhile it is asked for none of its other claims.
+    pub is_overdue: bool,
 }
 
 struct Pending {

@@ -62,6 +62,7 @@ impl Request {
             producer,
             position: self.positions.start,
             silence,
+            is_overdue: true,
         })
     }
 }
@@ -156,7 +157,10 @@ impl Fetcher {
             self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             let (archive, position) = (open.peer, positions.start);
-            self.note_unserved(cx.now, Unserved { archive, producer, position, silence: None });
+            self.note_unserved(
+                cx.now,
+                Unserved { archive, producer, position, silence: None, is_overdue: false },
+            );
         }
         // With many producers the next ranking is seconds away, and the source is free now.
         self.ranked.extend(self.passed_over.pop_front());
@@ -209,7 +213,10 @@ impl Fetcher {
             {
                 let (archive, position) = (open.peer, positions.start);
                 let silence = Some(cx.now - asked_at.max(view.arrivals.moved_at(conn)));
-                self.note_unserved(cx.now, Unserved { archive, producer, position, silence });
+                self.note_unserved(
+                    cx.now,
+                    Unserved { archive, producer, position, silence, is_overdue: false },
+                );
             }
         }
     }
