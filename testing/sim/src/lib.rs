@@ -24,6 +24,7 @@ mod speeds;
 mod theft;
 #[cfg(test)]
 mod thin_lines;
+mod tricks;
 mod verdict;
 mod world;
 
@@ -33,6 +34,7 @@ pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use mishaps::run_mishaps;
 pub use theft::{run_eclipse, run_siege, run_theft};
+pub use tricks::run_tricks;
 use world::World;
 
 /// What a run that kept every promise did.

@@ -36,6 +36,9 @@ struct Args {
     /// Also give producers' cards read errors that pass, and sectors that stay bad.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege"])]
     cards: bool,
+    /// Have one archive play every known trick, at random, until it is removed.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps"])]
+    tricks: bool,
     /// Play one mishap of a gateway's outbox instead: a spoilt capsule, a torn first write, or receipts for held rows.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards"])]
     mishaps: bool,
@@ -54,6 +57,8 @@ impl Args {
             blindmesh_sim::run_siege(seed, verbose)
         } else if self.erasure {
             blindmesh_sim::run_erasure(seed, verbose)
+        } else if self.tricks {
+            blindmesh_sim::run_tricks(seed, verbose)
         } else if self.mishaps {
             blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.cards {

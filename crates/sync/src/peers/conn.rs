@@ -1,6 +1,7 @@
 //! What we keep for each connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -8,7 +9,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use super::Penalties;
 use super::frames::FrameQueue;
-use super::tab::Tab;
+use super::tab::Tabs;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
@@ -39,6 +40,8 @@ pub(crate) struct Conn {
     /// standing ends the connection, so this never changes.
     pub role: Option<Role>,
     pub dialled: bool,
+    /// Where it came from, if the peer dialled and the driver can tell.
+    pub origin: Option<IpAddr>,
     /// A gateway dialled it as a witness. It then has no role, and lasts until the gateway ends it.
     pub is_witness: bool,
     pub opened_at: Now,
@@ -47,6 +50,8 @@ pub(crate) struct Conn {
     pub framed_at: Now,
     /// How many bytes have arrived, if the driver counts them.
     pub received_bytes: u64,
+    /// Those of them that have come since a frame was last complete.
+    pub unframed_bytes: u64,
     pub sent_at: Now,
     pub rtt: Duration,
     /// The quickest heartbeat so far, which says how far away the peer is.
@@ -68,7 +73,6 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
 
     pub frames: FrameQueue,
-    pub tab: Tab,
 }
 
 impl Conn {
@@ -84,11 +88,13 @@ impl Conn {
             peer,
             role,
             dialled: dial_rtt.is_some(),
+            origin: None,
             is_witness: false,
             opened_at: now,
             heard_at: now,
             framed_at: now,
             received_bytes: 0,
+            unframed_bytes: 0,
             sent_at: now,
             rtt: dial_rtt.unwrap_or(Duration::from_millis(500)),
             least_rtt: UNMEASURED,
@@ -100,7 +106,6 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             frames: FrameQueue::default(),
-            tab: Tab::default(),
         }
     }
 
@@ -136,6 +141,8 @@ pub(crate) struct Conns {
     /// The one connection to each archive, while both ends are members.
     archives: BTreeMap<MachineId, ConnId>,
     penalties: Penalties,
+    /// Empty, except on a gateway.
+    pub tabs: Tabs,
 }
 
 impl Conns {
@@ -158,10 +165,6 @@ impl Conns {
 
     pub fn ids(&self) -> Vec<ConnId> {
         self.open.keys().copied().collect()
-    }
-
-    pub fn select(&self, wanted: impl Fn(&Conn) -> bool) -> Vec<ConnId> {
-        self.iter().filter(|(_, conn)| wanted(conn)).map(|(id, _)| id).collect()
     }
 
     /// A peer's connections, oldest first.
@@ -192,6 +195,7 @@ impl Conns {
         if conn.is_archive() {
             self.archives.insert(conn.peer, id);
         }
+        self.tabs.on_opened(conn.peer);
         self.by_peer.insert((conn.peer, id));
         self.open.insert(id, conn);
     }
@@ -230,7 +234,7 @@ impl Conns {
     }
 
     pub fn on_roster_changed(&mut self) {
-        self.open.values_mut().for_each(|conn| conn.tab.on_roster_changed());
+        self.tabs.on_roster_changed();
     }
 
     pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {

@@ -8,6 +8,8 @@ mod lifecycle;
 mod sightings;
 mod tab;
 
+pub use self::lifecycle::first_of_the_commonest;
+pub(crate) use self::tab::{Expense, GRACE_BYTES};
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use conn::{Conn, Conns, Peer};

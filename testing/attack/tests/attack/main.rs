@@ -2,6 +2,7 @@
 
 mod archives;
 mod backstop;
+mod budgets;
 mod corpus;
 mod disks;
 mod gateways;
