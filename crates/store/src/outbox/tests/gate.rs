@@ -210,6 +210,41 @@ fn a_log_that_is_deleted_or_replaced_leaves_no_seal_in_its_blocks() {
 }
 
 #[test]
+fn a_crash_at_any_step_of_deleting_or_replacing_a_log_leaves_no_seal_and_loses_nothing() {
+    for (is_held, step) in
+        [false, true].into_iter().flat_map(|is_held| (0..40).map(move |step| (is_held, step)))
+    {
+        let mut producer = Producer::new();
+        producer.hold(5);
+        // A further name shows what becomes of its blocks.
+        let name = LogName::list(&producer.disk, DIR).unwrap()[0];
+        producer
+            .disk
+            .create_dir("blocks")
+            .and_then(|()| producer.disk.link(&name.path(DIR), &name.path("blocks")))
+            .unwrap();
+        let gathered = producer.seal(600).unwrap();
+        let id = gathered.item.id;
+        if is_held {
+            producer.disk.halt_after(step);
+            producer.outbox.replace_held(producer.outbox.held(), producer.chain.capsule(), &[gathered]).ok();
+        } else {
+            producer.outbox.let_go();
+            producer.disk.halt_after(step);
+            producer.release(producer.outbox.end()).ok();
+        }
+        let producer = producer.restart(1);
+        producer.outbox.let_go();
+        let is_needed = producer.ids().iter().any(|&it| it != id);
+        let log = Log::open(&producer.disk, "blocks", name).unwrap();
+        let capsules =
+            log.reader(0, u64::MAX).map(Result::unwrap).filter(|it| it.kind == entry::CAPSULE).count();
+        assert_eq!((capsules, producer.outbox.lost()), (2 * usize::from(is_needed), 0), "{is_held}, {step}");
+        assert!(!is_held || !producer.ids().is_empty());
+    }
+}
+
+#[test]
 fn no_one_sector_has_both_copies_of_a_capsule() {
     for sector in 0..3 {
         let mut producer = Producer::new();
