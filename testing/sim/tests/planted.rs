@@ -62,10 +62,16 @@ fn a_seal_that_is_not_erased_is_caught() {
     assert!(violation.contains(": revoked: "), "{violation}");
 }
 
-/// Each of these was once so: a rename, a thief's own removal, an unseen removal undone, and a flood of heads.
+/// Each of these was once so: a rename, a thief's own removal, an unseen removal undone, a flood of heads, and a grant by an old plan.
 #[test]
 fn the_search_for_thefts_finds_each_hole_that_is_put_back() {
-    for hole in ["allow-renaming", "trust-any-removal", "undo-unseen-removals", "ignore-floods"] {
+    for hole in [
+        "allow-renaming",
+        "trust-any-removal",
+        "undo-unseen-removals",
+        "ignore-floods",
+        "grant-by-an-old-plan",
+    ] {
         let violation = first_violation(hole, &["--theft", "--seeds=20000"]);
         assert!(violation.starts_with("seed "), "{hole}: {violation}");
     }

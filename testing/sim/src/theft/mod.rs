@@ -36,6 +36,8 @@ pub fn run_theft(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     play(&mut mesh, &mut thief)?;
     // Another admin may answer first, and then be lost before all have heard it.
     let lost = (loot == [CARL] && mesh.dice.bool()).then_some(BEN);
+    // A third has typed `keep`, which waits for a yes all through the response.
+    let planned_on = mesh.rosters[DORA].clone();
     operator::respond(&mut mesh, lost.unwrap_or(ADA))?;
     play(&mut mesh, &mut thief)?;
     if let Some(lost) = lost {
@@ -45,6 +47,7 @@ pub fn run_theft(seed: u64, verbose: bool) -> Result<Tally, Violation> {
         operator::respond(&mut mesh, ADA)?;
     }
     operator::tidy_up(&mut mesh)?;
+    operator::say_yes_to_keep(&mut mesh, DORA, &planned_on);
     mesh.check_outcome()?;
     Ok(Tally { objects: mesh.published(), faults: thief.records(), ..Tally::default() })
 }

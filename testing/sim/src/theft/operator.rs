@@ -3,8 +3,10 @@
 //! It knows the names of what was stolen, and can tell its own machines from others by their ids. It does not
 //! know what the thief has signed.
 
+use blindmesh_reader::envelope_for;
 use blindmesh_roster::{Deed, Error, Roster, Standing, Trust};
 use blindmesh_seal::MachineId;
+use blindmesh_unseal::OpeningKey;
 
 use super::cast::*;
 use super::mesh::Mesh;
@@ -44,6 +46,20 @@ pub fn restate_without(mesh: &mut Mesh, gone: &[usize], is_response: bool) -> Re
     roster.restate_as_planned(signer(RECOVERY), &plan, Vec::new()).map_err(refused)?;
     enact(mesh, ADA, roster, is_response);
     Ok(())
+}
+
+/// The end of a `keep` of the thief's laptop, at its worst: it has today's secrets, and the roster of its plan.
+pub fn say_yes_to_keep(mesh: &mut Mesh, admin: usize, planned_on: &Roster) {
+    let Some(kept) = planned_on.analysts().find(|analyst| mesh.is_thiefs(analyst.id)) else { return };
+    if mesh.gone.contains(&admin) {
+        return;
+    }
+    let secret = OpeningKey::from_seed([0; 32]);
+    for (generation, _) in mesh.rosters[admin].generations() {
+        if envelope_for(kept.id, (generation, &secret), planned_on, signer(admin)).is_some() {
+            mesh.leaked.insert(generation);
+        }
+    }
 }
 
 /// Lets the honest machines talk, and answers alerts until there are none.
