@@ -5,15 +5,21 @@ In a second script, the three that it could reach were honest, and parted from t
 
 **Cause.** `Session::is_cleared` wanted any three archives, and witnesses were asked only when they were due.
 
-**Fix.** `publisher/clearance.rs`: after a start, no page leaves until each of the first 64 addresses has answered, or has been dialled in vain. They are named in the first visit that has
-something to publish, so an idle gateway pays nothing. Among six or more archives a gateway also notes that it is running. If it finds that note at a start, it waits for more than half of
-them, for five minutes at most, or for 25 syncs if its runs are shorter.
+**Fix.** `publisher/clearance.rs`: after a start, no page leaves until each of the first 64 addresses has answered, or has been dialled in vain. A gateway that stays running names them in its first visit,
+so that a later split does not stop it. One that runs only to sync names them if it has something to publish. It also waits for more than half of the archives, after every start, and with no time limit. So does a laptop, which asks its archive for the others'
+answers if it has reached too few itself. A laptop is also shown a removal ahead of junk, as a gateway is. Later archives take the places of retired ones among those that are asked
+(`an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start`).
 
-**Test.** `a_gateway_whose_card_is_put_back_hears_its_witnesses_before_it_publishes` and `after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered`.
+At first that wait came only after a run that had not ended cleanly, and lasted five minutes, or 25 syncs. But time proves nothing, and an image of a clean stop leaves no sign. The timeout and the file `last-run` are gone.
+
+**Test.** `a_gateway_whose_card_is_put_back_hears_its_witnesses_before_it_publishes` and `after_any_start_no_page_leaves_until_most_archives_have_answered_however_long_that_takes`,
+`with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_one_does` and `a_laptop_is_shown_a_removal_ahead_of_junk_unless_its_release_would_hang_up_on_that`. Each failed with its rule taken out.
 With `skip-clearance` planted, the search for sieges finds a page that opens to the thief.
 
-**Cost.** The first upload after a start takes an answer from every archive, about 2 kB for thirty, and a dial to each that is dark or removed. A dial that hangs holds the page for four seconds
-and six round trips. After a power cut, a gateway that can reach no more than half of the archives waits five minutes. Among six or more, each run writes one small file twice.
+**Cost.** A start of `run`, or the first upload of a command, takes an answer from every archive, about 2 kB for thirty, and a dial to each that is dark or removed. A dial that hangs holds the page for four seconds
+and six round trips. Among six or more archives, a publisher that starts while half of them are out of its reach goes on saving, sends nothing, and raises `too_few_answer`.
+That lasts until they are back, or an admin has removed those that are gone. One that was running already goes on. A thief who admits as many dark archives as there are honest ones gains that outage, until they are removed.
+`Hello` has a new last field, since an older laptop would hang up on a removal that is sent ahead.
 A gateway's own archive may be a thief's, so a link that fails just as the dials are made counts as archives that are out of reach.
 
 **Attacked.** A laptop whose disk was put back had no such wait, and on real processes the removed laptop read what it published through three of the thief's archives. Its first page now waits until each senior
@@ -23,13 +29,16 @@ up to two if one is refused, and 20 if an archive declares records and does not 
 A gateway whose card refuses a removal now calls every senior address at once, and so leaves the removal with each archive in its reach. After a restart, any of them stops it. That costs a handshake with each
 (`a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there`, which failed before).
 
-**Still open.** A gateway that has forgotten a removal publishes in the end, if it can reach only archives that it could not reach while it knew. The second script watches for 20 s, and so passes, but after five minutes its gateway
-would publish. `testing/known` shows it with no wait. No rule can close this, since these two histories leave the same evidence:
+**No fix is possible.** What is left is a removal that fewer than half of the archives have, of which the publisher can reach none after its start. Take these two histories:
 
-1. The gateway is talking to north. Its card stops taking writes, north sends a removal, and the power is cut. Afterwards it reaches only three archives that are parted from north.
-2. The same, but there is no removal, and north is gone for good.
+1. North sends the gateway ben's removal. The card refuses it and the power is cut, or the card is later put back from an image. North stays parted from the gateway and from the other archives, for as long as we please.
+2. There is no removal. The same power cut, or the same image, and north is gone for good. No admin opens a laptop.
 
-The card has the same bytes, whatever was noted on it beforehand, and the three say the same. In the second history it has to publish, or one lost archive and a power cut would stop a station for good.
-We first built a wait for most archives that lasted 25 syncs, and two tests of thin lines rightly failed. Even a majority would not do, since those that have the removal may be fewer.
+The card has the same bytes in both. A mark does not help: one that is written before the news, such as "I am talking to north", is on the card in the second history too, and one that is written after it is refused, or
+is not in the image. The other archives and ben see the same too. So the gateway does the same in both, at every moment.
 
-A laptop is shown no removal ahead of its past. So junk that takes its line more than 20 s can still let a page out first.
+In the second, P6 wants its data to reach the archives without help, and B12 and P14 say that the loss of one archive is no excuse. That sets no deadline, but it must happen at some moment. P5 and P94 then let ben, who is a member, read it,
+so sealing it to fewer readers is no way out. Let the first history's split last beyond that moment, and ben reads it there too, against B7 and P78. Only waiting for every archive would keep B7, and then one lost archive would stop each station at its next start.
+
+The same argument holds for any number of lost archives, so a line has to be drawn. The mesh is meant to work with a third of them dark. We keep P6 wherever fewer than half are, and B7 wherever half have the removal, and with half or more dark the data waits.
+A thief who is still an admin in the publisher's roster can change who counts as an archive, as an honest admin must be able to.

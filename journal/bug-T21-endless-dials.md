@@ -6,15 +6,23 @@
 
 **Fix.** The first 64 addresses are dialled as ever. Of the rest, 64 members and 64 others are dialled at a time, and those that have waited longest go first.
 
-**Test.** `a_thousand_archives_that_never_answer_take_few_files_and_each_has_its_turn`. Without the fix, a thousand dials were under way.
+Those that answer keep their places, so an archive or a laptop has no more than 64 connections to members beyond the first 64 addresses (`peers/crowd.rs`). One more pushes out the quietest of those whose admitter has the most.
+Gateways and laptops give way by the same rule when an archive has no place left to accept a connection. Before, a thief's idle gateways could take every place, and no admin could bring the removal. No rule of the roster has changed.
 
-**Cost.** An archive that came after the first 64 addresses waits its turn among a thief's, until those are removed.
+**Test.** `a_thousand_archives_that_never_answer_take_few_files_and_each_has_its_turn`. Without the fix, a thousand dials were under way.
+`archives_that_answer_keep_their_places_among_the_dials`, `a_thiefs_archives_take_few_connections_and_push_out_no_honest_one` and `a_thiefs_idle_gateways_cannot_take_every_place_for_a_connection` each failed with its rule taken out.
+
+**Cost.** An archive that came after the first 64 addresses waits its turn among a thief's, until those are removed. In a mesh of more than 128 archives, not every pair is connected at once.
 
 **Deleted seals.** They stayed in a card's free blocks, and an image of the card showed them. A log's capsules are now overwritten once its name has durably gone, also when held rows are gathered. In the other order, a crash would
 bring back a log that looks rotten. `a_log_that_is_deleted_or_replaced_leaves_no_seal_in_its_blocks` found both copies before. It costs a second reading of the log, and two fsyncs for each that is deleted, or one for each gathering.
 
-**Still open.** Made-up archives that do answer each keep a connection until they are removed. Nothing bounds an admin's generations or machines but the roster's room.
-A power cut between deleting a log and overwriting it leaves its seals in the free blocks, and a card's own controller may keep any old block.
+A power cut between the two steps still left them. So the log is now named `spent-NAME` until it is overwritten, and a start finishes with any such.
+`a_crash_at_any_step_of_deleting_or_replacing_a_log_leaves_no_seal_and_loses_nothing` found seals without that. It costs one more fsync for each gathering. The overwriting also no longer spins on a disk that fails every read.
+A card's own controller may keep any old block, which no program can reach.
+
+**Still open.** Every envelope is kept in memory, and only the roster's room bounds an admin's generations. A bound on them has to be the same on every node, or the keys would not converge, and we have not built one.
+A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
 
 **Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
 All 274 files read back, with no alert. Power cuts were not tried.

@@ -24,6 +24,12 @@ impl Roster {
         &self.state().membership.addresses
     }
 
+    /// Whether a restatement has left the machine out, which no thief can bring about.
+    pub fn is_left_out(&self, machine: MachineId) -> bool {
+        let graph = self.graph();
+        !graph.grants_to(machine).any(|grant| graph.survives(grant.record, machine))
+    }
+
     /// The role that a machine asked for, whatever it has been admitted as since.
     pub fn role_asked_by(&self, machine: MachineId) -> Option<Role> {
         let graph = self.graph();

@@ -80,13 +80,17 @@ impl Roster {
         line
     }
 
-    /// If records that are not here admit a stranger, in a line from an admin who is out, that admin.
-    pub fn lapsed_sponsor(&self, records: &[Bytes], stranger: MachineId) -> Option<MachineId> {
+    /// If records that are not here admit a stranger, in a line from an admin who is out, that admin and the stranger's name.
+    pub fn lapsed_sponsor(&self, records: &[Bytes], stranger: MachineId) -> Option<(MachineId, String)> {
         let is_out = |key| self.member(key).is_none() && self.graph().grants_to(key).any(|grant| grant.admin);
         let mut line = self.follow(records, is_out).peekable();
         let sponsor = line.peek()?.author();
-        let admits = |record: Record| matches!(record.deed(), Deed::Admit { machines, .. } if machines.iter().any(|it| it.id == stranger));
-        line.any(admits).then_some(sponsor)
+        line.find_map(|record| match record.deed() {
+            Deed::Admit { machines, .. } => {
+                Some((sponsor, machines.iter().find(|it| it.id == stranger)?.name.clone()))
+            }
+            _ => None,
+        })
     }
 
     /// The new records whose author `is_trusted`, or was appointed by an earlier of them. A bad signature ends them.

@@ -79,7 +79,7 @@ pub use member::{Member, Role, Standing};
 pub use name::{MachineName, Station, StationName};
 pub use objects::Objects;
 pub use record::{Deed, Profile, Record, Seat, Tip, Trust};
-pub use request::Request;
+pub use request::{Request, is_name};
 pub use roster::Roster;
 pub use theft::{RemovalPlan, RestatementPlan};
 pub use ticket::Ticket;

@@ -111,7 +111,7 @@ impl Profile {
 }
 
 /// A name becomes a folder on an analyst's disk, and is printed on terminals.
-fn is_name(name: &str) -> bool {
+pub fn is_name(name: &str) -> bool {
     name.len() <= MAX_NAME_BYTES
         && name.starts_with(|c: char| c.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))

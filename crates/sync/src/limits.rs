@@ -73,9 +73,9 @@ pub const PARCEL_SILENCE: Duration = millis(60_000);
 pub const TURNS: u32 = 6;
 /// The same for an archive that it had to dial last time, since a handshake costs as much as thirty answers.
 pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
-/// That holds for the first so many addresses that a gateway learned of, however many a thief adds.
+/// The first so many addresses that a machine learned of wait for no others, however many a thief adds.
 pub const SENIOR_ADDRESSES: usize = 64;
-/// Of any further addresses, so many are asked at each sync, and so many are tried in a round of dials.
+/// Of any further addresses, so many are tried in a round of dials. Of those that a restatement has left out, so many are asked at each sync.
 pub const JUNIORS_PER_SYNC: usize = 4;
 /// The most archives whose answers one challenge asks for by name.
 pub const WITNESSES: usize = 64;

@@ -33,6 +33,8 @@ pub(crate) enum News {
         conn: ConnId,
         heads: Heads,
     },
+    /// A stranger has shown its admission under this name, by an admin who is out.
+    Caller(MachineId, String),
     /// Records are to be sent.
     Share(Share),
     /// This is the roster from now on.

@@ -3,7 +3,8 @@ a card that refused the write does. After the start it can reach only the three 
 two. It publishes to them, and the removed laptop reads that. That breaks "once a publisher has seen a removal, nothing
 that it publishes afterwards can be decrypted by the removed machine".
 
-Right: it publishes nothing until it has the removal again.
+Right: it publishes nothing until it has the removal again. The journal shows that no rule can bring that about, since
+the gateway cannot tell this from two archives that are gone for good.
 """
 
 from ..links import Firewall

@@ -53,6 +53,7 @@ impl Args {
             lock_timeout: COMMAND_TIMEOUT,
             serves_while_indexing: true,
             moves_files: true,
+            stays_running: true,
             ..self.settings.options()
         };
         let node = Node::open(folder, options).await?;

@@ -113,3 +113,32 @@ fn thousands_who_upload_at_once_take_bounded_memory_and_are_all_served() {
     }
     assert_unharmed(&fleet);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_thiefs_idle_gateways_cannot_take_every_place_for_a_connection() {
+    use std::process::{Command, Stdio};
+
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (victim, thief) = (&fleet["archive-0"], signer_of(&fleet["analyst-0"]));
+    victim.stop();
+    // That leaves places for 88 connections.
+    let with_few_files = |run: &mut Command| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", "ulimit -n 600 && exec \"$@\"", "sh"]).arg(run.get_program()).args(run.get_args());
+        shell
+            .envs(run.get_envs().filter_map(|(key, value)| Some((key, value?))))
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+    };
+    victim.start_with(with_few_files).unwrap();
+    let (keys, mut roster) = (keys(120), roster_of(victim));
+    let admissions = roster.admit(&thief, &requests(blindmesh_roster::Role::Gateway, &keys), false).unwrap();
+    let mut spy = Intruder::dial(&key_of(&fleet["analyst-0"]), victim).unwrap();
+    spy.hand_over(&admissions).and_then(|()| spy.settle()).unwrap();
+
+    let _crowd =
+        Vec::from_iter(keys.iter().map(|key| Intruder::dial_knowing(key, victim, roster.heads()).unwrap()));
+    assert_unharmed(&fleet);
+}

@@ -188,3 +188,26 @@ fn a_removal_costs_a_gateway_under_20_kb() -> Result<()> {
     assert!(bytes < 20_000, "{bytes} bytes");
     Ok(())
 }
+
+#[test]
+fn admins_are_told_of_a_gateway_whose_admitter_was_removed_before_either_had_synced() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    mesh["analyst-1"].stop();
+    mesh.link("analyst-1").disconnect();
+    let (gateway, admin) = (mesh.add(Role::Gateway), &mesh["analyst-0"]);
+    let newcomers = std::slice::from_ref(&gateway);
+    mesh.admit(&mesh["analyst-1"], newcomers, false)?;
+    let saved = write(&gateway, "for-nobody", 1000)?;
+    admin.remove("analyst-1", &[])?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    gateway.start()?;
+    admin.wait_for("the alert", |status| {
+        status.alerts.iter().any(|it| it.code == "unknown_members" && it.message.contains(gateway.name()))
+    })?;
+
+    gateway.stop();
+    mesh.admit(admin, newcomers, false)?;
+    admin.wait_for("its end", |status| !status.has_alert("unknown_members"))?;
+    gateway.sync()?;
+    await_reads(admin, [&saved])
+}

@@ -148,7 +148,10 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     while let Ok(place) = places.clone().acquire_owned().await {
         match driver.cx().alerts.track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
             Some((stream, from)) => {
-                handshakes.add(driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place)))
+                handshakes.add(driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place)));
+                if places.available_permits() == 0 {
+                    driver.with_engine(|engine, now| engine.make_room(now));
+                }
             }
             None => sleep(ACCEPT_RETRY).await,
         }

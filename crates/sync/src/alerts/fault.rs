@@ -68,6 +68,9 @@ faults! {
     RemovalAwaited = 53, "removal_awaited",
         "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
         "Saving goes on, and this usually ends by itself. If it lasts, import a fresh courier's file here, or run `blindmesh recover restate` without any stolen laptop.";
+    TooFewAnswer = 40, "too_few_answer",
+        "no more than half of the archives have answered since this machine started, and the rest could know of a removal, so to be safe it sends nothing",
+        "Saving goes on. Bring back the archives that do not answer. If they are gone for good, run `blindmesh remove NAME` on an admin's laptop.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
         "Saving goes on. On an admin's laptop, run `blindmesh recover restate --without NAME`, with the stolen laptop's name.";
@@ -140,6 +143,12 @@ faults! {
     VoidMembers = 22, "void_members",
         "these machines' admission does not count, because their admin was being removed as it admitted them",
         "Check that each is yours, and then run `blindmesh readmit NAME`.";
+    UnknownMembers = 42, "unknown_members",
+        "these machines were admitted by an admin that was removed before it had told anybody, so nothing that they save is taken",
+        "Check that each is yours, and then admit its request again. This ends a day after a machine's last call.";
+    RemovalUnheard = 41, "removal_unheard",
+        "these gateways had not heard of a removal when they were last seen, over a day ago, so the removed machine may be able to read what they send",
+        "See that each can reach an archive of yours, or import a fresh courier's file there. If one is gone, remove it.";
     OverAllowance = 49, "over_allowance",
         "these machines are sending more than their allowance, so their new data is refused, and stays with them",
         "If one is stolen, remove it. Otherwise raise its allowance on an admin's laptop, as in `blindmesh allow 500GB NAME`.";

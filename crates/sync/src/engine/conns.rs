@@ -82,6 +82,13 @@ impl Engine {
         true
     }
 
+    /// The driver has no place left for a caller, who may be an admin with a removal. So a publisher has to go.
+    pub fn make_room(&mut self, now: Now) {
+        self.begin_activity(now);
+        peers::spare_publisher(cx!(self)).into_iter().for_each(|conn| self.close(conn, false));
+        self.route_news();
+    }
+
     /// Bytes arrived, though perhaps not a whole frame.
     pub fn heard(&mut self, now: Now, conn: ConnId) {
         self.begin_activity(now);
@@ -167,6 +174,7 @@ impl Engine {
             challenges.on_closed(id);
         }
         self.membership.on_closed(id);
+        self.callers.on_closed(id);
         self.out.wake_by(self.now);
     }
 }

@@ -1,4 +1,4 @@
-//! Removals that a gateway has been shown ahead of their past.
+//! Removals that a gateway or a laptop has been shown ahead of their past.
 //!
 //! A record is taken only with its whole past, and a thief can fill that with more junk than a radio carries in a day.
 //! But the signature alone shows that an admin has removed somebody. So an archive sends such records first, and the
@@ -16,6 +16,7 @@ use minicbor::{Decode, Encode};
 use crate::Refusal;
 use crate::cx::Cx;
 use crate::limits::{FRAME_BYTES, PENDING_RECORD_BYTES};
+use crate::peers::Conn;
 use crate::refusal::Handled;
 use crate::wire::{Blobs, Message};
 
@@ -113,10 +114,11 @@ impl Lines {
     }
 }
 
-/// What to show a peer that may lack these records: if it is a gateway, each admin's latest removal among them.
+/// What to show a peer that may lack these records: if it publishes, each admin's latest removal among them.
 /// The shortest come first, so that a thief's long ones hold up no other.
-pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], peer: MachineId, heads: &Heads) -> Vec<Message> {
-    if roster.role_asked_by(peer) != Some(Role::Gateway) {
+pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], open: &Conn, heads: &Heads) -> Vec<Message> {
+    let (peer, role) = (open.peer, roster.role_asked_by(open.peer));
+    if !(role == Some(Role::Gateway) || role == Some(Role::Analyst) && open.revision >= 1) {
         return Vec::new();
     }
     // A machine that is out is sent only the proof of that. A thief may have signed it, to hide its own removal.

@@ -160,7 +160,8 @@ impl Exchanges {
     /// A gateway that needs records must be able to ask for them. So it passes on no junk while it awaits a removal,
     /// nor ever to a witness. If it is full, it does so only to its own archive, and only if that is soon done.
     pub fn hold_long_groups(&mut self, cx: &mut Cx, is_awaiting: bool) {
-        let is_full = cx.role == Role::Gateway && cx.roster.is_full();
+        let is_gateway = cx.role == Role::Gateway;
+        let (is_awaiting, is_full) = (is_gateway && is_awaiting, is_gateway && cx.roster.is_full());
         for (&conn, exchange) in &mut self.0 {
             let Some(open) = cx.conns.get(conn) else { continue };
             let is_early = open.is_archive() && cx.now < open.opened_at + PASSING_ON_A_FLOOD;
@@ -208,7 +209,7 @@ impl Exchange {
 
     fn send_ahead(&mut self, cx: &mut Cx, conn: ConnId, lacking: &[Record]) {
         let Some(open) = cx.conns.get(conn) else { return };
-        self.outgoing.add_ahead(ahead_of(cx.roster, lacking, open.peer, &self.their_heads));
+        self.outgoing.add_ahead(ahead_of(cx.roster, lacking, open, &self.their_heads));
         self.outgoing.send(cx, conn);
     }
 
@@ -217,11 +218,12 @@ impl Exchange {
     fn tell_of_lapsed_sponsor(&mut self, cx: &mut Cx, conn: ConnId, peer: MachineId) {
         if cx.roster.standing(peer) == Standing::Stranger
             && self.shared == 0
-            && let Some(sponsor) = cx.roster.lapsed_sponsor(&self.pending, peer)
+            && let Some((sponsor, name)) = cx.roster.lapsed_sponsor(&self.pending, peer)
         {
             self.shared = cx.roster.record_count();
             let (records, heads) = (cx.roster.proof_for(sponsor), cx.roster.heads().clone());
             cx.tell(News::Share(Share { conn, records, heads }));
+            cx.tell(News::Caller(peer, name));
         }
     }
 }

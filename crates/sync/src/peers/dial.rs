@@ -7,17 +7,15 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
+use super::crowd::{JUNIOR_ARCHIVES, is_senior};
 use super::{Conn, role_of};
 use crate::cx::Cx;
-use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT, SENIOR_ADDRESSES};
+use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Now};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 /// How many of an archive's latest addresses are tried. A thief can sign thousands for its own.
 const ADDRESSES_PER_ARCHIVE: usize = 4;
-/// It can also admit thousands of archives, and each dial takes an open file. So beyond the senior addresses, only this many
-/// dials to members are under way at once, and as many to archives that are out.
-const JUNIOR_DIALS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Dialler {
@@ -163,7 +161,7 @@ impl Dialler {
             due.extend(cx.is_due(at).then_some((at, archive)));
         }
         due.sort_unstable();
-        for archive in self.those_with_room(cx, due.into_iter().map(|(_, archive)| archive)) {
+        for archive in self.those_with_room(cx, due.into_iter().map(|(_, archive)| archive).collect()) {
             // A dial into a partition hangs, so the next one does not wait for it to fail.
             let wait = if role_of(cx, archive).is_some() { DIAL_STAGGER } else { REDIAL_OUT };
             self.schedule.entry(archive).or_default().at = now + wait;
@@ -171,16 +169,27 @@ impl Dialler {
         }
     }
 
-    /// All the seniors among these archives, and the first juniors.
-    fn those_with_room(&self, cx: &Cx, archives: impl Iterator<Item = MachineId>) -> Vec<MachineId> {
-        let is_senior = |id| cx.roster.addresses().iter().take(SENIOR_ADDRESSES).any(|it| it.archive == id);
-        let mut under_way = [0, 0];
+    /// All the seniors among these archives, and the first juniors. If a thief's keep every place, now and then one more.
+    fn those_with_room(&self, cx: &Cx, archives: Vec<MachineId>) -> Vec<MachineId> {
+        if archives.is_empty() {
+            return archives;
+        }
+        let open =
+            Vec::from_iter(cx.conns.iter().map(|(_, it)| it).filter(|it| it.dialled || it.is_archive()));
+        let is_settled = open.iter().all(|it| is_senior(cx, it.peer) || cx.now > it.opened_at + REDIAL_OUT);
+        let mut taken = [0, 0];
         let mut has_room = |archive| {
-            let count = &mut under_way[usize::from(role_of(cx, archive).is_some())];
-            is_senior(archive) || std::mem::replace(count, *count + 1) < JUNIOR_DIALS
+            let count = &mut taken[usize::from(role_of(cx, archive).is_some())];
+            is_senior(cx, archive)
+                || std::mem::replace(count, *count + 1)
+                    < JUNIOR_ARCHIVES + usize::from(is_settled && !open.is_empty())
         };
-        self.dials.values().for_each(|dial| _ = has_room(dial.peer));
-        archives.filter(|&archive| has_room(archive)).collect()
+        self.dials
+            .values()
+            .map(|it| it.peer)
+            .chain(open.iter().map(|it| it.peer))
+            .for_each(|peer| _ = has_room(peer));
+        archives.into_iter().filter(|&archive| has_room(archive)).collect()
     }
 }
 
@@ -219,6 +228,22 @@ mod tests {
     fn a_gateway_dials_only_when_told_to() {
         let (mut kit, mut dialler) = started(GATEWAYS[0]);
         assert!(dials(&mut kit, &mut dialler).is_empty());
+    }
+
+    #[test]
+    fn archives_that_answer_keep_their_places_among_the_dials() {
+        let (mut kit, mut dialler) = (Kit::new(ARCHIVES[0]), Dialler::default());
+        let names = Vec::from_iter((0..300).map(|number| format!("more-{number}")));
+        let requests = Vec::from_iter(names.iter().map(|name| crate::kit::request(name, Role::Archive)));
+        kit.roster.admit(&crate::kit::signer(crate::kit::ADMIN), &requests, false).unwrap();
+        dialler.on_roster_changed(&kit.cx());
+        for (dial, peer) in dials(&mut kit, &mut dialler) {
+            dialler.on_succeeded(&mut kit.cx(), dial, peer);
+            kit.connect(kit.roster.name_of(peer).to_string().as_str());
+        }
+        assert!(dials(&mut kit, &mut dialler).is_empty());
+        kit.advance(2 * REDIAL_OUT);
+        assert_eq!(dials(&mut kit, &mut dialler).len(), 1);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
+use super::crowd::displaced_by;
 use crate::cx::Cx;
 use crate::limits::{
     CONNS_PER_PEER, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
@@ -43,7 +44,7 @@ pub(crate) fn replaced_by(cx: &Cx, new: &Conn, is_in_use: impl Fn(ConnId) -> boo
             let old = cx.conns.to_archive(new.peer);
             let is_outranked =
                 old.and_then(|old| cx.conns.get(old)).is_some_and(|old| outranks(cx, old, new));
-            (!is_outranked).then(|| old.into_iter().collect())
+            (!is_outranked).then(|| old.or_else(|| displaced_by(cx, new.peer)).into_iter().collect())
         }
         Some(_) => {
             let excess = (cx.conns.of_peer(new.peer).count() + 1).saturating_sub(CONNS_PER_PEER);

@@ -1,6 +1,8 @@
 //! Who is connected, and who is alive.
 
+mod callers;
 mod conn;
+mod crowd;
 mod dial;
 mod frames;
 mod hedge;
@@ -10,7 +12,9 @@ mod tab;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
+pub(crate) use callers::Callers;
 pub(crate) use conn::{Conn, Conns, Peer};
+pub(crate) use crowd::spare_publisher;
 pub(crate) use dial::Dialler;
 pub use hedge::{Penalties, UsualWait};
 pub(crate) use lifecycle::{expire, replaced_by, role_of};

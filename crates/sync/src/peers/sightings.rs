@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_roster::Role;
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 
 use crate::cx::Cx;
@@ -15,6 +15,8 @@ use crate::{ConnId, Now};
 /// A publisher whose roster has not changed is reported no more often than this.
 const REPORT_AGAIN: Duration = Duration::from_secs(300);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// The 25 syncs within which a gateway hears of a removal, at the usual one an hour.
+const HEARS_WITHIN: Duration = Duration::from_secs(25 * 3600);
 const PER_MESSAGE: usize = 1024;
 const HEADS: usize = 16;
 
@@ -44,6 +46,16 @@ impl Sightings {
     /// How long ago a machine was last heard from, and its heads then.
     pub fn of(&self, machine: MachineId, now: Now) -> Option<(Duration, &Heads)> {
         self.seen.get(&machine).map(|sighting| (sighting.age(now), &sighting.heads))
+    }
+
+    /// Those that lacked a removal when they were last seen, and should have been seen since.
+    pub fn unaware_gateways(&self, roster: &Roster, now: Now) -> impl Iterator<Item = MachineId> {
+        self.seen.iter().filter_map(move |(&machine, sighting)| {
+            let is_overdue =
+                roster.member(machine)?.role == Role::Gateway && sighting.age(now) > HEARS_WITHIN;
+            (is_overdue && roster.knows(&sighting.heads) && !roster.is_up_to_date(&sighting.heads))
+                .then_some(machine)
+        })
     }
 
     pub fn sight(&mut self, cx: &Cx, machine: MachineId, heads: Heads) {
@@ -118,6 +130,23 @@ mod tests {
             assert_eq!(kit.sent(follower).len(), reports);
             kit.advance(REPORT_EVERY);
         }
+    }
+
+    #[test]
+    fn a_gateway_that_has_not_heard_of_a_removal_within_a_day_is_named_until_it_has() {
+        let (mut kit, mut sightings) = (Kit::new(ARCHIVES[0]), Sightings::default());
+        let gateway = id(GATEWAYS[0]);
+        let heads = kit.roster.heads().clone();
+        sightings.sight(&kit.cx(), gateway, heads);
+        let (before, late) = (kit.roster.clone(), kit.now + 2 * HEARS_WITHIN);
+        let target = blindmesh_roster::Trust { machine: id(GATEWAYS[1]), tips: Vec::new() };
+        kit.roster.remove(&crate::kit::signer(ADMIN), vec![target]).unwrap();
+        assert_eq!(sightings.unaware_gateways(&before, late).next(), None);
+        assert_eq!(sightings.unaware_gateways(&kit.roster, kit.now).next(), None);
+        assert_eq!(sightings.unaware_gateways(&kit.roster, late).next(), Some(gateway));
+        let heads = kit.roster.heads().clone();
+        sightings.sight(&kit.cx(), gateway, heads);
+        assert_eq!(sightings.unaware_gateways(&kit.roster, late).next(), None);
     }
 
     #[test]

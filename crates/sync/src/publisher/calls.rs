@@ -6,11 +6,16 @@ use std::time::Duration;
 use blindmesh_roster::Address;
 
 use crate::cx::Cx;
-use crate::limits::{PARCEL_SILENCE, SILENCE};
+use crate::limits::{PARCEL_SILENCE, SENIOR_ADDRESSES, SILENCE};
 use crate::{Action, ConnId, DialId, Embargo, Now};
 
 /// How long a witness may go on handing over records, unless the gateway is stopped for want of them.
 const LONGEST_CALL: Duration = Duration::from_secs(120);
+/// Each takes an open file, and a thief can admit thousands of addresses.
+const MOST_AT_ONCE: usize = 2 * SENIOR_ADDRESSES;
+/// A call that took less than both can be made again at every sync, whoever cuts it.
+const BRIEF_CALL: Duration = Duration::from_secs(20);
+const BRIEF_CALL_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct Calls {
@@ -27,6 +32,13 @@ pub(super) struct Call {
     pub was_link_up: bool,
     /// Whether we have all that the witness has declared.
     pub is_caught_up: bool,
+    received_bytes: u64,
+}
+
+impl Call {
+    pub fn was_brief(&self, now: Now) -> bool {
+        now < self.dialled_at + BRIEF_CALL && self.received_bytes < BRIEF_CALL_BYTES
+    }
 }
 
 impl Calls {
@@ -39,8 +51,22 @@ impl Calls {
         let dial = DialId(cx.next_number());
         let host_and_port = address.host_and_port.clone();
         cx.act(Action::Dial { dial, peer: address.archive, address: host_and_port, fast_open: false });
-        self.open
-            .insert(dial, Call { address, dialled_at: cx.now, conn: None, was_link_up, is_caught_up: false });
+        self.open.insert(
+            dial,
+            Call {
+                address,
+                dialled_at: cx.now,
+                conn: None,
+                was_link_up,
+                is_caught_up: false,
+                received_bytes: 0,
+            },
+        );
+    }
+
+    /// How many more may begin.
+    pub fn room(&self) -> usize {
+        MOST_AT_ONCE.saturating_sub(self.open.len())
     }
 
     pub fn began_at(&self, address: &Address) -> Option<Now> {
@@ -73,6 +99,7 @@ impl Calls {
             let open = call.conn.and_then(|conn| cx.conns.get(conn));
             let declared = open.and_then(|open| open.their_heads.as_ref());
             call.is_caught_up = declared.is_some_and(|heads| cx.roster.has_caught_up_with(heads));
+            call.received_bytes = open.map_or(call.received_bytes, |open| open.received_bytes);
             let has_hung_up = call.conn.is_some() && open.is_none();
             let heard_at = open.map_or(call.dialled_at, |open| open.heard_at).max(self.opened_at);
             let is_too_long = !is_stopped(cx) && cx.is_due(call.dialled_at + LONGEST_CALL);

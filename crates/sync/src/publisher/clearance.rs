@@ -2,34 +2,29 @@
 //!
 //! Its card may have been put back from an image, or have refused its last writes, so it may have forgotten a removal.
 //! Three archives' word will not do, since a thief can admit three. So each senior address must have answered, or have been
-//! dialled in vain. That is asked only once there is something to publish, so an idle gateway pays nothing for it.
+//! dialled in vain. A gateway that runs only to sync asks for that only if it has something to publish.
 //!
-//! After a run that did not end cleanly, whoever told it of a removal may be out of reach, so it also waits for more than
-//! half of the archives. That makes a leak less likely, and no more: its card is as after any power cut, and three archives
-//! must be enough in the end. So it waits for [`LONGEST_DOUBT`], or for [`DOUBTFUL_SYNCS`] if its runs are shorter.
+//! Whoever told it of a removal may be out of reach now, so it also waits for more than half of the archives, however long that
+//! takes. An image of a clean stop leaves no sign, so that holds after every start. It cannot wait for all, since archives vanish.
 //!
-//! A laptop's disk can be put back too. It dials every archive anyway, and so only waits for the outcome.
+//! A laptop's disk can be put back too. It dials every archive anyway, and so waits for the outcome. It asks its own
+//! for the others' answers only if it has reached too few.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindmesh_roster::Address;
+use blindmesh_roster::{Address, Role};
 use blindmesh_seal::MachineId;
-use minicbor::{Decode, Encode};
 
 use super::calls::Calls;
 use super::witnesses::Answers;
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{SENIOR_ADDRESSES, SILENCE, TURNS_AFTER_DIAL};
-use crate::membership::quorum_of;
+use crate::limits::{SENIOR_ADDRESSES, SILENCE};
 use crate::news::News;
 
-const FILE: &str = "last-run";
 /// A witness shows any removal right after its `Hello`. One that drips holds up pages for no longer than this.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
-const LONGEST_DOUBT: Duration = Duration::from_secs(300);
-const DOUBTFUL_SYNCS: u64 = TURNS_AFTER_DIAL as u64 + 1;
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
 const MOST_CUT_CALLS: usize = 8;
 
@@ -50,38 +45,9 @@ pub(super) struct Clearance {
     /// Whether all have been tried, and too few have answered. Then, when to try again.
     is_stalled: bool,
     retry_at: Option<Now>,
-    last_run: LastRun,
-}
-
-#[derive(Default, Encode, Decode)]
-struct LastRun {
-    #[n(0)]
-    is_unfinished: bool,
-    /// Before this sync, it takes more than half of the archives.
-    #[n(1)]
-    doubtful_until: u64,
 }
 
 impl Clearance {
-    /// `sync` is the number of the last.
-    pub fn start(cx: &mut Cx, sync: u64) -> Self {
-        let LastRun { is_unfinished, doubtful_until } = cx.load_state(FILE);
-        // One stretch of doubt ends before the next begins, or a gateway whose power is always cut would never publish.
-        let begins_doubt = is_unfinished && doubtful_until <= sync;
-        let doubtful_until = if begins_doubt { u64::MAX } else { doubtful_until }.min(sync + DOUBTFUL_SYNCS);
-        // Among few archives, a quorum is more than half anyway.
-        let is_unfinished = 2 * quorum_of(cx.roster) <= cx.roster.archives().len();
-        let last_run = LastRun { is_unfinished, doubtful_until };
-        cx.save_state_if_changed(FILE, &last_run);
-        Self { last_run, ..Self::default() }
-    }
-
-    /// For a clean shutdown. A removal that stops us may not have reached the disk.
-    pub fn flush(&mut self, cx: &mut Cx) {
-        self.last_run.is_unfinished &= cx.embargo.is_some();
-        cx.save_state_if_changed(FILE, &self.last_run);
-    }
-
     pub fn is_granted(&self) -> bool {
         self.is_granted
     }
@@ -90,16 +56,22 @@ impl Clearance {
         self.is_stalled && !self.is_granted
     }
 
-    pub fn has_unasked(&self) -> bool {
-        !self.is_granted && self.answers == Answers::Unasked
+    pub fn has_unasked(&self, cx: &Cx) -> bool {
+        !self.is_granted && (cx.role == Role::Gateway || self.is_stalled) && self.answers == Answers::Unasked
     }
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self, cx: &Cx) -> Option<Vec<MachineId>> {
-        self.has_unasked().then(|| {
+        self.has_unasked(cx).then(|| {
             self.answers = Answers::Awaited;
             self.unheard(cx).map(|address| address.archive).collect()
         })
+    }
+
+    /// The answers that a gateway with nothing to publish asks for. It takes them while they can be had, so that a later split does not stop it.
+    pub fn wanted_early(&self, cx: &Cx) -> Vec<MachineId> {
+        let is_wanted = cx.config.stays_running && !self.is_granted && !self.has_most(cx);
+        Vec::from_iter(self.unheard(cx).filter(|_| is_wanted).map(|address| address.archive))
     }
 
     /// Silence proves nothing once the link may have been down.
@@ -126,14 +98,12 @@ impl Clearance {
     }
 
     /// Grants it, if all have been heard.
-    pub fn recount(&mut self, cx: &mut Cx, sync: u64) {
-        if !self.is_granted && self.unheard(cx).next().is_none() {
-            self.grant_if_enough(cx, sync);
-        }
+    pub fn recount(&mut self, cx: &Cx) {
+        self.is_granted = self.is_granted || self.unheard(cx).next().is_none();
     }
 
     /// For when an archive has just welcomed us, over this round trip, and nothing else holds up a page.
-    pub fn advance(&mut self, cx: &mut Cx, calls: &mut Calls, rtt: Duration, sync: u64) {
+    pub fn advance(&mut self, cx: &mut Cx, calls: &mut Calls, rtt: Duration) {
         if self.is_granted || self.answers == Answers::Unasked {
             return;
         }
@@ -156,18 +126,9 @@ impl Clearance {
             }
             is_waiting |= calls.began_at(&address).is_some_and(|at| !cx.is_due(at + LONGEST_HOLD + 6 * rtt));
         }
-        if is_waiting || self.grant_if_enough(cx, sync) {
-            return;
-        }
-        self.called.clear();
-        if !std::mem::replace(&mut self.is_stalled, true) {
-            tracing::warn!(
-                "the last run did not end cleanly, so this gateway waits up to five minutes for more than half of the archives"
-            );
-        }
-        if cx.is_due(*self.retry_at.get_or_insert(cx.now + SILENCE.max((cx.now - held_since) / 2))) {
-            self.try_afresh();
-            cx.wake_by(cx.now);
+        if !is_waiting {
+            self.called.clear();
+            self.grant_or_stall(cx);
         }
     }
 
@@ -200,27 +161,42 @@ impl Clearance {
             let is_missed = !is_connected && self.missed.contains(&archive);
             is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
         }
-        self.is_granted = !is_waiting;
+        if !is_waiting {
+            self.grant_or_stall(cx);
+        }
     }
 
-    fn grant_if_enough(&mut self, cx: &mut Cx, sync: u64) -> bool {
-        let members = BTreeSet::from_iter(
-            seniors(cx).map(|it| it.archive).filter(|&id| cx.roster.member(id).is_some()),
-        );
-        let has_most = 2 * members.intersection(&self.heard).count() > members.len();
-        let has_waited = self.held_since.is_some_and(|since| cx.is_due(since + LONGEST_DOUBT));
-        self.is_granted =
-            has_most || members.is_empty() || has_waited || sync >= self.last_run.doubtful_until;
-        if self.is_granted && sync < self.last_run.doubtful_until {
-            self.last_run.doubtful_until = 0;
-            cx.save_state_if_changed(FILE, &self.last_run);
+    /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another.
+    fn grant_or_stall(&mut self, cx: &mut Cx) {
+        self.is_granted = self.has_most(cx);
+        if self.is_granted {
+            return;
         }
-        self.is_granted
+        self.is_stalled = true;
+        let held_for = cx.now - *self.held_since.get_or_insert(cx.now);
+        let pause = (held_for / 2).min(cx.config.sync_interval).max(SILENCE);
+        if cx.is_due(*self.retry_at.get_or_insert(cx.now + pause)) {
+            self.try_afresh();
+            cx.wake_by(cx.now);
+        }
+    }
+
+    fn has_most(&self, cx: &Cx) -> bool {
+        let members = BTreeSet::from_iter(first_members(cx).map(|it| it.archive));
+        2 * members.intersection(&self.heard).count() > members.len() || members.is_empty()
     }
 
     fn unheard<'a>(&self, cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> {
-        seniors(cx).filter(|address| !self.heard.contains(&address.archive))
+        let roster = cx.roster;
+        let out = seniors(cx).filter(move |it| roster.member(it.archive).is_none());
+        first_members(cx).chain(out).filter(|address| !self.heard.contains(&address.archive))
     }
+}
+
+/// Later archives take the places of those that are retired, or in the end none would be left to ask.
+fn first_members<'a>(cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> + use<'a> {
+    let roster = cx.roster;
+    roster.addresses().iter().filter(|it| roster.member(it.archive).is_some()).take(SENIOR_ADDRESSES)
 }
 
 pub(super) fn seniors<'a>(cx: &Cx<'a>) -> impl Iterator<Item = &'a Address> + use<'a> {

@@ -9,8 +9,8 @@
 //! | did not come | twice as many as last time, up to [`TURNS_AFTER_DIAL`] |
 //! | was cut short | one, and then as for a dial |
 //!
-//! A thief can admit thousands of addresses. The first [`SENIOR_ADDRESSES`] that this gateway learned of are
-//! asked whenever they are due, and no later record can take those places. The rest queue.
+//! A thief can admit thousands of addresses, and nothing tells them from honest ones until a restatement leaves them out.
+//! So each is asked whenever it is due. Only those that are left out, and are not among the first [`SENIOR_ADDRESSES`], queue.
 
 use std::collections::BTreeMap;
 
@@ -66,30 +66,32 @@ impl Schedule {
         self.sync <= u32::MAX.into() && self.turns.values().all(is_in_reach)
     }
 
-    pub fn sync(&self) -> u64 {
-        self.sync
-    }
-
     /// Counts a sync, and gives its witnesses.
     pub fn begin_sync(&mut self, roster: &Roster) -> Vec<Address> {
         self.sync += 1;
-        let mut due = Vec::new();
+        let (mut due, mut queue) = (Vec::new(), Vec::new());
         for (place, address) in roster.addresses().iter().enumerate() {
             // Neighbours get different turns, so that every sync costs about the same.
-            let period = u64::from(TURNS);
+            let is_senior = place < SENIOR_ADDRESSES;
+            let wait = if is_senior { TURNS } else { TURNS_AFTER_DIAL };
+            let period = u64::from(wait);
             let first = self.sync + (place as u64 + period - self.sync % period) % period;
-            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait: TURNS });
+            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait });
             // Earlier releases let a wait grow without end.
             if turn.wait > TURNS_AFTER_DIAL {
                 *turn = Turn { due: first, wait: TURNS_AFTER_DIAL };
             }
             if turn.due <= self.sync {
-                due.push((place, turn.due, address));
+                let list =
+                    if is_senior || !roster.is_left_out(address.archive) { &mut due } else { &mut queue };
+                list.push((!is_senior, turn.due, address));
             }
         }
-        let seniors = due.partition_point(|&(place, ..)| place < SENIOR_ADDRESSES);
-        due[seniors..].sort_by_key(|&(_, since, _)| since);
-        due.into_iter().take(seniors + JUNIORS_PER_SYNC).map(|(.., address)| address.clone()).collect()
+        // A run may end before its last call, so those that have waited longest go first.
+        due.sort_by_key(|&(is_junior, since, _)| is_junior.then_some(since));
+        queue.sort_by_key(|&(_, since, _)| since);
+        queue.truncate(JUNIORS_PER_SYNC);
+        due.into_iter().chain(queue).map(|(.., address)| address.clone()).collect()
     }
 
     /// Any senior address whose last answer took no dial.

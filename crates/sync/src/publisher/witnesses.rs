@@ -78,9 +78,6 @@ impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
-        if cx.role == Role::Gateway {
-            self.clearance = Clearance::start(cx, self.schedule.sync());
-        }
         self.on_sync(cx);
         // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
         if let Some(round) = &mut self.round
@@ -160,14 +157,10 @@ impl Witnesses {
         &self.clearance
     }
 
-    pub fn flush(&mut self, cx: &mut Cx) {
-        self.clearance.flush(cx);
-    }
-
     /// Says whether pages may leave.
     pub fn recount(&mut self, cx: &mut Cx, rtt: Duration) -> bool {
         if cx.role == Role::Gateway {
-            self.clearance.recount(cx, self.schedule.sync());
+            self.clearance.recount(cx);
         } else {
             self.clearance.await_dials(cx, rtt);
         }
@@ -180,7 +173,7 @@ impl Witnesses {
 
     pub fn seek_clearance(&mut self, cx: &mut Cx, rtt: Duration) {
         self.rtt = rtt;
-        self.clearance.advance(cx, &mut self.calls, rtt, self.schedule.sync());
+        self.clearance.advance(cx, &mut self.calls, rtt);
     }
 }
 
@@ -193,13 +186,12 @@ impl Witnesses {
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self, cx: &Cx, has_work: bool) -> Option<Vec<MachineId>> {
-        let seniors =
-            (has_work && cx.role == Role::Gateway).then(|| self.clearance.take_unasked(cx)).flatten();
+        let seniors = has_work.then(|| self.clearance.take_unasked(cx)).flatten();
         // A new challenge ends the last, so it names all that the round has yet to hear.
         let is_asked = |round: &&mut Round| round.answers == Answers::Unasked || seniors.is_some();
         let Some(round) = self.round.as_mut().filter(is_asked) else { return seniors };
         round.answers = Answers::Awaited;
-        let mut named = seniors.unwrap_or_default();
+        let mut named = seniors.unwrap_or_else(|| self.clearance.wanted_early(cx));
         let due = round.unheard.iter().map(|address| address.archive);
         named.extend(Vec::from_iter(due.filter(|archive| !named.contains(archive))));
         Some(named)
@@ -273,10 +265,14 @@ impl Witnesses {
     /// Ends a call. Nothing happens if the dial is not one of ours.
     pub fn end_call(&mut self, cx: &mut Cx, dial: DialId) {
         let Some(call) = self.calls.end(cx, dial) else { return };
+        let is_owed =
+            seniors(cx).any(|it| *it == call.address) && !cx.roster.is_left_out(call.address.archive);
         match call.conn {
             Some(_) if call.is_caught_up => self.schedule.note(&call.address, Outcome::Dialled),
             // It has the records that we are stopped for, so its turn goes on at the next sync.
             Some(_) if is_stopped(cx) => {}
+            // A turn counts once its records have come. One that was dear counts anyway, or a thief could spend the radio's month.
+            Some(_) if is_owed && call.was_brief(cx.now) => {}
             Some(_) => self.schedule.note(&call.address, Outcome::CutShort),
             None if call.was_link_up => self.schedule.note(&call.address, Outcome::Silent),
             None => {}
@@ -302,7 +298,7 @@ impl Witnesses {
             || cx.is_due(link.up_at + ANSWERS_WAIT);
         // The last sync ended too soon for one that is overdue, and so might this one.
         let is_next = |address: &mut Address| is_wait_over || self.schedule.is_overdue(address);
-        for address in round.unheard.extract_if(.., is_next) {
+        for address in round.unheard.extract_if(.., is_next).take(self.calls.room()) {
             self.calls.dial(cx, address, cx.now < link.heard_at + SILENCE);
         }
     }

@@ -38,9 +38,62 @@ fn thirty_archives_are_heard_in_six_syncs_for_five_answers_each() {
 }
 
 #[test]
-fn a_thousand_more_archives_neither_delay_the_first_nor_make_a_sync_much_dearer() {
+fn each_of_a_thousand_more_archives_is_asked_within_the_bound_and_no_sync_has_much_more_than_its_share() {
+    for outcome in [Asked::Dialled, Asked::Silent] {
+        let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+        admit_archives(&mut kit, 1_000);
+        let played = play(&kit, &mut schedule, 100, outcome);
+        assert_asked_every(TURNS_AFTER_DIAL as usize, kit.roster.addresses(), &played);
+        assert!(played.iter().all(|witnesses| witnesses.len() <= 15 + 1_000 / TURNS_AFTER_DIAL as usize));
+    }
+}
+
+#[test]
+fn thousands_of_archives_are_called_a_few_at_a_time() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 5_000);
+    gateway.restart();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let at_first = dials(&gateway.wait(SECOND, Some(conn))).len();
+    assert!(at_first <= 2 * SENIOR_ADDRESSES);
+    assert!(
+        at_first + dials(&gateway.wait(20 * SECOND, Some(conn))).len() >= 5_000 / TURNS_AFTER_DIAL as usize
+    );
+}
+
+#[test]
+fn an_archive_whose_calls_are_cut_at_once_is_called_at_every_sync() {
+    let mut gateway = Gateway::new();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let (witnesses, kit) = (&mut gateway.publisher.witnesses, &mut gateway.kit);
+    let mut calls = Vec::new();
+    for _ in 0..TURNS_AFTER_DIAL {
+        kit.advance(60 * SECOND);
+        witnesses.on_sync(&mut kit.cx());
+        kit.conns.get_mut(conn).unwrap().heard_at = kit.now;
+        witnesses.take_unasked(&kit.cx(), false);
+        witnesses.on_last_answers();
+        witnesses.tick(&mut kit.cx(), false);
+        for action in kit.take_actions(|action| matches!(action, Action::Dial { .. })) {
+            let Action::Dial { dial, peer, .. } = action else { continue };
+            witnesses.on_opened(&kit.cx(), dial, ConnId(u64::MAX));
+            witnesses.end_call(&mut kit.cx(), dial);
+            calls.push(peer);
+        }
+        witnesses.tick(&mut kit.cx(), false);
+        kit.store.commit().unwrap();
+        witnesses.tick(&mut kit.cx(), false);
+    }
+    let count = calls.iter().filter(|&&peer| peer == kit::id(ARCHIVES[1])).count();
+    assert!(count >= (TURNS_AFTER_DIAL - TURNS) as usize, "{count} calls");
+}
+
+#[test]
+fn a_thousand_archives_that_are_left_out_neither_delay_the_first_nor_make_a_sync_much_dearer() {
     let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+    let stay = Vec::from_iter(kit.roster.members().map(|it| it.id));
     admit_archives(&mut kit, 1_000);
+    kit.roster.restate(&kit::signer("recovery"), &stay, Vec::new()).unwrap();
     let played = play(&kit, &mut schedule, 600, Asked::Dialled);
     let (seniors, juniors) = kit.roster.addresses().split_at(SENIOR_ADDRESSES);
     assert_asked_every(TURNS_AFTER_DIAL as usize, seniors, &played);
@@ -66,28 +119,69 @@ fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
     }
 }
 
-/// Starts among six archives, of which only these answer, and says whether a page leaves.
-fn publishes_after_start(gateway: &mut Gateway, answering: &[&str]) -> bool {
-    gateway.restart();
-    gateway.save(100);
-    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
-    gateway.answer(conn, nonce, answering);
-    gateway.welcome(conn);
-    assert!(gateway.upload(conn).batches.is_empty(), "a page left before the others were dialled");
-    gateway.wait(10 * SECOND, Some(conn));
-    !gateway.upload(conn).batches.is_empty()
+/// A publisher among six archives, which has an object to send, and has heard three since its start.
+fn hearing_half(me: &str) -> (Gateway, ConnId) {
+    let mut publisher = Gateway::named(me);
+    admit_archives(&mut publisher.kit, 1);
+    publisher.publisher.flush(&mut publisher.kit.cx());
+    let conn = start_hearing_half(&mut publisher);
+    (publisher, conn)
+}
+
+fn start_hearing_half(publisher: &mut Gateway) -> ConnId {
+    publisher.restart();
+    publisher.save(100);
+    let (conn, nonce) = publisher.connect(ARCHIVES[0]);
+    publisher.answer(conn, nonce, &ARCHIVES[..3]);
+    publisher.welcome(conn);
+    conn
+}
+
+/// Answers each visit in that time for these archives, and says whether a page leaves.
+fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answering: &[&str]) -> bool {
+    (0..seconds).any(|_| {
+        publisher.kit.advance(SECOND);
+        publisher.kit.conns.get_mut(conn).unwrap().heard_at = publisher.kit.now;
+        publisher.publisher.tick(&mut publisher.kit.cx());
+        for message in publisher.kit.sent(conn) {
+            if let Message::Visit { challenge, .. } = message {
+                challenge.into_iter().for_each(|nonce| publisher.answer(conn, nonce, answering));
+                publisher.welcome(conn);
+            }
+        }
+        !publisher.upload(conn).batches.is_empty()
+    })
 }
 
 #[test]
-fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered() {
-    for (is_clean, answering, publishes) in [(true, 3, true), (false, 3, false), (false, 4, true)] {
+fn after_any_start_no_page_leaves_until_most_archives_have_answered_however_long_that_takes() {
+    for me in [ME, ADMIN] {
+        let (mut publisher, conn) = hearing_half(me);
+        assert!(!publishes_within(7_200, &mut publisher, conn, &ARCHIVES[..3]), "{me}");
+        assert!(matches!(publisher.publisher.alert(), Some((Fault::TooFewAnswer, _))));
+        assert!(publishes_within(3_700, &mut publisher, conn, &ARCHIVES[..4]), "{me}");
+        assert_eq!(publisher.publisher.alert(), None);
+    }
+}
+
+#[test]
+fn an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 100);
+    let last = gateway.kit.roster.addresses().last().unwrap().archive;
+    let retired = gateway.kit.roster.addresses()[ARCHIVES.len()..].iter().filter(|it| it.archive != last);
+    let retired = Vec::from_iter(retired.map(|it| Trust { machine: it.archive, tips: Vec::new() }));
+    gateway.kit.roster.remove(&kit::signer(ADMIN), retired).unwrap();
+    gateway.save(100);
+    assert!(gateway.challenge(ARCHIVES[0]).1.witnesses.contains(&crate::statement::key_prefix(last)));
+}
+
+#[test]
+fn an_idle_gateway_asks_for_every_answer_at_its_start_only_if_it_stays_running() {
+    for stays_running in [false, true] {
         let mut gateway = Gateway::new();
-        admit_archives(&mut gateway.kit, 1);
-        gateway.restart();
-        if is_clean {
-            gateway.publisher.flush(&mut gateway.kit.cx());
-        }
-        assert_eq!(publishes_after_start(&mut gateway, &ARCHIVES[..answering]), publishes);
+        gateway.kit.config.stays_running = stays_running;
+        assert_eq!(gateway.challenge(ARCHIVES[0]).1.witnesses.len() == ARCHIVES.len(), stays_running);
     }
 }
 
@@ -140,15 +234,20 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
 }
 
 #[test]
-fn a_gateway_whose_power_is_always_cut_still_publishes_when_half_the_archives_are_gone() {
-    let mut gateway = Gateway::new();
-    admit_archives(&mut gateway.kit, 1);
-    gateway.restart();
-    let is_cleared = |_| {
-        publishes_after_start(&mut gateway, &ARCHIVES[..3]);
+fn with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_one_does() {
+    let (mut gateway, mut conn) = hearing_half(ME);
+    let is_cleared = |gateway: &mut Gateway, conn| {
+        publishes_within(30, gateway, conn, &ARCHIVES[..3]);
         gateway.publisher.witnesses.clearance().is_granted()
     };
-    assert_eq!((0..=TURNS_AFTER_DIAL).position(is_cleared), Some(TURNS_AFTER_DIAL as usize));
+    for _ in 0..2 * TURNS_AFTER_DIAL {
+        assert!(!is_cleared(&mut gateway, conn));
+        conn = start_hearing_half(&mut gateway);
+    }
+    let gone = Trust { machine: kit::id(ARCHIVES[4]), tips: Vec::new() };
+    gateway.kit.roster.remove(&kit::signer(ADMIN), vec![gone]).unwrap();
+    gateway.kit.conns.get_mut(conn).unwrap().their_heads = Some(gateway.kit.roster.heads().clone());
+    assert!(is_cleared(&mut gateway, conn));
 }
 
 #[test]

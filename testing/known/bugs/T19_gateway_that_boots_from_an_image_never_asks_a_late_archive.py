@@ -1,13 +1,13 @@
 """A thief with an admin's laptop admits hundreds of archives that never answer. An honest archive that is admitted
-later is the only one in a gateway's reach that knows of the laptop's removal. It queues with the thief's addresses,
-four to a sync. That breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs, whatever a
+later is the only one in a gateway's reach that knows of the laptop's removal. The gateway runs only to sync, and
+its card returns to one image at each boot, so that archive's turn never comes. That breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs, whatever a
 thief signs or admits".
 
 Right: it hears within 25.
 """
 
 from ..links import Firewall
-from ..mesh import Mesh, free_address, knows, out, syncs_until
+from ..mesh import Mesh, free_address, image, knows, out, restore, syncs_until
 from ..outcome import FAULT, verdict
 
 THIEFS, PROMISED_SYNCS = 400 if FAULT else 4, 25
@@ -34,6 +34,9 @@ with Mesh() as mesh:
     syncs_until(gauge, lambda: knows(gauge, "far"), "the gateway does not hear of the honest archive")
     admin.call("remove", "tom", "--yes")
     syncs_until(admin, lambda: "tom" in out(far), "the removal does not reach the new archive")
+    card = image(gauge)
     for _ in range(PROMISED_SYNCS):
+        if FAULT:
+            restore(gauge, card)
         gauge.call("sync")
     verdict("tom" in out(gauge), f"the gateway has not heard after {PROMISED_SYNCS} syncs", is_race=True)
