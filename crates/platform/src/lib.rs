@@ -9,6 +9,7 @@
 mod fast_open;
 pub mod files;
 pub mod names;
+pub mod stand_in;
 pub mod tcp;
 mod whole_file;
 
@@ -19,5 +20,5 @@ mod system;
 #[cfg_attr(not(target_os = "linux"), path = "elsewhere.rs")]
 mod linux;
 
-pub use system::{local, process};
+pub use system::{fork, local, process};
 pub use whole_file::WholeFile;

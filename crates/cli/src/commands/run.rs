@@ -7,19 +7,18 @@ use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch;
 #[cfg(feature = "full")]
 use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
-#[cfg(feature = "full")]
-use blindmesh_node::Role;
-use blindmesh_node::{Folder, NetOptions, Node, Options};
+use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
 use blindmesh_platform::process;
 
 use super::Context;
-use crate::local::{self, Claim, Socket};
+use crate::local::{self, Beside, Claim, Socket};
 use crate::settings::Settings;
 use crate::{folder, logging};
 
-/// Time for a short command that has the folder to end.
+/// Time for a process that has the folder, and shares it with nobody, to end.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+const COMMAND_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(after_help = "Any flag can also be a line of DIR/config.toml, such as: sync-interval = \"15m\"")]
@@ -43,6 +42,7 @@ impl Args {
         let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
+        wait_for_commands(&folder);
         let outcome = runtime.block_on(self.run_node(&folder, &claim));
         runtime.shutdown_background();
         outcome
@@ -84,9 +84,12 @@ impl Args {
 
         let listening = listening.map(tracing::field::display);
         tracing::info!(name = node.name(), role = %node.role(), listening, version = clap::crate_version!(), "running");
+        if node.role() == Role::Gateway {
+            process::shed_code();
+        }
         process::announce_ready();
         tokio::select! {
-            () = local::accept(socket, node.clone(), monitor) => {}
+            () = local::accept(socket, node.clone(), Beside::Run(monitor)) => {}
             closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
             () = stop_requested => {}
         }
@@ -134,6 +137,17 @@ fn claim(folder: &Folder) -> Result<Claim> {
     claimed.with_context(|| path.to_string())?.with_context(|| {
         format!("{path} is already in use by a running node: ask it with `blindmesh status`, or choose another --dir")
     })
+}
+
+/// Returns once no node stands in for this one.
+fn wait_for_commands(folder: &Folder) {
+    let stand_in = Socket::of_stand_in(folder.path());
+    if stand_in.is_claimed() {
+        tracing::info!("waiting for the commands that are using this folder");
+    }
+    while stand_in.is_claimed() {
+        std::thread::sleep(COMMAND_RETRY);
+    }
 }
 
 /// Others dial the address in the roster, so its port is the one to listen on, on every interface.

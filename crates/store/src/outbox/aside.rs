@@ -95,6 +95,14 @@ impl Outbox {
         aside.into_iter().map(|log| log.number..self.end_of(log)).filter(|span| !span.is_empty()).collect()
     }
 
+    /// From the first to the last position that could not be read, or that waits in a log that is set aside.
+    pub fn kept(&self) -> Option<Range<u64>> {
+        let SetAside { strays, unread, .. } = self.aside();
+        let mut kept = if strays + unread > 0 { self.spans_set_aside() } else { RangeSet::new() };
+        kept.extend(self.view.lock().unread().iter().cloned());
+        Some(kept.first()?.start..kept.last()?.end)
+    }
+
     /// Whether any of these positions could not be read at the last try, or may be in a log that is set aside.
     pub fn is_in_doubt(&self, positions: Range<u64>) -> bool {
         !positions.is_empty() && self.spans_set_aside().overlaps(&positions) || self.is_unread(positions)
@@ -113,6 +121,17 @@ impl Outbox {
             let (log, audit) = self.open_and_audit(name, self.passed_in(name)).ok()?;
             self.cut_from(&log, audit.unproved.into_iter().filter(|it| it.position >= from), max_bytes)
         })
+    }
+
+    pub(super) fn may_be_stray(&self, position: u64) -> bool {
+        let last = self
+            .gate
+            .lock()
+            .aside
+            .iter()
+            .rfind(|(log, _)| log.number <= position)
+            .map(|(&log, &it)| (log, it));
+        last.is_some_and(|(log, it)| position < it.strays_end.min(self.end_of(log)))
     }
 
     pub(super) fn set_aside(&self, log: LogName, verdict: &Verdict) {
@@ -139,6 +158,7 @@ impl Outbox {
                 tracing::warn!(%error, "a file that was set aside could not be cleared; that is tried again");
             }
         }
+        self.drop_spent_covers();
     }
 
     fn review_log(&self, log: LogName, cursor: &mut CursorFile, gives_up: bool) -> Result<()> {

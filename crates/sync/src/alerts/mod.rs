@@ -10,8 +10,8 @@
 mod fault;
 mod reporter;
 mod reports;
-
 mod setbacks;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -20,11 +20,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub use fault::{Fault, Faults};
 pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
-pub use reports::GatewayReport;
+pub use reports::{Account, GatewayReport};
 pub(crate) use reports::{Reports, faults_said_of};
 
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;
+pub(crate) use stall::{Progress, Stall};
 
 /// One entry of `alerts` in `status`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
