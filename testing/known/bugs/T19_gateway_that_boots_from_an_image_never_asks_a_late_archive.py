@@ -34,6 +34,7 @@ with Mesh() as mesh:
     syncs_until(gauge, lambda: knows(gauge, "far"), "the gateway does not hear of the honest archive")
     admin.call("remove", "tom", "--yes")
     syncs_until(admin, lambda: "tom" in out(far), "the removal does not reach the new archive")
+    gauge.stop()
     card = image(gauge)
     for _ in range(PROMISED_SYNCS):
         if FAULT:
