@@ -12,7 +12,7 @@ use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
 use crate::news::News;
-use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply};
+use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply, Want};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -404,7 +404,8 @@ fn what_others_heard_of_a_dark_archives_backlog_adds_to_what_we_did_and_leaves_t
     scene.lose(0);
     scene.run_for(LIVE_FOR);
     for (heard, known) in [(30, 40), (20, 40)] {
-        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), with_backlog(heard));
+        let word = super::Word { sender: id(ARCHIVES[2]), witness: id(ARCHIVES[2]) };
+        scene.follower.on_stranded(&mut scene.kit.cx(), id(ARCHIVES[1]), word, with_backlog(heard));
         let summary = summary(&mut scene);
         assert_eq!((summary.objects, summary.digest), (known, empty.digest));
     }
@@ -526,7 +527,7 @@ fn rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes() {
     let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
     for (held, footing) in [(runs(12), Footing::Whole), (with_hole, Footing::Partial)] {
         follower.on_committed(&mut kit.cx(), vec![(producer, held)]);
-        assert_eq!(follower.footing(&kit.store), footing);
+        assert_eq!(follower.footing(&kit.roster, &kit.store), footing);
     }
 }
 
@@ -560,7 +561,13 @@ fn hearsay_takes_nothing_away_from_what_a_dark_archive_told_us() {
         scene.claim(0, 10);
         scene.lose(0);
         scene.run_for(LIVE_FOR);
-        scene.follower.on_stranded(&mut scene.kit.cx(), dark, vec![ProducerRuns { producer, runs: heard }]);
+        let word = super::Word { sender: id(ARCHIVES[2]), witness: id(ARCHIVES[2]) };
+        scene.follower.on_stranded(
+            &mut scene.kit.cx(),
+            dark,
+            word,
+            vec![ProducerRuns { producer, runs: heard }],
+        );
         let claims = scene.follower.claims();
         assert!(claims.run_at(dark, producer, 0).is_some());
         assert_eq!(claims.get(dark).unwrap().first_hand(producer), told);
@@ -645,4 +652,109 @@ fn a_fork_at_positions_that_were_written_off_is_not_written_off() {
     let cx = kit.cx();
     let snapshot = super::Snapshot::of(&cx, &claims, &lost);
     assert_eq!([gone, fork].map(|it| snapshot.is_written_off(&it.batch.reference())), [true, false]);
+}
+
+#[test]
+fn a_laptops_verdict_outlasts_restarts_and_absence_and_is_lifted_by_many_short_commands() {
+    let (mut kit, mut follower, liar) = (Kit::new(ADMIN), Follower::default(), id(ARCHIVES[0]));
+    follower.start(&mut kit.cx());
+    follower.claims.set_discounted(liar, true);
+    let restart = |kit: &mut Kit, follower: &mut Follower| {
+        follower.save(&mut kit.cx());
+        kit.store.commit().unwrap();
+        *follower = Follower::default();
+        follower.start(&mut kit.cx());
+    };
+    restart(&mut kit, &mut follower);
+    for _ in 0..100 {
+        kit.advance(4 * STEP);
+        follower.keep_house(&mut kit.cx());
+    }
+    let conn = kit.connect(ARCHIVES[0]);
+    for _ in 0..32 {
+        assert!(follower.claims().is_discounted(liar));
+        follower.ping(&mut kit.cx(), conn);
+        let Some(Message::Ping(number)) = kit.sent(conn).pop() else { panic!("no ping") };
+        follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+        restart(&mut kit, &mut follower);
+    }
+    assert!(!follower.claims().is_discounted(liar));
+}
+
+fn wants(sent: Vec<(usize, Message)>) -> Vec<(usize, Want)> {
+    let want = |(peer, message)| if let Message::Want(want) = message { Some((peer, want)) } else { None };
+    sent.into_iter().filter_map(want).collect()
+}
+
+#[test]
+fn a_large_object_that_is_coming_slowly_by_another_way_keeps_nothing_behind_it_waiting() {
+    let (mut scene, large) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10).batch.reference());
+    (0..3).for_each(|peer| scene.claim(peer, 43));
+    for _ in 0..240 {
+        for (peer, want) in wants(scene.run_for(STEP)) {
+            if want.positions == (1..43) {
+                return;
+            }
+            scene.follower.on_declined(scene.peers[peer], large.producer);
+            scene.follower.on_coming(scene.kit.now, scene.peers[peer], large);
+            scene.follower.on_served(&mut scene.kit.cx(), NOTHING_ARRIVES, scene.peers[peer], want.number);
+        }
+    }
+    panic!("the rest was never asked for");
+}
+
+#[test]
+fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
+    for (claimed, is_withdrawn) in [(0..43, true), (10..43, false)] {
+        let mut scene = Scene::new();
+        let radio = scene.kit.connect(GATEWAYS[0]);
+        scene.follower.on_offer(&mut scene.kit.cx(), radio, runs(10));
+        let busy_for = |scene: &mut Scene, seconds| {
+            let sent = (0..seconds).flat_map(|_| {
+                scene.kit.conns.get_mut(radio).unwrap().heard_at = scene.kit.now;
+                scene.run_for(4 * STEP)
+            });
+            (wants(sent.collect()), scene.kit.sent(radio))
+        };
+        assert!(matches!(busy_for(&mut scene, 10).1[..], [Message::Want(_)]));
+        for peer in 0..3 {
+            claim_runs(&mut scene, peer, id(GATEWAYS[0]), vec![Run { start: claimed.start, ..runs(43)[0] }]);
+        }
+        let (asked, told) = busy_for(&mut scene, 2);
+        assert_eq!(asked.first().map(|(_, want)| want.positions.clone()), Some(claimed));
+        assert_eq!(matches!(told[..], [Message::Withdraw(_)]), is_withdrawn);
+    }
+}
+
+/// For how many seconds, up to 300, a peer stays live that answers no ping and goes on sending.
+fn lasts_unanswered(bytes_per_s: u64, others_answer: bool, pause: Duration) -> usize {
+    let mut scene = Scene::new();
+    scene.kit.advance(pause);
+    let is_live = |_: &usize| {
+        let Scene { kit, follower, peers } = &mut scene;
+        kit.advance(4 * STEP);
+        for &conn in peers.iter() {
+            let open = kit.conns.get_mut(conn).unwrap();
+            (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes_per_s);
+        }
+        follower.keep_house(&mut kit.cx());
+        for &conn in peers[1..].iter().filter(|_| others_answer) {
+            for message in kit.sent(conn) {
+                let Message::Ping(number) = message else { continue };
+                follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+            }
+        }
+        follower.claims().counts(id(ARCHIVES[1]))
+    };
+    (0..300).take_while(is_live).count()
+}
+
+#[test]
+fn an_archive_is_not_dark_while_its_heartbeat_waits_behind_what_is_arriving() {
+    assert_eq!(lasts_unanswered(400, false, Duration::ZERO), 300);
+    assert!((60..80).contains(&lasts_unanswered(12_000, true, Duration::ZERO)));
+    // Neither a trickle is an excuse, nor what was left in our buffers.
+    assert!(lasts_unanswered(100, false, Duration::ZERO) < 30);
+    assert!(lasts_unanswered(400, true, Duration::ZERO) < 30);
+    assert_eq!(lasts_unanswered(12_000, false, LIVE_FOR), 0);
 }
