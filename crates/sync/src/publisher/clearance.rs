@@ -4,8 +4,9 @@
 //! Three archives' word will not do, since a thief can admit three. So each senior address must have answered, or have been
 //! dialled in vain. A gateway that runs only to sync asks for that only if it has something to publish.
 //!
-//! Whoever told it of a removal may be out of reach now, so it also waits for more than half of the archives, however long that
-//! takes. An image of a clean stop leaves no sign, so that holds after every start. It cannot wait for all, since archives vanish.
+//! A run is marked on the disk before it hears anything, and only a clean stop takes the mark away. A start that finds it is *in doubt*:
+//! the last writes may be lost, and whoever told it of a removal may be out of reach. So it also waits for more than half of the
+//! archives, however long that takes. It cannot wait for all, since archives vanish.
 //!
 //! A laptop's disk can be put back too. It dials every archive anyway, and so waits for the outcome. It asks its own
 //! for the others' answers only if it has reached too few.
@@ -15,14 +16,17 @@ use std::time::Duration;
 
 use blindmesh_roster::{Address, Role};
 use blindmesh_seal::MachineId;
+use minicbor::{Decode, Encode};
 
 use super::calls::Calls;
 use super::witnesses::Answers;
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE};
+use crate::membership::quorum_of;
 use crate::news::News;
 
+const FILE: &str = "last-run";
 /// A witness shows any removal right after its `Hello`. One that drips holds up pages for no longer than this.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
@@ -45,9 +49,39 @@ pub(super) struct Clearance {
     /// Whether all have been tried, and too few have answered. Then, when to try again.
     is_stalled: bool,
     retry_at: Option<Now>,
+    is_in_doubt: bool,
+    last_run: LastRun,
+}
+
+#[derive(Default, Encode, Decode)]
+struct LastRun {
+    #[n(0)]
+    is_unfinished: bool,
 }
 
 impl Clearance {
+    pub fn start(cx: &mut Cx) -> Self {
+        let last_run: LastRun = cx.load_state(FILE);
+        let mut clearance = Self { is_in_doubt: last_run.is_unfinished, last_run, ..Self::default() };
+        clearance.mark_run(cx);
+        clearance
+    }
+
+    /// Among few archives, a quorum is more than half anyway.
+    pub fn mark_run(&mut self, cx: &mut Cx) {
+        if !self.last_run.is_unfinished && 2 * quorum_of(cx.roster) <= cx.roster.archives().len() {
+            self.last_run.is_unfinished = true;
+            cx.save_state(FILE, &self.last_run);
+            cx.commit_now();
+        }
+    }
+
+    /// For a clean shutdown. A doubt outlasts that, and a removal that stops us may not have reached the disk.
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.last_run.is_unfinished &= cx.embargo.is_some() || !self.is_granted && !self.has_enough(cx);
+        cx.save_state_if_changed(FILE, &self.last_run);
+    }
+
     pub fn is_granted(&self) -> bool {
         self.is_granted
     }
@@ -168,7 +202,7 @@ impl Clearance {
 
     /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another.
     fn grant_or_stall(&mut self, cx: &mut Cx) {
-        self.is_granted = self.has_most(cx);
+        self.is_granted = self.has_enough(cx);
         if self.is_granted {
             return;
         }
@@ -179,6 +213,10 @@ impl Clearance {
             self.try_afresh();
             cx.wake_by(cx.now);
         }
+    }
+
+    fn has_enough(&self, cx: &Cx) -> bool {
+        !self.is_in_doubt || self.has_most(cx)
     }
 
     fn has_most(&self, cx: &Cx) -> bool {

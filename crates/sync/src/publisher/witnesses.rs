@@ -78,6 +78,7 @@ impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
+        self.clearance = Clearance::start(cx);
         self.on_sync(cx);
         // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
         if let Some(round) = &mut self.round
@@ -155,6 +156,14 @@ impl Witnesses {
 impl Witnesses {
     pub fn clearance(&self) -> &Clearance {
         &self.clearance
+    }
+
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        self.clearance.mark_run(cx);
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx) {
+        self.clearance.flush(cx);
     }
 
     /// Says whether pages may leave.

@@ -119,11 +119,11 @@ fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
     }
 }
 
-/// A publisher among six archives, which has an object to send, and has heard three since its start.
+/// A publisher among six archives, which has an object to send, and has heard three since a start that followed a crash.
 fn hearing_half(me: &str) -> (Gateway, ConnId) {
     let mut publisher = Gateway::named(me);
     admit_archives(&mut publisher.kit, 1);
-    publisher.publisher.flush(&mut publisher.kit.cx());
+    publisher.publisher.on_roster_changed(&mut publisher.kit.cx());
     let conn = start_hearing_half(&mut publisher);
     (publisher, conn)
 }
@@ -154,7 +154,8 @@ fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answeri
 }
 
 #[test]
-fn after_any_start_no_page_leaves_until_most_archives_have_answered_however_long_that_takes() {
+fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered_however_long_that_takes()
+ {
     for me in [ME, ADMIN] {
         let (mut publisher, conn) = hearing_half(me);
         assert!(!publishes_within(7_200, &mut publisher, conn, &ARCHIVES[..3]), "{me}");
@@ -234,6 +235,17 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
 }
 
 #[test]
+fn after_a_clean_stop_a_page_leaves_once_the_other_archives_have_been_dialled_in_vain() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 1);
+    gateway.restart();
+    gateway.publisher.flush(&mut gateway.kit.cx());
+    let conn = start_hearing_half(&mut gateway);
+    assert!(gateway.upload(conn).batches.is_empty(), "a page left before the others were dialled");
+    assert!(publishes_within(11, &mut gateway, conn, &ARCHIVES[..3]));
+}
+
+#[test]
 fn with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_one_does() {
     let (mut gateway, mut conn) = hearing_half(ME);
     let is_cleared = |gateway: &mut Gateway, conn| {
@@ -242,6 +254,7 @@ fn with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_
     };
     for _ in 0..2 * TURNS_AFTER_DIAL {
         assert!(!is_cleared(&mut gateway, conn));
+        gateway.publisher.flush(&mut gateway.kit.cx());
         conn = start_hearing_half(&mut gateway);
     }
     let gone = Trust { machine: kit::id(ARCHIVES[4]), tips: Vec::new() };
