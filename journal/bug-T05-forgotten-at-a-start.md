@@ -6,18 +6,18 @@ In a second script, the three that it could reach were honest, and parted from t
 **Cause.** `Session::is_cleared` wanted any three archives, and witnesses were asked only when they were due.
 
 **Fix.** `publisher/clearance.rs`: after a start, no page leaves until each of the first 64 addresses has answered, or has been dialled in vain. A gateway that stays running names them in its first visit,
-so that a later split does not stop it. One that runs only to sync names them if it has something to publish. Among six or more archives, a run is marked on the card at its start, or as soon as there are so many. A start that finds the mark also waits for more than half of the archives, with no time limit, and keeps the mark until they have answered. So does a laptop, which asks its archive for the others'
-answers if it has reached too few itself. A laptop is also shown a removal ahead of junk, as a gateway is. Later archives take the places of retired ones among those that are asked
+so that a later split does not stop it. One that runs only to sync names them if it has something to publish. Among six or more archives, a run is marked on the card at its start, or as soon as there are so many. A start that finds the mark also waits for more than half of the archives, with no time limit, and keeps the mark until they have answered.
+A laptop does not wait for that, but is shown a removal ahead of junk, as a gateway is. Later archives take the places of retired ones among those that are asked
 (`an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start`).
 
-At first that wait lasted five minutes, or 25 syncs, and laptops had none. But time proves nothing.
+At first that wait lasted five minutes, or 25 syncs. But time proves nothing.
 
 **Test.** `a_gateway_whose_card_is_put_back_hears_its_witnesses_before_it_publishes` and `after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered_however_long_that_takes`,
 `with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_one_does` and `a_laptop_is_shown_a_removal_ahead_of_junk_unless_its_release_would_hang_up_on_that`. Each failed with its rule taken out.
 With `skip-clearance` planted, the search for sieges finds a page that opens to the thief.
 
 **Cost.** A start of `run`, or the first upload of a command, takes an answer from every archive, about 2 kB for thirty, and a dial to each that is dark or removed. A dial that hangs holds the page for four seconds
-and six round trips. Among six or more archives, each run writes one small file twice, and a publisher that starts after an unclean stop while half of them are out of its reach goes on saving, sends nothing, and raises `too_few_answer`.
+and six round trips. Among six or more archives, each run writes one small file twice, and a gateway that starts after an unclean stop while half of them are out of its reach goes on saving, sends nothing, and raises `too_few_answer`.
 That lasts until they are back, or an admin has removed those that are gone. One that was running already goes on. A thief who admits as many dark archives as there are honest ones gains that outage, until they are removed.
 `Hello` has a new last field, since an older laptop would hang up on a removal that is sent ahead.
 A gateway's own archive may be a thief's, so a link that fails just as the dials are made counts as archives that are out of reach.
@@ -29,7 +29,7 @@ up to two if one is refused, and 20 if an archive declares records and does not 
 A gateway whose card refuses a removal now calls every senior address at once, and so leaves the removal with each archive in its reach. After a restart, any of them stops it. That costs a handshake with each
 (`a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there`, which failed before).
 
-**No fix is possible.** What is left is a publisher that can reach none of the archives that have the removal, if those are fewer than half, or if its card is an image of a clean stop. Take these two histories:
+**No fix is possible.** What is left is a publisher that can reach none of the archives that have the removal, if those are fewer than half, if its card is an image of a clean stop, or if it is a laptop. Take these two histories:
 
 1. North sends the gateway ben's removal. The card refuses it and the power is cut, or the card is later put back from an image. North stays parted from the gateway and from the other archives, for as long as we please.
 2. There is no removal. The same power cut, or the same image, and north is gone for good. No admin opens a laptop.
@@ -42,5 +42,5 @@ so sealing it to fewer readers is no way out. Let the first history's split last
 
 The same argument holds for any number of lost archives, so a line has to be drawn, and we draw it by the evidence. A card with the mark may have lost something, so B7 comes first, and the data waits for more than half.
 An image of a clean stop is, byte for byte, a card that has lost nothing, and an empty one is a new gateway's. We built the wait for those too. But then no gateway that runs only to sync could replicate to three of six archives,
-against P6 and the three answers of P25, and `a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_write_is_certain` rightly failed.
+against P6 and the three answers of P25, and `a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_write_is_certain` rightly failed. Laptops keep no mark: that is a choice, and the proof does not force it.
 A thief who is still an admin in the publisher's roster can change who counts as an archive, as an honest admin must be able to.

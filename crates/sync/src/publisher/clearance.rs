@@ -8,13 +8,12 @@
 //! the last writes may be lost, and whoever told it of a removal may be out of reach. So it also waits for more than half of the
 //! archives, however long that takes. It cannot wait for all, since archives vanish.
 //!
-//! A laptop's disk can be put back too. It dials every archive anyway, and so waits for the outcome. It asks its own
-//! for the others' answers only if it has reached too few.
+//! A laptop's disk can be put back too. It dials every archive anyway, and so only waits for the outcome.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindmesh_roster::{Address, Role};
+use blindmesh_roster::Address;
 use blindmesh_seal::MachineId;
 use minicbor::{Decode, Encode};
 
@@ -72,7 +71,6 @@ impl Clearance {
         if !self.last_run.is_unfinished && 2 * quorum_of(cx.roster) <= cx.roster.archives().len() {
             self.last_run.is_unfinished = true;
             cx.save_state(FILE, &self.last_run);
-            cx.commit_now();
         }
     }
 
@@ -90,13 +88,13 @@ impl Clearance {
         self.is_stalled && !self.is_granted
     }
 
-    pub fn has_unasked(&self, cx: &Cx) -> bool {
-        !self.is_granted && (cx.role == Role::Gateway || self.is_stalled) && self.answers == Answers::Unasked
+    pub fn has_unasked(&self) -> bool {
+        !self.is_granted && self.answers == Answers::Unasked
     }
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self, cx: &Cx) -> Option<Vec<MachineId>> {
-        self.has_unasked(cx).then(|| {
+        self.has_unasked().then(|| {
             self.answers = Answers::Awaited;
             self.unheard(cx).map(|address| address.archive).collect()
         })
@@ -195,9 +193,7 @@ impl Clearance {
             let is_missed = !is_connected && self.missed.contains(&archive);
             is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
         }
-        if !is_waiting {
-            self.grant_or_stall(cx);
-        }
+        self.is_granted = !is_waiting;
     }
 
     /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another.

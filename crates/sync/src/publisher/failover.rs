@@ -139,7 +139,7 @@ impl Publisher {
             self.witnesses.seek_clearance(cx, session.rtt());
         }
         self.release_if_cleared(cx);
-        self.witnesses.clearance().has_unasked(cx)
+        self.witnesses.clearance().has_unasked()
     }
 
     /// Whom a gateway should be dialling, if anyone.

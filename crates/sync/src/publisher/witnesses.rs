@@ -78,7 +78,9 @@ impl Witnesses {
     pub fn start(&mut self, cx: &mut Cx) {
         let saved = cx.load_state::<Option<Schedule>>(SCHEDULE_FILE);
         self.schedule = saved.filter(Schedule::is_sound).unwrap_or_else(|| Schedule::new(cx));
-        self.clearance = Clearance::start(cx);
+        if cx.role == Role::Gateway {
+            self.clearance = Clearance::start(cx);
+        }
         self.on_sync(cx);
         // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
         if let Some(round) = &mut self.round
@@ -159,7 +161,9 @@ impl Witnesses {
     }
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
-        self.clearance.mark_run(cx);
+        if cx.role == Role::Gateway {
+            self.clearance.mark_run(cx);
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Cx) {
@@ -195,7 +199,8 @@ impl Witnesses {
 
     /// The archives whose answers the next visit should ask for, if it should.
     pub fn take_unasked(&mut self, cx: &Cx, has_work: bool) -> Option<Vec<MachineId>> {
-        let seniors = has_work.then(|| self.clearance.take_unasked(cx)).flatten();
+        let seniors =
+            (has_work && cx.role == Role::Gateway).then(|| self.clearance.take_unasked(cx)).flatten();
         // A new challenge ends the last, so it names all that the round has yet to hear.
         let is_asked = |round: &&mut Round| round.answers == Answers::Unasked || seniors.is_some();
         let Some(round) = self.round.as_mut().filter(is_asked) else { return seniors };

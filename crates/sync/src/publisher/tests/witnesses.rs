@@ -119,9 +119,9 @@ fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
     }
 }
 
-/// A publisher among six archives, which has an object to send, and has heard three since a start that followed a crash.
-fn hearing_half(me: &str) -> (Gateway, ConnId) {
-    let mut publisher = Gateway::named(me);
+/// A gateway among six archives, which has an object to send, and has heard three since a start that followed a crash.
+fn hearing_half() -> (Gateway, ConnId) {
+    let mut publisher = Gateway::new();
     admit_archives(&mut publisher.kit, 1);
     publisher.publisher.on_roster_changed(&mut publisher.kit.cx());
     let conn = start_hearing_half(&mut publisher);
@@ -156,13 +156,11 @@ fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answeri
 #[test]
 fn after_a_run_that_did_not_end_cleanly_no_page_leaves_until_most_archives_have_answered_however_long_that_takes()
  {
-    for me in [ME, ADMIN] {
-        let (mut publisher, conn) = hearing_half(me);
-        assert!(!publishes_within(7_200, &mut publisher, conn, &ARCHIVES[..3]), "{me}");
-        assert!(matches!(publisher.publisher.alert(), Some((Fault::TooFewAnswer, _))));
-        assert!(publishes_within(3_700, &mut publisher, conn, &ARCHIVES[..4]), "{me}");
-        assert_eq!(publisher.publisher.alert(), None);
-    }
+    let (mut publisher, conn) = hearing_half();
+    assert!(!publishes_within(7_200, &mut publisher, conn, &ARCHIVES[..3]));
+    assert!(matches!(publisher.publisher.alert(), Some((Fault::TooFewAnswer, _))));
+    assert!(publishes_within(3_700, &mut publisher, conn, &ARCHIVES[..4]));
+    assert_eq!(publisher.publisher.alert(), None);
 }
 
 #[test]
@@ -247,7 +245,7 @@ fn after_a_clean_stop_a_page_leaves_once_the_other_archives_have_been_dialled_in
 
 #[test]
 fn with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_one_does() {
-    let (mut gateway, mut conn) = hearing_half(ME);
+    let (mut gateway, mut conn) = hearing_half();
     let is_cleared = |gateway: &mut Gateway, conn| {
         publishes_within(30, gateway, conn, &ARCHIVES[..3]);
         gateway.publisher.witnesses.clearance().is_granted()
