@@ -214,7 +214,7 @@ fn a_drained_log_stays_open_and_a_release_costs_no_fsync_for_as_long_as_its_caps
 
 #[test]
 fn a_crash_at_any_moment_keeps_every_saved_object_at_its_position() {
-    for (changes, seed) in (0..45).flat_map(|changes| (0..16).map(move |seed| (changes, seed))) {
+    for (changes, seed) in (0..60).flat_map(|changes| (0..16).map(move |seed| (changes, seed))) {
         let mut producer = Producer::new();
         let (mut saved, mut released) = (BTreeMap::new(), 0);
         producer.disk.halt_after(changes);
@@ -227,7 +227,7 @@ fn a_crash_at_any_moment_keeps_every_saved_object_at_its_position() {
             Ok(())
         };
         let finished = work().is_ok();
-        assert!(finished || changes < 44, "the last cases must outlast the work");
+        assert!(finished || changes < 59, "the last cases must outlast the work");
         producer.disk.crash(seed);
 
         let mut producer = producer.restart(1);
