@@ -14,6 +14,7 @@ still signed on the roster that the operator saw, so that a thief can neither st
 
 **Test.** `keeping_a_laptop_that_was_removed_meanwhile_grants_it_nothing`. Without the fix, the admin's store held an envelope of the new
 generation for the removed laptop.
+The search for thefts now ends a `keep` on an old plan too. With `grant-by-an-old-plan` planted, its second seed gives the thief a generation in use. Without it, 100,000 histories passed.
 
 **Cost.** None.
 
