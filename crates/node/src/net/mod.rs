@@ -147,8 +147,13 @@ pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {
         match driver.cx().alerts.track_about(Fault::CannotAccept, "a peer", listener.accept().await) {
-            Some((stream, from)) => handshakes
-                .add(tcp::origin(from), driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place))),
+            Some((stream, from)) => {
+                let handshake = driver.cx().tasks.spawn(answer(driver.clone(), stream, from, place));
+                handshakes.add(tcp::origin(from), handshake);
+                if places.available_permits() == 0 {
+                    driver.with_engine(|engine, now| engine.make_room(now));
+                }
+            }
             None => sleep(ACCEPT_RETRY).await,
         }
     }
