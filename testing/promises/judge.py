@@ -134,7 +134,7 @@ def disagreements(statuses, removed, others):
 def _is_uncured(alert, others):
     """Whether each gateway that the alert names still has it."""
     names, code = alert.get("gateways", []), alert["code"].removeprefix("gateway_")
-    return bool(names) and all(has_alert(others.get(name), code) for name in names)
+    return bool(names) and code != alert["code"] and all(has_alert(others.get(name), code) for name in names)
 
 
 @check

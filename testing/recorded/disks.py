@@ -45,10 +45,12 @@ if len(sys.argv) > 3:  # Try every key that the laptop has or can get from this 
             for chain in note.chains(capsules[note.subject], generations, own):
                 chains[note.subject] = chain
 
-held, opened = set(), set()
+held, opened, large = set(), set(), set()
 for data, place in folder.batches():
     batch = Batch(mesh, data)
-    place = folder.large(batch.id) if batch.is_large else place
+    if batch.is_large:
+        place = folder.large(batch.id)
+        large.add(place.path.name)
     if place and {batch.capsule, batch.cover or batch.capsule} <= openable:
         for item in batch.items:
             with suppress(OSError, Refused):
@@ -59,4 +61,4 @@ for data, place in folder.batches():
         for item, key in zip(batch.items, batch.keys(chains)) if chains else []:
             labels.open_label(objects.bind(key, mesh, batch.producer), item.id, item.label, item.label_version)
             opened.add(item.id.hex()[:16])
-json.dump({"held": sorted(held), "opened": sorted(opened)}, sys.stdout)
+json.dump({"held": sorted(held), "opened": sorted(opened), "large": sorted(large)}, sys.stdout)

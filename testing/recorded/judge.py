@@ -425,9 +425,7 @@ class Judge:
         for event in self.of["outcast"]:
             self.check("P81", event["code"] != 0, "a removed machine can still send or fetch", event)
         for event in self.of["verify"]:
-            if "damage" in event and not (
-                event["damage"] == "short" and event["is_newest"]
-            ):  # That looks just like a power cut.
+            if "damage" in event:
                 self.check(
                     "P23", event["code"] == (3 if event["damage"] else 0), "`verify` is wrong about a folder", event
                 )

@@ -672,6 +672,7 @@ class Run:
         shutil.rmtree(copy)
 
     def examine(self, m, occasion, t0):
+        """Gives the names of the large files whose batches it has."""
         with self.whole_folder(m) as folder:
             found = subprocess.run(
                 [sys.executable, "-m", "testing.recorded.disks", folder, self.phrase, self.fleet.root / "loot"],
@@ -680,8 +681,9 @@ class Run:
             )
             assert found.returncode == 0, found.stderr.decode()[-900:]
             disk = json.loads(found.stdout)
+            large = disk.pop("large")
             self.record.add("disk", who=m.name, occasion=occasion, t0=t0, **disk)
-            return disk["held"]
+            return large
 
     def search(self, m):
         places = [self.fleet.root / f"{m.name}.log"] + [m.dir] * (m.role != "analyst")
@@ -812,7 +814,7 @@ class Run:
             machine.stop()
         each(self.search, m.values())
         # A large object whose batch never came is not held, so its loss is no damage.
-        held = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
+        large = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
         source = dice.choice(self.archives)
         for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=3)]:
             source.copy_to(copy := root / "rescue")
@@ -820,14 +822,10 @@ class Run:
                 path
                 for place in ("segments", "segments", "large", "keys")
                 for path in sorted((copy / "data" / place).glob("*"))
-                if path.stat().st_size and (place != "large" or path.name[:16] in held)
+                if path.stat().st_size and (place != "large" or path.name in large)
             ]
             path = dice.choice(paths)
-            facts = {
-                "damage": damage,
-                "file": f"{path.parent.name}/{path.name}",
-                "is_newest": path == max(path.parent.glob("*")),
-            }
+            facts = {"damage": damage, "file": f"{path.parent.name}/{path.name}"}
             if damage in ("flip", "zeros"):
                 spoil(path, dice, damage == "zeros")
             elif damage:
@@ -848,11 +846,7 @@ class Run:
                 **facts,
             )
             shutil.rmtree(root / "rescued", ignore_errors=True)
-            if (
-                source not in self.losers
-                and (damage != "gone" or "large" in facts["file"])
-                and "keys" not in facts["file"]
-            ):
+            if source not in self.losers:
                 was, source.dir = source.dir, copy
                 self.record.add("verify", who=source.name, **source.call("verify", limit=120).facts, **facts)
                 source.dir = was

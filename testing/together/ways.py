@@ -147,7 +147,7 @@ def _is_among_versions(mesh, reader, name, may_ask_again=True):
     if told := named(refusal.word, causes):
         if named(reader.ask("ls", "--names", name, quietly=True).error, told):
             return True
-        if may_ask_again:
+        if may_ask_again and SENDING in told:
             return _is_among_versions(mesh, reader, name, may_ask_again=False)
     expected.judge(refusal)
     return True
