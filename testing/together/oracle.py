@@ -13,7 +13,9 @@ from .causes import (
     JOINED,
     LAPSED,
     LATE,
+    LEFT_OUT,
     OTHER_ROWS,
+    PARTED,
     SENDING,
     SUSPECT,
     UNORDERED,
@@ -85,6 +87,16 @@ class Name:
     def may_refuse(self):
         return any(cause.may_refuse for cause in self.causes)
 
+    @property
+    def grounds(self):
+        """What a warning may truly tell of. That is more than `causes`, and the rest excuses no answer."""
+        grounds = self.causes | ({LEFT_OUT} if self.may_be_hidden else set())
+        if PARTED in self.causes:
+            # The write that ends a warning may be beyond the partition.
+            grounds |= {SUSPECT for write in self.writes if write.suspect != Known.NO}
+            grounds |= {cause for write in self.writes if write.may_show for cause in self._causes_if_read(write)}
+        return grounds
+
     def judge(self, answer):
         if answer.is_refused:
             self._require(any(it.may_refuse for it in self.told(answer.word)), "refusal with no cause", answer)
@@ -96,7 +108,7 @@ class Name:
     def judge_word(self, answer):
         is_known = answer.data is None or not answer.word or is_warning(answer.word)
         self._require(is_known, "warning that names no cause", answer)
-        self._require(not unfounded(answer.word, answer.codes, self.causes), "warning with no cause", answer)
+        self._require(not unfounded(answer.word, answer.codes, self.grounds), "warning with no cause", answer)
 
     def told(self, word):
         return named(word, self.causes)

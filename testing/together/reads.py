@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from . import ways
-from .causes import ABANDONED, LEFT_OUT, SENDING, is_warning, named, unfounded
+from .causes import ABANDONED, LEFT_OUT, PARTED, SENDING, is_warning, named, unfounded
 from .model import Known
 from .oracle import Answer
 from .story import Failure
@@ -115,7 +115,7 @@ class Reads:
             answer = Answer("recover read", _read(folder / name), said, is_stale=True, aside=codes)
             answer.is_refused = answer.data is None and name in reply.error and expected.may_refuse
             expected.judge(answer)
-            own_lines = "\n".join(line for line in said.splitlines() if f"{name} " in line)
+            own_lines = "\n".join(line for line in said.splitlines() if name in _subjects(line, names))
             expected.judge_word(replace(answer, word=own_lines))
             answers[name] = answer
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
@@ -146,9 +146,13 @@ class Reads:
 
     def _judge_each_line(self, way, reply, station, names, more):
         """A line that names a file needs a cause that bears on that file."""
+        by_name = {expected.name: expected for expected in names}
         for line in reply.error.splitlines():
-            meant = [expected for expected in names if f"{expected.name} " in line] or names
-            if unfounded(line, [], self._causes_in_folder(reply, station, meant) | more):
+            meant = [by_name[name] for name in _subjects(line, by_name)] or names
+            grounds = self._causes_in_folder(reply, station, meant) | more
+            if PARTED in grounds:
+                grounds = grounds.union(*(expected.grounds - expected.causes for expected in meant))
+            if unfounded(line, [], grounds):
                 raise Failure("warning with no cause", f"{way} {station.name}/: {line}")
 
     def _causes_in_folder(self, reply, station, names):
@@ -210,6 +214,11 @@ def _judge_change(expected, before, after, is_named, is_replaced):
             "get -r loses rows without a word", f"the copy had {len(before)} bytes, and has {len(after or b'')}"
         )
     return True
+
+
+def _subjects(line, names):
+    """A warning begins with its own file. It may go on to name another, by which the other version is read."""
+    return [name for name in names if line.startswith(f"! {name} ")] or [name for name in names if f"{name} " in line]
 
 
 def _about(name, error, names):

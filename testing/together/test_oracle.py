@@ -127,6 +127,14 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"honest", SAYS_SUSPECT), "right")
         self.assertEqual(self.verdict(b"honest", aside="suspect"), "suspect version left out without a word")
 
+    def test_a_warning_that_a_later_write_ends_may_stand_only_across_a_partition(self):
+        self.put(b"honest")
+        self.put(b"forged").suspect = Known.YES
+        self.put(b"later")
+        self.assertEqual(self.verdict(b"later", SAYS_SUSPECT, [DARK]), "warning with no cause")
+        self.assertEqual(self.verdict(b"honest", SAYS_PARTED + SAYS_SUSPECT, [PARTED]), "right")
+        self.assertEqual(self.verdict(b"honest", SAYS_SUSPECT, [PARTED]), "older version")
+
     def test_a_lapsed_retraction_warns_until_it_is_decided(self):
         write = self.put(b"doubted")
         write.is_undecided = True

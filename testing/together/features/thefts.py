@@ -86,12 +86,24 @@ class Thefts(Feature):
         if not flags and dice.random() < 0.7:
             self._remove_from_behind(gateway)
         else:
-            mesh.administer("remove", producer.name, *flags, "--yes")
+            if not self._remove(producer, flags):
+                judge = _all_suspect
             for write in producer.writes():
                 write.suspect = judge(write)
         mesh.retire(gateway)
         self._removed.append((id, producer))
         self._replace(producer, theft, dice)
+
+    def _remove(self, producer, flags):
+        """Gives whether these flags did it. A backlog that has come since the dry run can leave them unclear."""
+        try:
+            self.mesh.administer("remove", producer.name, *flags, "--yes")
+            return True
+        except Failure as refusal:
+            if "--trust-batch" not in str(refusal) or not producer.station.is_sending:
+                raise
+        self.mesh.administer("remove", producer.name, "--trust-nothing", "--yes")
+        return False
 
     def _remove_from_behind(self, gateway):
         """The admin has no link, and trusts only what it had seen. Meanwhile more arrives."""
