@@ -38,6 +38,7 @@ WORDS = {
     "You still have all that was replicated": [DARK, PARTED, OFFLINE],
     "archives are dark": [PARTED, OFFLINE],
     "missing: this machine is behind": [PARTED, OFFLINE],
+    "is not among what is at hand, though it may exist": [PARTED, OFFLINE],
     "is no archive in reach": [OFFLINE],
     "No archive was asked": [OFFLINE],
     "which this machine has not fetched yet": [OFFLINE],
