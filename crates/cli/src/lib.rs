@@ -10,7 +10,9 @@
 //!     blindmesh_cli::main(program.into_iter().chain(command.split(' ').map(Into::into)).collect())
 //! };
 //! assert_eq!(blindmesh("init --name ada"), ExitCode::SUCCESS);
-//! assert_eq!(blindmesh("get ada/never-saved.csv"), ExitCode::FAILURE);
+//! assert_eq!(blindmesh("init --name ada"), ExitCode::FAILURE);
+//! // It has no archive to ask yet.
+//! assert_eq!(blindmesh("get ada/never-saved.csv"), ExitCode::from(3));
 //! # Ok::<(), std::io::Error>(())
 //! ```
 
