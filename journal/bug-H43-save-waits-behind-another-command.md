@@ -16,3 +16,17 @@ A fork, and not a new program, since it needs the keys that a passphrase has unl
 
 On a Mac and on Windows there is no fork. The node is shared all the same, but the first command, once it has closed its output, stays until the others have done, and they fail if it is killed.
 That path has been run only on Linux.
+
+**Attacked.** Three holes were found, and mended.
+
+- A `run` starved. Beside four loops of overlapping `put`s it did not start until they ended, 40 s later, since each new command joined the stand-in. Now one that
+  finds a `run` waiting keeps out for up to three seconds, which is its cost. It joins after that, for those inside may be waiting for it, as in W15. So commands that
+  overlap and each take longer than that can still delay a `run` (`a_command_keeps_out_of_a_stand_in_that_a_run_waits_for_but_not_for_ever`).
+- The fork outlived a killed command. It had to notice the kill itself, and one time in 80 it wrote to the index after the command had been reaped. A fork that was
+  stuck would have kept the folder for good. Now the kernel kills it with its opener, until a second command holds it (`killing_the_only_command_ends_its_node_even_if_that_is_stuck`).
+  Like a killed `run`, it leaves its socket behind. A shared fork still ends by itself, and now does so if the last command is killed during the shutdown too.
+- Only the fork forbade core dumps, though the command has the unlocked keys as well (`a_command_that_has_opened_a_node_can_dump_no_keys`).
+
+All three tests failed on the program without these. Exit codes and texts were those of 313f794 with a full or read-only disk, a long path, no `/proc`, strace, closed
+descriptors, pipes as files, and four signals to the process or its group. 200 saves at once succeeded, and 150 with 128 descriptors. The fork's keys are locked in RAM.
+Pausing a command does not pause its node, which others may be using.

@@ -17,3 +17,7 @@ until `keep --doubted` ends that for all. It cannot do so to one that the restat
 **A wrong turn.** At first any number of archives could be suspended. The simulator's sieges then failed: a thief had removed them all in one gateway's eyes, and the outage outlasted the restatement.
 That roster is just the one that an honest `remove --force` of those archives would leave, and P91 asks both that the outage ends and that they stay out. So archives are suspended only
 if three that the restatement lists are beyond doubt. Otherwise they stay, and `doubted_removal` names them (`archives_are_suspended_only_while_three_are_beyond_doubt`).
+
+**Attacked.** On real processes, a thief removed every machine, or the gateways, or one or two archives, and the admin restated without having seen that. Gateways of this build, of 313f794
+and of the first release were restarted before and after `keep --doubted`, so as not to wait for their next dial. Each time all rosters came to one digest, and all that was saved meanwhile
+was read, in one case only after `recover keys`. A suspended gateway of an earlier build takes itself for a member, and does not say `removed`, but no archive takes its uploads until it is kept.

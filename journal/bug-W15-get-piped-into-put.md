@@ -11,3 +11,5 @@
 **Cost.** A node that is lent goes online. `run` fails at once while it is lent, as it does beside `get --follow`.
 
 **Since then.** That fix left a `put` to fail if it needed a minute more than the `get`. [H43's fix](bug-H43-save-waits-behind-another-command.md) has replaced it: the node is no longer lent, for it belongs to no command.
+
+**Attacked.** With H43, whose page says what was found.

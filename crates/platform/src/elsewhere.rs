@@ -4,6 +4,11 @@ use std::fs::File;
 use std::io::{self, ErrorKind::Unsupported};
 use std::path::Path;
 
+#[cfg(unix)]
+pub(crate) fn die_with_parent(_should: bool) -> io::Result<()> {
+    Err(Unsupported.into())
+}
+
 /// Only a read can tell, and that might wait.
 pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None

@@ -1,4 +1,4 @@
-//! What only Linux can do with files. `elsewhere.rs` has the same items for other systems.
+//! What only Linux can do. `elsewhere.rs` has the same items for other systems.
 
 use std::fs::File;
 use std::io;
@@ -7,6 +7,12 @@ use std::path::Path;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::ReadWriteFlags;
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+/// Has the system kill this process when its parent ends, or no longer. It lasts as long as the calling thread.
+pub(crate) fn die_with_parent(should: bool) -> io::Result<()> {
+    Ok(set_parent_process_death_signal(should.then_some(Signal::KILL))?)
+}
 
 /// Exactly `len` bytes, if they can be had without waiting for the medium.
 pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {

@@ -24,6 +24,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer wait for the folder is explained.
 const SILENT_WAIT: Duration = Duration::from_secs(5);
+/// How long a command keeps out of a stand-in for which a `run` is waiting, which a stream of commands would otherwise
+/// never let close. It cannot be for ever: one that holds the stand-in may be waiting for this one, or for the network.
+const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
 
 /// A way to call a folder's node, running or not.
@@ -70,8 +73,9 @@ impl Client {
         let (mut folder, start) = (folder.clone(), Instant::now());
         let mut has_explained = false;
         loop {
+            let gives_way = start.elapsed() < GIVE_WAY && Socket::of(folder.path()).is_claimed();
             // This comes first, since a `run` that is starting waits for it.
-            if let Some(lease) = Lease::join(&folder) {
+            if !gives_way && let Some(lease) = Lease::join(&folder) {
                 return Ok(Self(Reach::StandIn(lease)));
             }
             if !Socket::of_stand_in(folder.path()).is_claimed() {

@@ -7,12 +7,13 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result};
 use blindmesh_frontends::watch;
 use blindmesh_node::{Folder, NetOptions, Node};
-use blindmesh_platform::fork::{self, Lifeline};
+use blindmesh_platform::fork::{self, Tether};
 use blindmesh_platform::local::{self, Listener, Stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
 use tokio::sync::watch::Sender;
+use tokio::sync::{Notify, OnceCell};
 
 use super::server::Beside;
 use super::{Call, Caller, Claim};
@@ -32,19 +33,25 @@ pub struct StandIn {
     network: NetOptions,
     started: OnceCell<()>,
     holders: Sender<Holders>,
+    /// The last to hold it has been killed, perhaps as it waited for the shutdown.
+    abandoned: Notify,
     is_forked: bool,
+    /// A fork dies with the command that opened it, until another holds it too.
+    tether: Mutex<Option<Tether>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Holders {
     Awaited,
     Present(usize),
-    Gone { was_killed: bool },
+    Gone,
 }
 
 /// Keeps a stand-in open until the caller ends its input. It replies once, and ends well unless this was the last.
 #[derive(Serialize, Deserialize)]
-pub struct Hold;
+pub struct Hold {
+    pub is_opener: bool,
+}
 
 /// Lets a stand-in reach its peers.
 #[derive(Serialize, Deserialize)]
@@ -52,12 +59,8 @@ pub struct GoOnline;
 
 impl Host {
     /// The folder must be unlocked. With a claim, other commands can use the node too.
-    pub fn open(folder: &Folder, claim: Option<Claim>, opener: Option<Lifeline>) -> Result<Self> {
-        let (holders, is_forked) = (Sender::new(Holders::Awaited), opener.is_some());
-        if let Some(opener) = opener {
-            let holders = holders.clone();
-            thread::Builder::new().spawn(move || end_unless_held(opener, &holders))?;
-        }
+    pub fn open(folder: &Folder, claim: Option<Claim>, tether: Option<Tether>) -> Result<Self> {
+        let (holders, is_forked) = (Sender::new(Holders::Awaited), tether.is_some());
         let settings = Settings::from_file(folder)?;
         let runtime = blindmesh_node::runtime(folder.role()?)?;
         let listener = runtime.block_on(async { claim.as_ref().map(Claim::listen).transpose() });
@@ -67,7 +70,8 @@ impl Host {
         watch::stand_in(&node);
 
         let network = NetOptions { listen: None, ..settings.network() };
-        let stand_in = Arc::new(StandIn { network, started: OnceCell::new(), holders, is_forked });
+        let (started, abandoned, tether) = (OnceCell::new(), Notify::new(), Mutex::new(tether));
+        let stand_in = Arc::new(StandIn { network, started, holders, abandoned, is_forked, tether });
         let (handle, driven, served) = (runtime.handle().clone(), node.clone(), stand_in.clone());
         let driver = thread::Builder::new().spawn(move || {
             runtime.block_on(served.serve(&driven, listener, claim));
@@ -89,29 +93,27 @@ impl Host {
     }
 }
 
-/// A command that is killed while its node is being opened must leave nothing writing to the folder.
-fn end_unless_held(opener: Lifeline, holders: &Sender<Holders>) {
-    opener.wait();
-    // No command can enter while this is borrowed.
-    let holders = holders.borrow();
-    if *holders == Holders::Awaited {
-        fork::exit_at_once(0);
-    }
-}
-
 impl StandIn {
     async fn serve(self: Arc<Self>, node: &Node, listener: Option<Listener>, claim: Option<Claim>) {
         if let Some(listener) = listener {
             node.spawn(super::accept(listener, node.clone(), Beside::StandIn(self.clone())));
         }
         let mut holders = self.holders.subscribe();
-        let last = holders.wait_for(|it| matches!(it, Holders::Gone { .. })).await.map(|it| *it);
-        // Killing a command must stop its work at once, as if the node were within it.
-        if self.is_forked && last.is_ok_and(|it| it == Holders::Gone { was_killed: true }) {
-            drop(claim);
-            fork::exit_at_once(0);
+        let gone = holders.wait_for(|it| *it == Holders::Gone);
+        let shutdown = async {
+            // The sender is ours, so it cannot fail.
+            let _ = gone.await.map(drop);
+            node.shutdown().await;
+        };
+        tokio::select! {
+            biased;
+            // Killing a command must stop its work at once, as if the node were within it.
+            () = self.abandoned.notified(), if self.is_forked => {
+                drop(claim);
+                fork::exit_at_once(0);
+            }
+            () = shutdown => {}
         }
-        node.shutdown().await;
     }
 
     /// Says whether any command holds it afterwards.
@@ -128,14 +130,14 @@ impl StandIn {
         self.change(|holders| match holders {
             Holders::Awaited => Holders::Present(1),
             Holders::Present(count) => Holders::Present(count + 1),
-            gone @ Holders::Gone { .. } => gone,
+            Holders::Gone => Holders::Gone,
         })
     }
 
-    fn leave(&self, was_killed: bool) -> bool {
+    fn leave(&self) -> bool {
         self.change(|holders| match holders {
             Holders::Present(count @ 2..) => Holders::Present(count - 1),
-            _ => Holders::Gone { was_killed },
+            _ => Holders::Gone,
         })
     }
 }
@@ -146,6 +148,9 @@ impl Call for Hold {
 
     async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {
         let stand_in = caller.stand_in().context("a running node needs no holding")?;
+        if !self.is_opener {
+            stand_in.tether.lock().take().into_iter().for_each(Tether::cut);
+        }
         if stand_in.enter() {
             let held: Result<_> = async {
                 caller.output.message(&()).await?;
@@ -153,13 +158,17 @@ impl Call for Hold {
                 Ok(caller.input.message::<()>().await?)
             }
             .await;
-            if stand_in.leave(held.is_err()) {
+            if stand_in.leave() {
                 if stand_in.is_forked {
                     // It may be that of the command which has just left.
                     fork::close_stderr();
                 }
                 return Ok(());
             }
+            if held.is_ok() {
+                caller.input.hung_up().await;
+            }
+            stand_in.abandoned.notify_one();
         }
         // The caller sees the connection end once the node has shut down.
         pending().await

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use blindmesh_node::{Error, Folder};
+use blindmesh_node::{Error, Folder, Role};
 use blindmesh_platform::fork::{Fork, fork};
 use blindmesh_platform::local::Stream;
 use blindmesh_platform::process;
@@ -40,23 +40,30 @@ enum Opened {
 impl Lease {
     /// Holds the stand-in that is open, if one is.
     pub fn join(folder: &Folder) -> Option<Self> {
+        Self::take(folder, Hold { is_opener: false })
+    }
+
+    fn take(folder: &Folder, call: Hold) -> Option<Self> {
         let socket = Socket::of_stand_in(folder.path());
-        let hold = hold(socket.connect().ok()??)?;
+        let hold = hold(socket.connect().ok()??, call)?;
         Some(Self { socket, hold, opened: None })
     }
 
     /// Opens one for an unlocked folder. `None` if another process is opening or closing a node there.
     pub fn open(folder: &Folder) -> Result<Option<Self>> {
         // Nothing is made in a folder that is not a node's, or is too new.
-        folder.role()?;
+        if folder.role()? != Role::Archive {
+            // This process has the unlocked keys too. The node says so if it cannot be done.
+            let _ = process::forbid_core_dumps();
+        }
         let socket = Socket::of_stand_in(folder.path());
         let child = match socket.claim_now() {
             Ok(None) => return Ok(None),
-            Ok(claim) => fork(|opener| stand_in(Host::open(folder, claim, Some(opener)))),
+            Ok(claim) => fork(|tether| stand_in(Host::open(folder, claim, Some(tether)))),
             Err(_) => None,
         };
         while let Some(forked) = &child {
-            if let Some(mut lease) = Self::join(folder) {
+            if let Some(mut lease) = Self::take(folder, Hold { is_opener: true }) {
                 lease.opened = child.map(Opened::Forked);
                 return Ok(Some(lease));
             }
@@ -75,7 +82,8 @@ impl Lease {
             Err(error) if is_in_use(&error) => return Ok(None),
             opened => opened?,
         };
-        Ok(hold(host.connect()?).map(|hold| Self { socket, hold, opened: Some(Opened::Within(host)) }))
+        let hold = hold(host.connect()?, Hold { is_opener: true });
+        Ok(hold.map(|hold| Self { socket, hold, opened: Some(Opened::Within(host)) }))
     }
 
     pub fn connect(&self) -> Result<Stream> {
@@ -109,8 +117,8 @@ pub fn see_off_others() {
 }
 
 /// `None` if the node is shutting down, or could not be opened.
-fn hold(connection: Stream) -> Option<(Sender, Receiver<()>)> {
-    let (sender, mut replies) = converse_on(connection, &Hold).ok()?;
+fn hold(connection: Stream, call: Hold) -> Option<(Sender, Receiver<()>)> {
+    let (sender, mut replies) = converse_on(connection, &call).ok()?;
     replies.expect().ok().map(|()| (sender, replies))
 }
 

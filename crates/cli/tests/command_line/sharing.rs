@@ -5,8 +5,10 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use blindmesh_lab::harness::{Fleet, Launcher, Node, Role, State, noise_bytes, side_by_side, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::{BINARY, assert_fails, run};
@@ -266,4 +268,52 @@ fn a_command_that_is_killed_while_its_node_is_being_opened_leaves_nothing_runnin
     status.wait().unwrap();
     let claim = fs::File::open(node.dir().join("run/stand-in/lock")).unwrap();
     wait_until("its node to end", || Ok(claim.try_lock().is_ok())).unwrap();
+}
+
+/// Whether no process has the node's folder.
+fn is_free(node: &Node) -> bool {
+    fs::File::open(node.dir().join("lock")).unwrap().try_lock().is_ok()
+}
+
+#[test]
+fn killing_the_only_command_ends_its_node_even_if_that_is_stuck() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    let mut put = put_under_way(node, "killed");
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", put.id())).unwrap();
+    let stand_in = Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+    kill_process(stand_in, Signal::STOP).unwrap();
+    put.kill().unwrap();
+    put.wait().unwrap();
+    let freed = wait_until("the folder to be free", || Ok(is_free(node)));
+    freed.inspect_err(|_| _ = kill_process(stand_in, Signal::KILL)).unwrap();
+}
+
+#[test]
+fn a_command_that_has_opened_a_node_can_dump_no_keys() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let put = put_under_way(&fleet["analyst-0"], "notes");
+    let filter = fs::read_to_string(format!("/proc/{}/coredump_filter", put.id())).unwrap();
+    assert!(put.wait_with_output().unwrap().status.success());
+    assert_eq!(filter.trim(), "00000000");
+}
+
+#[test]
+fn a_command_keeps_out_of_a_stand_in_that_a_run_waits_for_but_not_for_ever() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    let first = put_under_way(node, "first");
+    let mut run = node.plain_command(["run"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.any(|line| line.contains("waiting for the commands")));
+
+    let began = Instant::now();
+    let (saved, waited) = (node.put("second", b"1.42"), began.elapsed());
+    let first = first.wait_with_output().unwrap();
+    let has_started = log.any(|line| line.contains(" running "));
+    run.kill().unwrap();
+    run.wait().unwrap();
+    saved.unwrap();
+    assert!(first.status.success() && has_started);
+    assert!(waited >= Duration::from_secs(3), "a stream of such commands would keep it waiting");
 }

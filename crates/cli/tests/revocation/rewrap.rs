@@ -280,3 +280,30 @@ fn an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_ne
     assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
     await_reads(&mesh["analyst-1"], &history)
 }
+
+#[test]
+fn a_reseal_to_a_generation_that_a_laptop_removed_meanwhile_has_is_closed_to_it_in_turn() -> Result<()> {
+    let (mesh, history) = with_history(4)?;
+    let [near, far, first, second] = [0, 1, 2, 3].map(|n| &mesh[&*format!("analyst-{n}")]);
+    let archive = &mesh["archive-0"];
+    far.stop();
+    far.remove(second.name(), &[OFFLINE])?;
+    near.remove(first.name(), &[])?;
+    await_erasure(&mesh, near.name())?;
+    second.sync()?;
+    second.kill();
+    let opened = || {
+        let mut thief = Attacker::stealing(&[first, second]);
+        thief.read_disk(archive);
+        history.iter().filter(|object| thief.opens(object, archive)).count()
+    };
+    assert_eq!(opened(), history.len(), "the attack must work before the removals meet");
+
+    far.start()?;
+    near.wait_for("both removals", |status| status.roster.removed == 2)?;
+    archive.wait_for("the erasure", |it| {
+        (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (2, 0, 0)
+    })?;
+    assert_eq!(opened(), 0);
+    await_reads(far, &history)
+}

@@ -1,13 +1,15 @@
 //! A copy of this process, which can outlive it.
 
 use std::fs::{self, File};
-use std::io::Read;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileTypeExt;
-use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
 
-use rustix::process::{Pid, WaitOptions, setsid, waitpid};
+use rustix::process::{Pid, WaitOptions, getpid, getppid, setsid, waitpid};
+
+use crate::linux::die_with_parent;
 
 /// What Rust exits with after a panic.
 const PANICKED: u8 = 101;
@@ -15,17 +17,35 @@ const PANICKED: u8 = 101;
 /// A process that [`fork`] made.
 pub struct Fork {
     child: Pid,
-    _lifeline: UnixStream,
 }
 
-/// How a copy learns that the original has ended, or has dropped its [`Fork`].
-pub struct Lifeline(UnixStream);
+/// Until it is cut, the system kills the copy before anyone can see that the original has ended, whatever the copy is doing.
+///
+/// That is a setting of one thread, and only that thread can undo it.
+pub struct Tether {
+    release: Sender<()>,
+    keeper: JoinHandle<()>,
+}
 
-impl Lifeline {
-    /// Returns once it has.
-    pub fn wait(mut self) {
-        // Nothing is ever sent, and an error means that it has gone too.
-        let _ = self.0.read_to_end(&mut Vec::new());
+impl Tether {
+    /// `None` if it cannot be done, or the original has ended already.
+    fn to(original: Pid) -> Option<Self> {
+        let ((report, outcome), (release, released)) = (mpsc::channel(), mpsc::channel());
+        let keep = move || {
+            // An error means that the copy is ending, or that the tether is being cut.
+            let _ = report.send(die_with_parent(true).is_ok());
+            let _ = released.recv();
+            let _ = die_with_parent(false);
+        };
+        let keeper = thread::Builder::new().spawn(keep).ok()?;
+        (outcome.recv().ok()? && getppid() == Some(original)).then_some(Self { release, keeper })
+    }
+
+    /// Once this returns, the copy can outlive the original.
+    pub fn cut(self) {
+        drop(self.release);
+        // It cannot panic.
+        let _ = self.keeper.join();
     }
 }
 
@@ -33,22 +53,22 @@ impl Lifeline {
 /// and keeps open no input, no output and no pipe, but for standard error.
 ///
 /// `None` if that cannot be done, or `/proc` does not show that it is safe.
-pub fn fork(work: impl FnOnce(Lifeline) -> u8) -> Option<Fork> {
+pub fn fork(work: impl FnOnce(Tether) -> u8) -> Option<Fork> {
     if fs::read_dir("/proc/self/task").ok()?.count() != 1 {
         return None;
     }
-    let (ours, theirs) = UnixStream::pair().ok()?;
+    let original = getpid();
     #[allow(unsafe_code, reason = "only a fork can be given unlocked keys without sending them anywhere")]
     // SAFETY: this is the only thread, so no lock is held by one that the copy would lack.
     let child = unsafe { libc::fork() };
     if child != 0 {
-        return Pid::from_raw(child.max(0)).map(|child| Fork { child, _lifeline: ours });
+        return Pid::from_raw(child.max(0)).map(|child| Fork { child });
     }
-    drop(ours);
+    let Some(tether) = Tether::to(original) else { exit_at_once(PANICKED) };
     // It fails only for the leader of a group, which a new process is not.
     let _ = setsid();
     pipes().into_iter().chain([libc::STDIN_FILENO, libc::STDOUT_FILENO]).for_each(let_go);
-    exit_at_once(catch_unwind(AssertUnwindSafe(|| work(Lifeline(theirs)))).unwrap_or(PANICKED))
+    exit_at_once(catch_unwind(AssertUnwindSafe(|| work(tether))).unwrap_or(PANICKED))
 }
 
 impl Fork {

@@ -2,13 +2,13 @@
 
 pub enum Fork {}
 
-pub enum Lifeline {}
+pub enum Tether {}
 
-impl Lifeline {
-    pub fn wait(self) {}
+impl Tether {
+    pub fn cut(self) {}
 }
 
-pub fn fork(_work: impl FnOnce(Lifeline) -> u8) -> Option<Fork> {
+pub fn fork(_work: impl FnOnce(Tether) -> u8) -> Option<Fork> {
     None
 }
 
