@@ -25,4 +25,4 @@ Sealing to each analyst would stop that, at eight times the size, unless the thi
 removals met. They then sealed again, and both laptops together opened nothing (`a_reseal_to_a_generation_that_a_laptop_removed_meanwhile_has_is_closed_to_it_in_turn`).
 Archives of 313f794 and 30c94f91 ran beside new ones through two removals and a refill each, with no alert, equal digests and nothing left to erase. A laptop of 313f794, `recover read`
 and the Python reader all read the result. A reseal that rotted held up neither a sync nor the next removal. But 313f794, started on a folder with reseals, took one for rot.
-The folder's version has to rise for that.
+That is one reason why the folder's version is now 4.
