@@ -23,6 +23,10 @@ pub enum Error {
     #[error("{0} is damaged: restore it from a backup, or enrol this machine again in an empty folder")]
     DamagedIdentity(PathBuf),
     #[error(
+        "the disk cannot read {0}. Try again, in case that passes. If not, copy the whole disk, and then run `fsck` on it, which may leave the files in `lost+found`: put them back before this machine runs again"
+    )]
+    BadInode(PathBuf),
+    #[error(
         "{0} was written with another machine's keys, and what is waiting in it can be sent only with those. Nothing was changed. Put back that machine's `identity` folder, or else move this one's `data` away: a watched folder is then saved again"
     )]
     OtherMachinesData(PathBuf),

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::folder_version::KEYS;
+use crate::salvage::blame_inode;
 use crate::passphrase::FileKey;
 use crate::{Error, Result};
 
@@ -230,7 +231,7 @@ impl Folder {
         match self.read_or_spare(file) {
             Ok(bytes) => self.reveal(file, Zeroizing::new(bytes)).map(Some),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(source) => Err(Error::File { path, source }),
+            Err(source) => Err(blame_inode(Error::File { path, source }, [self.identity_dir()])),
         }
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 pub(crate) const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
 /// The second version wrote no number. It always made this folder in `data/`, which the first never did.
@@ -79,8 +79,15 @@ impl Folder {
 
     /// Durably marks the folder as of this version. Call it under the lock, before `data/` is written to.
     pub(crate) fn upgrade(&self, profile: &Profile) -> Result<()> {
-        if self.check_version()? != Some(VERSION) {
-            self.save_profile(profile)?;
+        match self.check_version()? {
+            Some(VERSION) => {}
+            // Whoever wrote a version also looks at the marker, which takes no block. The next start tries again.
+            Some(_) => {
+                if let Err(error) = self.save_profile(profile) {
+                    tracing::debug!(%error, "the profile still states an earlier version");
+                }
+            }
+            None => self.save_profile(profile)?,
         }
         self.mark_data(&format!("{MARKER_PREFIX}{VERSION}"))
     }

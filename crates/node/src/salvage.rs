@@ -66,8 +66,24 @@ impl Folder {
         }
     }
 
+    /// Makes sure that a spare is not the only copy that can be read. That fails if the file has a bad inode.
+    pub(crate) fn mend_from_spare(&self, file: IdentityFile) -> Result<()> {
+        let path = self.identity_path(file);
+        if !fs::read(&path).map(Zeroizing::new).is_err_and(|error| is_bad_inode(&error)) {
+            return Ok(());
+        }
+        let Ok(spare) = fs::read(self.spare_path(file)).map(Zeroizing::new) else { return Ok(()) };
+        replace_file(&path, &spare).map_err(Error::at(&path)).map_err(|error| blame_inode(error, [path]))
+    }
+
+    /// Names the cure, if a start has failed for a folder that nothing can stand in for.
+    pub(crate) fn explain(&self, error: Error) -> Error {
+        blame_inode(error, [self.identity_dir(), self.data_dir(), self.data_dir().join("outbox")])
+    }
+
     /// For a file that is about to change.
     pub(crate) fn remove_spare(&self, file: IdentityFile) -> Result<()> {
+        self.mend_from_spare(file)?;
         // No copy in the clear may outlive the setting of a passphrase.
         let (spare, may_stay) =
             (self.spare_path(file), file != IdentityFile::Passphrase && self.conceal(file, &[]).is_none());
@@ -101,6 +117,10 @@ impl Folder {
         let path = self.identity_path(file);
         (0..u8::MAX).map(move |number| path.with_added_extension(format!("unread-{number}")))
     }
+}
+
+pub(crate) fn blame_inode(error: Error, paths: impl IntoIterator<Item = PathBuf>) -> Error {
+    paths.into_iter().find(|path| has_bad_inode(path)).map_or(error, Error::BadInode)
 }
 
 /// Adds what can be read of a file, and says whether that was all. What is left out ends a line.

@@ -14,15 +14,23 @@ const LAST_NUMBER: u8 = 9;
 /// A card with a poor contact fails a read now and then.
 const TRIES: u8 = 3;
 
-/// The name to use for `path`, given a test of whether one is spoilt.
+/// The name to use for `path`, given a test of whether one is spoilt. It is `path` itself if nobody can tell just now.
 pub fn in_use(path: &Path, is_spoilt: impl Fn(&Path) -> bool) -> PathBuf {
+    try_in_use(path, is_spoilt).unwrap_or_else(|_| path.to_owned())
+}
+
+/// The same, for what must never be split between two names. It fails if nobody can tell.
+pub fn try_in_use(path: &Path, is_spoilt: impl Fn(&Path) -> bool) -> io::Result<PathBuf> {
     let mut names = all(path);
     // On a disk that reads nothing just now, every name would seem to be there, and bad.
-    let Ok(listed) = list_beside(path) else { return path.to_owned() };
+    let listed = match list_beside(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        listed => listed?,
+    };
     let last =
         names.iter().rposition(|name| listed.iter().any(|it| Some(&**it) == name.file_name())).unwrap_or(0);
     let next = last + usize::from(last + 1 < names.len() && is_spoilt(&names[last]));
-    names.swap_remove(next)
+    Ok(names.swap_remove(next))
 }
 
 /// The names that were used for `path` before this one.
@@ -51,7 +59,8 @@ fn list_beside(path: &Path) -> io::Result<Vec<OsString>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
-fn all(path: &Path) -> Vec<PathBuf> {
+/// A name, and all that could stand in for it.
+pub fn all(path: &Path) -> Vec<PathBuf> {
     let stand_ins = (2..=LAST_NUMBER).map(|number| path.with_added_extension(number.to_string()));
     [path.to_owned()].into_iter().chain(stand_ins).collect()
 }

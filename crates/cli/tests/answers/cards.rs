@@ -229,7 +229,7 @@ fn an_archives_data_is_left_alone_under_a_producers_identity() -> Result<()> {
 }
 
 /// Runs `recover read` on an archive's folder, into the fleet's `rescued`, and gives its exit code.
-fn rescue(fleet: &Fleet, archive: &Node) -> Result<Option<i32>> {
+pub fn rescue(fleet: &Fleet, archive: &Node) -> Result<Option<i32>> {
     let mut rescue = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
     rescue.arg(archive.dir()).arg("-o").arg(fleet.root().join("rescued"));
     let mut rescue = rescue.stdin(Stdio::piped()).spawn()?;

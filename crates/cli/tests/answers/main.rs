@@ -17,4 +17,5 @@ mod whole;
 
 #[allow(dead_code, unused_imports, reason = "each helper is for whichever tests need it")]
 mod field;
+mod stand_ins;
 mod station;

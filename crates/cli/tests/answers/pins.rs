@@ -10,11 +10,11 @@ use blindmesh_links::{Disk, Kind, Link, Network};
 use crate::field::*;
 use crate::station::Station;
 
-fn succeed(node: &Node, args: &[&str]) -> Result<()> {
+pub fn succeed(node: &Node, args: &[&str]) -> Result<()> {
     node.output(node.plain_command(args)).map(drop)
 }
 
-fn with_no_link(mesh: &Fleet, laptop: &Node, name: &str) -> Option<Vec<u8>> {
+pub fn with_no_link(mesh: &Fleet, laptop: &Node, name: &str) -> Option<Vec<u8>> {
     laptop.stop();
     mesh.of(Role::Archive).for_each(|archive| archive.kill());
     laptop.output(laptop.plain_command(["get", "--stale", "--no-wait", name])).ok()
@@ -210,6 +210,22 @@ fn a_pin_succeeds_only_once_what_has_rotted_here_is_back() -> Result<()> {
         segments().iter().try_for_each(|segment| spoil(segment, 0, 64))?;
         succeed(analyst, &["pin", "gateway-0/"])?;
         assert_eq!(with_no_link(&mesh, analyst, "gateway-0/level"), Some(b"1.42".into()), "{was_pinned}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sync_fetches_again_what_has_rotted_under_a_pin() -> Result<()> {
+    for folder in ["segments", "pins"] {
+        let mesh = mesh()?;
+        let (analyst, photo) = (&mesh["analyst-0"], noise_bytes(0, MIB));
+        mesh["gateway-0"].put_replicated("photo", &photo)?;
+        succeed(analyst, &["pin", "gateway-0/"])?;
+        for file in files_under(&analyst.data_dir().join(folder)) {
+            spoil(&file, if folder == "pins" { MIB as u64 / 2 } else { 0 }, 64)?;
+        }
+        succeed(analyst, &["sync"])?;
+        assert!(with_no_link(&mesh, analyst, "gateway-0/photo") == Some(photo), "{folder}");
     }
     Ok(())
 }

@@ -150,12 +150,12 @@ fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so
     let node = &fleet["analyst-0"];
     node.put("unsent", b"waiting")?;
 
-    let marker = node.data_dir().join("version-4");
+    let marker = node.data_dir().join("version-5");
     fs::write(&marker, [])?;
     assert_refuses_its_folder(node, "newer blindmesh")?;
     fs::remove_file(marker)?;
 
-    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 4}"#)?;
+    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 5}"#)?;
     assert_refuses_its_folder(node, "newer blindmesh")
 }
 

@@ -21,33 +21,48 @@ pub(super) struct Folder {
     mending: PathBuf,
     /// What has this name is never opened again, and is erased at the next start if not before.
     erasing: PathBuf,
-    /// Folders that had a bad inode, and for which those stand in.
+    /// The other folders that have been in use, and had a bad inode. Each is erased once it is marked as unwanted.
+    others: Vec<PathBuf>,
+    /// The same for the two folders above, whose files are never wanted.
     spoilt: Vec<PathBuf>,
 }
 
 impl Folder {
     pub fn new(path: &Path) -> Self {
-        let mut spoilt = Vec::new();
-        let [path, mending, erasing] = ["", "mending", "erasing"].map(|extension| {
-            let named = path.with_extension(extension);
-            let in_use = stand_in::in_use(&named, stand_in::is_spoilt_folder);
-            spoilt.extend(stand_in::earlier(&named, &in_use));
-            in_use
-        });
-        Self { path, mending, erasing, spoilt }
+        let [(path, others), (mending, of_mending), (erasing, of_erasing)] =
+            ["", "mending", "erasing"].map(|extension| {
+                let named = path.with_extension(extension);
+                let in_use = stand_in::in_use(&named, |it| is_unwanted(it) || stand_in::is_spoilt_folder(it));
+                let is_other = |it: &PathBuf| *it != in_use && (stand_in::is_there(it) || is_unwanted(it));
+                let others = Vec::from_iter(stand_in::all(&named).into_iter().filter(is_other));
+                (in_use, others)
+            });
+        Self { path, mending, erasing, others, spoilt: [of_mending, of_erasing].concat() }
     }
 
-    /// If only the log had a bad inode, the database moves to the stand-in, since there may be no link to fill that.
-    pub fn keep_sound_database(&self, named: &Path) {
-        let Some(old) = stand_in::earlier(named, &self.path).pop().map(|old| old.join(DATABASE)) else {
-            return;
-        };
-        if old.exists()
-            && let Err(error) =
-                fs::create_dir(&self.path).and_then(|()| fs::rename(old, self.path.join(DATABASE)))
-        {
-            tracing::debug!(%error, "what was pinned is fetched again");
+    /// Takes in what can be read by now of the other folders, since there may be no link to fetch that again.
+    pub fn take_over(&self) {
+        for other in self.others.iter().filter(|other| !is_unwanted(other)) {
+            let old = other.join(DATABASE);
+            let taken = match old.try_exists() {
+                Ok(false) => Ok(()),
+                Ok(true) if self.exists() => self.finish_erasing().and_then(|()| self.mend_with(Some(&old))),
+                // Perhaps only its log has a bad inode, and then it cannot be opened where it is.
+                Ok(true) => self.adopt(&old),
+                Err(_) => continue,
+            };
+            if let Err(error) = taken {
+                tracing::warn!(%error, "some of what was pinned has to be fetched again");
+            }
+            // If it stays unmarked, the next start tries again.
+            mark_unwanted(other).ok();
         }
+    }
+
+    fn adopt(&self, database: &Path) -> Result<()> {
+        fs::create_dir(&self.path)?;
+        fs::rename(database, self.path.join(DATABASE))?;
+        Ok(sync_dir(&self.path)?)
     }
 
     /// Whether there is a database, or will be once [`finish_erasing`](Self::finish_erasing) has run.
@@ -76,8 +91,12 @@ impl Folder {
 
     /// Puts a new database in the place of this one, with all that is kept and still intact. It has no walks.
     pub fn mend(&self) -> Result<()> {
+        self.mend_with(None)
+    }
+
+    fn mend_with(&self, other: Option<&Path>) -> Result<()> {
         erase_folder(&self.mending)?;
-        if let Err(error) = self.copy_what_is_intact() {
+        if let Err(error) = self.copy_what_is_intact(other) {
             return erase_folder(&self.mending).and(Err(error));
         }
         // From here on, `finish_erasing` completes it after a crash.
@@ -85,7 +104,9 @@ impl Folder {
         self.finish_erasing()
     }
 
+    /// What cannot be read just now is erased as soon as it can.
     pub fn erase(&self) -> Result<()> {
+        self.others.iter().filter(|other| stand_in::is_there(other)).try_for_each(|other| mark_unwanted(other))?;
         erase_folder(&self.mending)?;
         self.set_aside()?;
         self.finish_erasing()
@@ -97,10 +118,8 @@ impl Folder {
             fs::rename(&self.mending, &self.path)?;
             sync_parent(&self.path)?;
         }
-        for file in self.spoilt.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path()) {
-            if !stand_in::has_bad_inode(&file) {
-                overwrite(&file).and_then(|()| fs::remove_file(&file))?;
-            }
+        for folder in self.others.iter().filter(|other| is_unwanted(other)).chain(&self.spoilt) {
+            erase_what_can_be_read(folder)?;
         }
         erase_folder(&self.mending)?;
         erase_folder(&self.erasing)
@@ -114,12 +133,12 @@ impl Folder {
         sync_parent(&self.path)
     }
 
-    fn copy_what_is_intact(&self) -> Result<()> {
+    fn copy_what_is_intact(&self, other: Option<&Path>) -> Result<()> {
         let mut new = open_in(&self.mending)?;
         // With no log, it takes no more room than the copy itself.
         new.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")?;
         let copy = new.transaction()?;
-        if let Ok(old) = database::open_unchecked(&self.path.join(DATABASE)) {
+        for old in [&*self.path.join(DATABASE)].into_iter().chain(other).flat_map(database::open_unchecked) {
             copy_table(&old, &copy, "objects", "name", |_| true)?;
             copy_table(&old, &copy, "capsules", "rowid", |row| is_intact(row, Ok(0), "keyed"))?;
             copy_table(&old, &copy, "blocks", "rowid", |row| is_intact(row, row.get("start"), "bytes"))?;
@@ -190,6 +209,33 @@ fn erase_folder(folder: &Path) -> Result<()> {
         overwrite(&entry?.path())?;
     }
     fs::remove_dir_all(folder)?;
+    sync_parent(folder)
+}
+
+fn erase_what_can_be_read(folder: &Path) -> Result<()> {
+    for file in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if !stand_in::has_bad_inode(&file) {
+            overwrite(&file).and_then(|()| fs::remove_file(&file))?;
+        }
+    }
+    if is_unwanted(folder) && (fs::remove_dir(folder).is_ok() || !stand_in::is_there(folder)) {
+        sync_parent(folder)?;
+        fs::remove_file(mark_of(folder))?;
+    }
+    Ok(())
+}
+
+/// An empty file beside a folder, which says that nothing in it is to be used again.
+fn mark_of(folder: &Path) -> PathBuf {
+    folder.with_added_extension("unwanted")
+}
+
+fn is_unwanted(folder: &Path) -> bool {
+    mark_of(folder).exists()
+}
+
+fn mark_unwanted(folder: &Path) -> Result<()> {
+    File::create(mark_of(folder))?;
     sync_parent(folder)
 }
 

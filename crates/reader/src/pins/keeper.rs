@@ -168,10 +168,11 @@ impl Pins {
         .await
     }
 
-    /// Reads every batch that may have a name under a prefix. The store stops listing those that have rotted.
-    pub(super) async fn read_back_batches(&self, prefix: &str) -> Result<()> {
+    /// Reads every batch that may have a name under these prefixes. The store stops listing those that have rotted.
+    pub(super) async fn read_back_batches(&self, prefixes: &[String]) -> Result<()> {
         use blindmesh_store::Error::{Damaged, Missing};
-        let (store, producers) = (self.store.clone(), producers_under(&self.store.roster(), prefix));
+        let (store, roster) = (self.store.clone(), self.store.roster());
+        let producers = BTreeSet::from_iter(prefixes.iter().flat_map(|it| producers_under(&roster, it)));
         blocking(move || {
             let (mut batches, mut cursor) = store.arrivals(Cursor::default(), ARRIVALS_AT_ONCE)?;
             while !batches.is_empty() {

@@ -39,7 +39,7 @@ pub(super) struct Shelves<'a>(&'a Connection);
 impl Locker {
     pub fn new(path: &Path) -> Self {
         let (folder, (mends, db)) = (Folder::new(path), Default::default());
-        folder.keep_sound_database(path);
+        folder.take_over();
         Self { exists: folder.exists().into(), folder, mends, db }
     }
 
@@ -175,6 +175,10 @@ impl Shelves<'_> {
             self.drop_all_but(&scope.prefixes)?;
         }
         self.advance(scope, Cursor::default())
+    }
+
+    pub fn has_objects(&self) -> Result<bool> {
+        Ok(self.0.query_row("SELECT EXISTS (SELECT 1 FROM objects)", [], |row| row.get(0))?)
     }
 
     fn drop_all_but(&self, prefixes: &[String]) -> Result<()> {

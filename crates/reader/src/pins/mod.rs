@@ -117,7 +117,7 @@ impl Reader {
         let pins = &self.parts.pins;
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         pins.scope()?;
-        let (doubts, missed) = self.fetch_until_intact(prefix).await?;
+        let (doubts, missed) = self.fetch_until_intact(&[prefix.to_owned()], || self.fetch_pinned(prefix)).await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
         let of_archives = self.demand().accept(doubts.without(&Absence::UNSENT))?;
         let mut doubts = doubts.for_listing();
@@ -125,14 +125,24 @@ impl Reader {
         Ok(Answer { value: (), doubts })
     }
 
+    /// Reads back all that is pinned, and fetches again what has rotted.
+    pub async fn mend_pins(&self) -> Result<()> {
+        let prefixes = self.parts.pins.prefixes()?;
+        if prefixes.is_empty() { Ok(()) } else { self.fetch_until_intact(&prefixes, || self.sync()).await }
+    }
+
     /// What this disk had already counts only if it can be read back. What cannot is fetched again.
-    async fn fetch_until_intact(&self, prefix: &str) -> Result<(Doubts, Vec<BatchRef>)> {
+    async fn fetch_until_intact<T, F: Future<Output = Result<T>>>(
+        &self,
+        prefixes: &[String],
+        fetch: impl Fn() -> F,
+    ) -> Result<T> {
         let (pins, mut tries) = (&self.parts.pins, 1..TRIES_AGAINST_ROT);
         loop {
             let lost = pins.store.batches_lost();
-            let fetched = self.fetch_pinned(prefix).await?;
+            let fetched = fetch().await?;
             pins.make_durable().await?;
-            pins.read_back_batches(prefix).await?;
+            pins.read_back_batches(prefixes).await?;
             let batches = u64::from(!pins.verify().await?) + pins.store.batches_lost() - lost;
             if batches == 0 {
                 return Ok(fetched);
@@ -321,6 +331,10 @@ impl Pins {
         }
         let prefixes = match files::load(&*self.store.disk(), PREFIXES_FILE) {
             Ok(Some(bytes)) => minicbor::decode(&bytes).map_err(|_| Error::PinsDamaged)?,
+            // The list is out of reach, with its whole folder. To take it for empty would erase all that is pinned.
+            Ok(None) if self.locker.exists() && self.locker.with(|shelves| shelves.has_objects())? => {
+                return Err(Error::PinsDamaged);
+            }
             Ok(None) => Vec::new(),
             Err(blindmesh_store::Error::Damaged) => return Err(Error::PinsDamaged),
             Err(error) => return Err(error.into()),

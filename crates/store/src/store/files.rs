@@ -9,7 +9,10 @@ use super::Store;
 use crate::segment::has_bad_inode;
 use crate::{Disk, Error, File, Result};
 
-const FILES: &str = "files";
+pub(crate) const FILES: &str = "files";
+/// Added to the name of a file that could not be read for a while, until that name is free.
+pub(crate) const EARLIER: &str = "earlier";
+pub(crate) const MOST_NAMESAKES: usize = 16;
 const MAX_FILE_BYTES: usize = 256 << 20;
 /// How much a file that has a reserve can grow on a full disk, both copies together.
 const RESERVED_GROWTH_BYTES: usize = 128 << 10;
@@ -98,8 +101,12 @@ fn replace(disk: &dyn Disk, name: &str, (draft, file): (&str, &dyn File), parts:
     file.truncate(total_len(&twice) as u64)?;
     file.sync()?;
     let (path, stand_in) = (path(name)?, stand_in_path(name)?);
-    let is_bad = |path| has_bad_inode(disk, path);
-    let needs_stand_in = disk.open(&stand_in).is_ok() || is_bad(&stand_in) || is_bad(&path);
+    let needs_stand_in = match disk.open(&stand_in).map_err(Error::from) {
+        Err(Error::Missing) => has_bad_inode(disk, &path),
+        Ok(_) | Err(Error::Damaged) => true,
+        // If there is one, it would hide this save.
+        Err(error) => return Err(error),
+    };
     disk.rename(draft, if needs_stand_in { &stand_in } else { &path })?;
     Ok(disk.sync_dir(FILES)?)
 }
@@ -137,12 +144,36 @@ pub fn names(disk: &dyn Disk) -> Result<Vec<String>> {
 
 /// Reads a small file that [`Store::save_file`] wrote.
 pub fn load(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
-    let path = path(name)?;
-    let file = match disk.open(&stand_in_path(name)?).map_err(Error::from) {
-        Err(Error::Missing) => disk.open(&path).map_err(Error::from),
-        stand_in => stand_in,
+    match read(disk, &stand_in_path(name)?)? {
+        None => read(disk, &path(name)?),
+        stand_in => Ok(stand_in),
+    }
+}
+
+/// All that can be read of what was saved under a name, and was then out of reach while something else was. It is for a start,
+/// and for what must never be forgotten. If the file itself cannot be read, it joins those, so that no save replaces it.
+pub fn load_earlier(disk: &dyn Disk, name: &str) -> Vec<Bytes> {
+    let listed = names(disk).unwrap_or_default();
+    let is_listed = |name: &String| listed.contains(name);
+    let has_stand_in = is_listed(&format!("{name}.2"));
+    let in_use = if has_stand_in { format!("{name}.2") } else { name.to_owned() };
+    let asides = (1..MOST_NAMESAKES).map(|count| in_use.clone() + &format!(".{EARLIER}").repeat(count));
+    let at = |name: &str| format!("{FILES}/{name}");
+    if is_listed(&in_use)
+        && read(disk, &at(&in_use)).is_err()
+        && let Some(free) = asides.into_iter().find(|aside| !is_listed(aside))
+    {
+        // A name with a bad inode cannot be linked, and neither can it be replaced.
+        disk.link(&at(&in_use), &at(&free)).ok();
+    }
+    let is_earlier = |other: &&String| {
+        *other != &in_use && [name, &format!("{name}.2")].contains(&other.trim_end_matches(&format!(".{EARLIER}")))
     };
-    let file = match file {
+    listed.iter().filter(is_earlier).filter_map(|other| read(disk, &at(other)).ok()?).collect()
+}
+
+fn read(disk: &dyn Disk, path: &str) -> Result<Option<Bytes>> {
+    let file = match disk.open(path).map_err(Error::from) {
         Err(Error::Missing) => return Ok(None),
         file => file?,
     };

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Deed, Record, Role, Roster};
 use blindmesh_seal::{Heads, MachineId, RecordId};
+use blindmesh_store::files;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -46,6 +47,13 @@ struct Lines {
 impl AwaitedRemovals {
     pub fn load(cx: &mut Cx) -> Self {
         let mut awaited = Self { by_author: cx.load_state(FILE), lines: cx.load_state(LINES_FILE) };
+        for (author, ids) in earlier::<BTreeMap<_, BTreeSet<RecordId>>>(cx, FILE).flatten() {
+            awaited.by_author.entry(author).or_default().extend(ids);
+        }
+        for Lines { all, overflowed_at } in earlier(cx, LINES_FILE) {
+            awaited.lines.all.extend(all);
+            awaited.lines.overflowed_at = awaited.lines.overflowed_at.max(overflowed_at);
+        }
         awaited.review(cx);
         awaited
     }
@@ -141,6 +149,11 @@ pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], peer: MachineId, hea
         messages.push(Message::Removal(record.bytes().clone(), (!line.is_empty()).then_some(Blobs(line))));
     }
     messages
+}
+
+/// What was noted in a file that the disk could not read for a while.
+fn earlier<T: for<'b> Decode<'b, ()>>(cx: &Cx, file: &str) -> impl Iterator<Item = T> + use<T> {
+    files::load_earlier(&**cx.store.disk(), file).into_iter().filter_map(|bytes| minicbor::decode(&bytes).ok())
 }
 
 fn removes(record: &Record) -> bool {

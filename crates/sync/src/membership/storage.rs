@@ -39,6 +39,10 @@ impl Storage {
         if let Err(error) = roster.absorb_bytes(&file) {
             tracing::warn!(%error, "the saved list of members is damaged; the rest of it will be fetched from the archives");
         }
+        for earlier in files::load_earlier(disk, ROSTER_FILE) {
+            // Whatever is wrong with one, the rest of it counts.
+            roster.absorb_bytes(&earlier).ok();
+        }
         // What the node started with came from a disk too, so a removal in it calls for no embargo.
         let stored = roster.record_count();
         let is_current = roster.has_all_of(&file) && Roster::split_bytes(&file).count() == stored;

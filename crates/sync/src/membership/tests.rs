@@ -279,3 +279,12 @@ fn a_gateway_whose_admitter_was_removed_before_it_had_synced_is_shown_that_and_n
         assert_eq!(shared(&kit.news(), conn).contains(&removal), is_shown);
     }
 }
+
+#[test]
+fn a_note_of_a_removal_that_was_out_of_reach_for_a_while_counts_again() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let mut membership = started(&mut kit);
+    membership.on_removal(&mut kit.cx(), &false_removal(ADMIN, 0), &[]).unwrap();
+    kit.disk.rename("files/awaited-removals", "files/awaited-removals.earlier").unwrap();
+    assert_eq!(started(&mut kit).embargo(), Some(Embargo::Awaited));
+}
