@@ -24,6 +24,8 @@ pub const TRANSMIT_BYTES: usize = 192 * KIB;
 pub const BACKLOG_PAUSE_BYTES: usize = MIB;
 /// With this much unsent, the peer is not reading, and is dropped.
 pub const BACKLOG_BYTES: usize = 16 * MIB;
+/// The same for all connections together that have more than twice [`BACKLOG_PAUSE_BYTES`]. The longest is dropped.
+pub const ALL_BACKLOG_BYTES: usize = 2 * BACKLOG_BYTES;
 /// Roster records held for one connection until the rest of their lot arrives. A full roster fits.
 pub const PENDING_RECORD_BYTES: usize = 5 * MIB;
 /// The same for all connections together. Beyond it, whoever holds the most is dropped.
@@ -73,9 +75,9 @@ pub const PARCEL_SILENCE: Duration = millis(60_000);
 pub const TURNS: u32 = 6;
 /// The same for an archive that it had to dial last time, since a handshake costs as much as thirty answers.
 pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
-/// That holds for the first so many addresses that a gateway learned of, however many a thief adds.
+/// The first so many addresses that a machine learned of wait for no others, however many a thief adds.
 pub const SENIOR_ADDRESSES: usize = 64;
-/// Of any further addresses, so many are asked at each sync, and so many are tried in a round of dials.
+/// Of any further addresses, so many are tried in a round of dials. Of those that a restatement has left out, so many are asked at each sync.
 pub const JUNIORS_PER_SYNC: usize = 4;
 /// The most archives whose answers one challenge asks for by name.
 pub const WITNESSES: usize = 64;
@@ -146,10 +148,16 @@ pub const RUNS_SIDE_BY_SIDE: usize = 32;
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.
 pub const RUNS_PER_LIST: usize = 65_536;
-/// Runs in all the have-lists that one archive relays to us. The heartbeats of further ones do not count.
+/// Runs in all the have-lists that are relayed to us, and again in those that we remember relaying.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
+/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own.
+pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
+/// What all archives together may have beyond that. Then the one with the most is dropped, and its list with it.
+pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.
 pub const STRANDED_RUNS: usize = 16;
+/// The same for all of them, from all senders together.
+pub const HEARSAY_RUNS: usize = 4 * RUNS_PER_LIST;
 /// Batches that may wait to be read back for a receipt.
 pub const REREADS: usize = 1_024;
 /// Requests for batches that we have open, in all.

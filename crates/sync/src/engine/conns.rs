@@ -1,5 +1,7 @@
 //! Connections opening, going quiet and closing, and which parts hear of it.
 
+use std::net::IpAddr;
+
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
@@ -31,9 +33,20 @@ impl Engine {
 
     /// A TLS handshake with `peer` is complete. It may be anyone: membership is decided here.
     pub fn opened(&mut self, now: Now, peer: MachineId, dial: Option<DialId>) -> ConnId {
+        self.opened_from(now, peer, dial, None)
+    }
+
+    /// The same, with the address under which the peer counts if it is a stranger.
+    pub fn opened_from(
+        &mut self,
+        now: Now,
+        peer: MachineId,
+        dial: Option<DialId>,
+        origin: Option<IpAddr>,
+    ) -> ConnId {
         self.begin_activity(now);
         let id = ConnId(self.out.next_number());
-        let conn = self.new_conn(id, peer, dial);
+        let conn = Conn { origin, ..self.new_conn(id, peer, dial) };
         let (role, mesh, heads) = (conn.role, self.roster.mesh(), conn.our_heads.clone());
         if !self.make_room_for(&conn) {
             self.out.act(Action::Close { conn: id, flush: false });
@@ -83,6 +96,13 @@ impl Engine {
         true
     }
 
+    /// The driver has no place left for a caller, who may be an admin with a removal. So a publisher has to go.
+    pub fn make_room(&mut self, now: Now) {
+        self.begin_activity(now);
+        peers::spare_publisher(cx!(self)).into_iter().for_each(|conn| self.close(conn, false));
+        self.route_news();
+    }
+
     /// Bytes arrived, though perhaps not a whole frame.
     pub fn heard(&mut self, now: Now, conn: ConnId) {
         self.begin_activity(now);
@@ -93,7 +113,10 @@ impl Engine {
 
     /// Counts bytes that have arrived, so that a reply which is slow is not taken for one that has failed.
     pub fn count_received(&mut self, conn: ConnId, bytes: usize) {
+        // First, since these may be the end of the frame.
+        self.check_unframed(conn);
         if let Some(open) = self.conns.get_mut(conn) {
+            open.unframed_bytes += bytes as u64;
             open.received_bytes += bytes as u64;
         }
     }
@@ -145,6 +168,7 @@ impl Engine {
         if !flush {
             self.out.take_queue(id);
         }
+        self.close_tab(id);
         let Some(conn) = self.conns.remove(id) else { return };
         if conn.role.is_some() {
             cx!(self).emit(Event::Disconnected(conn.peer));
@@ -168,6 +192,7 @@ impl Engine {
             challenges.on_closed(id);
         }
         self.membership.on_closed(id);
+        self.callers.on_closed(id);
         self.out.wake_by(self.now);
     }
 }

@@ -4,7 +4,8 @@
 //! gets the batches meanwhile, or if the source sends next to nothing, so that no byte comes twice.
 //!
 //! A large object cannot be checked before its end, so its answer can be neither blamed nor believed. It is left
-//! to go on, and once it is *overdue* another archive is asked beside it.
+//! to go on, and once it is *overdue* another archive is asked beside it. If that one *crawls* too, it is withdrawn, and
+//! the archives take turns. So no number of them can stop a repair, and a thin line of our own is split only in two.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -46,6 +47,24 @@ pub(super) struct Request {
     pub is_overdue: bool,
     /// It was put to the producer itself, for what no live archive had.
     pub is_of_radio: bool,
+    /// By then it had brought less than [`LEAST_BYTES_PER_S`].
+    is_crawling: bool,
+    /// Up to when its wait has been held against the claim that it is for.
+    doubted_until: Now,
+}
+
+impl Request {
+    /// Bytes that cannot be checked count as silence, so that its archive is soon asked to show the signed batch.
+    fn doubt(&mut self, cx: &Cx, producer: MachineId) -> Option<Unserved> {
+        let silence = Some(cx.now - std::mem::replace(&mut self.doubted_until, cx.now));
+        Some(Unserved {
+            archive: cx.conns.get(self.conn)?.peer,
+            producer,
+            position: self.positions.start,
+            silence,
+            is_overdue: true,
+        })
+    }
 }
 
 /// What an object has lately taken on the line. It tells how much a request will bring.
@@ -95,6 +114,8 @@ impl Fetcher {
             bulk_bytes_before: view.arrivals.bulk_bytes(conn),
             is_overdue: false,
             is_of_radio: cx.conns.get(conn).is_some_and(|open| !open.is_archive()),
+            is_crawling: false,
+            doubted_until: cx.now,
         };
         self.open.insert((producer, number), request);
 
@@ -124,6 +145,9 @@ impl Fetcher {
         let is_hashing = view.arrivals.is_finishing_for(producer);
         let pending = self.pending(producer, cx.now);
         (pending.since, pending.is_hashing) = (cx.now, is_hashing);
+        if gained > 0 {
+            pending.overdue_at.remove(&open.peer);
+        }
         if gained > 0 || is_hashing {
             self.object_size.observe(bytes, gained + u64::from(is_hashing));
             let is_radio = cx.role == Role::Gateway || !open.is_archive();
@@ -133,7 +157,10 @@ impl Fetcher {
             self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             let (archive, position) = (open.peer, positions.start);
-            self.note_unserved(cx.now, Unserved { archive, producer, position, silence: None });
+            self.note_unserved(
+                cx.now,
+                Unserved { archive, producer, position, silence: None, is_overdue: false },
+            );
         }
         // With many producers the next ranking is seconds away, and the source is free now.
         self.ranked.extend(self.passed_over.pop_front());
@@ -186,17 +213,36 @@ impl Fetcher {
             {
                 let (archive, position) = (open.peer, positions.start);
                 let silence = Some(cx.now - asked_at.max(view.arrivals.moved_at(conn)));
-                self.note_unserved(cx.now, Unserved { archive, producer, position, silence });
+                self.note_unserved(
+                    cx.now,
+                    Unserved { archive, producer, position, silence, is_overdue: false },
+                );
             }
         }
     }
 
-    /// One for each producer, since on a thin line of our own, every further answer would be slower still.
-    pub(super) fn mark_overdue_requests(&mut self, cx: &Cx, view: &View) {
+    /// Only one source may crawl for each producer, since on a thin line of our own every further answer would be
+    /// slower still. What another had sent is kept for its next turn.
+    pub(super) fn mark_overdue_requests(&mut self, cx: &mut Cx, view: &View) {
         let due = self.open.iter().filter(|(_, it)| !it.is_overdue && has_used_its_time(cx, view, it));
-        for (key @ (producer, _), conn) in due.map(|(&key, it)| (key, it.conn)).collect::<Vec<_>>() {
-            if self.all_open_for(producer).all(|other| !other.is_overdue || other.conn == conn) {
-                self.open.entry(key).and_modify(|request| request.is_overdue = true);
+        for key @ (producer, number) in due.map(|(&key, _)| key).collect::<Vec<_>>() {
+            let Some(mut request) = self.open.remove(&key) else { continue };
+            self.unserved.extend(request.doubt(cx, producer));
+            let (conn, is_crawling) = (request.conn, is_crawling(cx, view, &request));
+            let source = cx.conns.get(conn).map(|open| (open.peer, cx.now));
+            self.pending(producer, cx.now).overdue_at.extend(source);
+            if is_crawling && self.all_open_for(producer).any(|it| it.is_crawling && it.conn != conn) {
+                cx.send(conn, &Message::Withdraw(number));
+            } else {
+                self.open.insert(key, Request { is_overdue: true, is_crawling, ..request });
+            }
+        }
+    }
+
+    pub(super) fn doubt_overdue_claims(&mut self, cx: &Cx) {
+        for (&(producer, _), request) in &mut self.open {
+            if request.is_overdue && cx.now >= request.doubted_until + WANT_TIMEOUT {
+                self.unserved.extend(request.doubt(cx, producer));
             }
         }
     }
@@ -246,6 +292,11 @@ fn has_used_its_time(cx: &Cx, view: &View, request: &Request) -> bool {
     cx.role != Role::Gateway
         && view.arrivals.is_receiving_large(conn, Lane::Bulk)
         && cx.now > request.asked_at + excused_wait(view, conn, open.peer) + WANT_TIMEOUT + earned
+}
+
+fn is_crawling(cx: &Cx, view: &View, request: &Request) -> bool {
+    let bytes = view.arrivals.bulk_bytes(request.conn) - request.bulk_bytes_before;
+    (bytes as f64) < LEAST_BYTES_PER_S * (cx.now - request.asked_at).as_secs_f64()
 }
 
 fn has_prompt_source(cx: &Cx, view: &View, producer: MachineId, position: u64) -> bool {
