@@ -9,3 +9,5 @@
 **Test.** `a_second_power_cut_is_no_rot_though_the_first_took_a_commit_record` fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Five saves in a row were torn, by 1 to 150 bytes, before the last cut. There was no alert.

@@ -14,3 +14,5 @@ damage. Neither needs a further fsync.
 **Cost.** None.
 
 A cut that tears the overwriting of one record counts once as damage. The bytes on the disk are then those that rot would leave, and the record is being erased in any case.
+
+**Attacked.** A wiped archive had its power cut six times in a row, each just after it had signed for an object. `verify` passed each time.

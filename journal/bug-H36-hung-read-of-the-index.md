@@ -14,5 +14,11 @@ what the fix added. The script that showed the bug, with a real read that hangs,
 **Cost.** Each lookup that reaches SQLite changes thread twice. The node can still pause once for eight seconds. A disk that takes longer than
 that over one read of the index costs a rebuild, which the next `verify` or scrub reports as a wrong index.
 
-**Still open.** A gateway still asks in place. It may run only four threads, and with this fix it ran a fifth, which
-`events_name_every_replicated_object_and_end_with_the_node` saw. One of its four would do only if the index could answer "cold".
+**Attacked.** A gateway still asked in place, since it may run only four threads: the first form of this fix gave it a fifth (H47). It now lends a lookup one of the three that it has for its
+disk, if one is free. `store_stuck` stands on any node from the hang until the new index is made.
+`a_gateway_whose_card_hangs_on_its_index_says_so_and_goes_on_saving` got no answer from `status` without that. It costs a gateway two changes of thread for each lookup that reaches SQLite.
+
+On a disk that is merely slow, each new index would have been given up in its turn. Each one that is now doubles the wait, until the next start
+(`a_disk_that_is_merely_slow_is_waited_for_once_earlier_indexes_have_been_given_up`). So a second hang pauses the node for sixteen seconds.
+
+**Still open.** If all three of those threads are busy or hung just then, the gateway asks in place, and a hang silences it. To do better, the index would have to answer "cold".

@@ -37,3 +37,30 @@ Nothing was lost, and no read warned.
 
 **The watcher's cursors.** They begin again as `watch/cursors.2`, and the highest number is the one that counts, so a name that can be read again never brings old cursors back. The files are saved once more, which costs radio.
 `a_gateway_goes_on_saving_when_its_cursors_have_a_bad_inode` saved nothing without this.
+
+**Attacked a third time,** with errors that pass. The stand-ins and spares had brought five ways to lose something. Each test named here is in
+`answers/stand_ins.rs`, and failed before its fix.
+
+- With a bad inode for a laptop's key, `passphrase` deleted the spare and then failed to replace the key, so no copy was left. A spare now goes
+  only once its file can be read, and `passphrase` checks every file before it changes any (`a_passphrase_is_not_changed_at_the_cost_of_a_keys_last_copy`).
+- When `pins` came back, it was erased in favour of its empty stand-in, link or no link. It is merged into that now, unless `unpin --all` has marked it
+  `.unwanted` meanwhile. A list of pins that is missing, though objects are pinned, counts as damaged and not as empty
+  (`what_is_pinned_outlasts_an_error_that_passes_and_what_is_unpinned_meanwhile_does_not`).
+- A roster that came back stayed hidden behind the older one in its stand-in, and so would a note of a removal. Such a file is now kept as `NAME.earlier`,
+  as is one that a start could not read, and each start takes in all of them
+  (`a_removal_that_only_an_unreadable_roster_had_is_known_again_once_that_can_be_read`, and in the crate `sync`,
+  `a_note_of_a_removal_that_was_out_of_reach_for_a_while_counts_again`). While such a note cannot be read, the gateway is as one whose card was put back (T05).
+- `recover read` looked only in the stand-in, and wrote nothing from a sound folder (`an_archives_folder_that_comes_back_is_read_by_a_rescue_and_by_the_next_start`).
+- Programs of the third version know of no stand-in, and would leave a spare key in the clear when they set a passphrase. The folder is now of version 4.
+  Its marker takes no block, so a full disk still starts (`a_folder_is_closed_to_the_third_version_even_if_its_disk_is_full`).
+
+From reading the code, and with no test: a store that cannot list `data` no longer guesses which folder is in use, and one file that cannot be moved to a stand-in no longer holds up the rest.
+
+These held: an archive that ran on a stand-in for `segments`, `keys`, `large`, `files` or `held`, with the others dark, said that it was catching up, and had all its objects again afterwards.
+Seals that a rewrap replaced while `keys` was out of reach were erased after the next start.
+
+A start that fails for `data`, `outbox` or `identity` now names the folder and the cure, and changes nothing of the backlog
+(`a_start_that_cannot_read_a_folder_with_no_stand_in_names_the_cure_and_harms_nothing`). The backlog cannot be reached then. It stays a known issue, since the gateway could
+still save new readings somewhere, if only `outbox` or `data` is bad.
+
+**Cost of that.** No earlier build opens a folder that this one has. With a bad inode for a key, the passphrase cannot be changed until `fsck` has been run.

@@ -9,3 +9,5 @@
 **Test.** `a_folder_tells_that_it_has_a_name_only_in_another_case` tests the new check alone, since the tests have no disk that ignores case. The whole command was run on exFAT, and now refuses.
 
 **Cost.** One listing of each folder in each pass.
+
+**Attacked.** On exFAT, `οδοσ.csv` still replaced `οδος.csv` with exit 0: those two letters share a capital. Names are now compared by their capitals too, and the test has that pair.

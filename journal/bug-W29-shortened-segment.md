@@ -28,3 +28,6 @@ expects 3 for that, and 0 once the note is as a crash would have left it.
 
 **Cost of that.** One more write and fsync in each of an archive's commits that stores something, and a new folder. If the note cannot be
 written, as on a full disk, the commit goes on and the next tries again. A folder has no such note until this build has opened it.
+
+**Attacked again,** for a false `damaged`. An archive was killed twelve times as it took objects, had its whole folder put back from an image, and ran once with `held` out of reach.
+None of that raised one.

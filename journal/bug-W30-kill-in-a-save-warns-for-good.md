@@ -9,3 +9,5 @@
 **Test.** `a_trail_that_a_start_has_completed_outlasts_the_log_that_it_came_from` finds the life missing without the fix.
 
 **Cost.** None.
+
+**Attacked.** Three saves were killed in that way, with starts that were killed too between them. No read warned.

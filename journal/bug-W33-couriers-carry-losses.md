@@ -11,3 +11,5 @@ the report if it tells of a loss or the end of one, and a laptop hands it to eac
 the laptop's own stamp could lose to an earlier report: `a_carried_loss_outranks_a_report_whose_stamp_the_laptop_never_heard`.
 
 **Cost.** About 90 bytes in a letter. A laptop may now send `Reports`, but only what a gateway has signed.
+
+**Attacked.** The log was deleted and not spoilt, an archive imported the file, and then every archive was killed and restarted. The read was refused, and named the loss.

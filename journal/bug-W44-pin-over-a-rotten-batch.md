@@ -12,3 +12,6 @@ began, it starts again, and so fetches that. It fails if that happens four times
 **Test.** `a_pin_succeeds_only_once_what_has_rotted_here_is_back` could not read the file with no link.
 
 **Cost.** Each `pin` reads all that is pinned from the disk once.
+
+**Attacked.** `sync` exited 0 over the same rot, and the pinned file then failed with no link. It now reads back what is pinned, as `pin` does.
+`a_sync_fetches_again_what_has_rotted_under_a_pin` failed without that. So each `sync` of a laptop reads all that is pinned once. Waiting for a write does not.

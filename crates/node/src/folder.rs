@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::folder_version::KEYS;
-use crate::salvage::blame_inode;
 use crate::passphrase::FileKey;
+use crate::salvage::blame_inode;
 use crate::{Error, Result};
 
 const LOCK_RETRY: Duration = Duration::from_millis(5);

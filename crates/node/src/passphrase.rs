@@ -50,7 +50,10 @@ impl Folder {
         self.machine_key()?;
         let _lock = self.lock(Duration::ZERO)?;
         // All of them, before any has changed.
-        SECRET_FILES.iter().chain([&IdentityFile::Passphrase]).try_for_each(|&it| self.mend_from_spare(it))?;
+        SECRET_FILES
+            .iter()
+            .chain([&IdentityFile::Passphrase])
+            .try_for_each(|&it| self.mend_from_spare(it))?;
         let keys = SECRET_FILES.map(|file| Ok((file, self.read_identity(file)?)));
         let keys: Vec<_> = keys.into_iter().collect::<Result<_>>()?;
         let rewrite = |folder: Self| {

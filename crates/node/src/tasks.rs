@@ -31,7 +31,7 @@ impl Tasks {
 
     /// Runs work that waits for the disk. A shutdown waits for it to finish.
     pub fn spawn_blocking(&self, work: impl FnOnce() + Send + 'static) {
-        self.tracker.spawn_blocking_on(work, &self.runtime);
+        self.tracker.spawn_blocking_on(threads::counted(work), &self.runtime);
     }
 
     /// Runs work that keeps a thread for long. Only a few do so at once, so that a commit never waits behind one.

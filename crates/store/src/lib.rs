@@ -53,7 +53,7 @@ mod store;
 
 pub use disk::{Disk, File, FsDisk, MemDisk, QueuedIo, Snapshot};
 pub use error::{Error, Result};
-pub use index::IndexLocation;
+pub use index::{IndexLocation, LendThread};
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody, SetAside};
 pub use run::{Run, Shelf};

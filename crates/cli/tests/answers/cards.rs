@@ -604,3 +604,46 @@ fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_
     }
     Ok(())
 }
+
+const HANGING_INDEX: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/index.db"))
+        while (!access(getenv("HANG_WHILE"), F_OK)) usleep(100000);
+    return syscall(SYS_pread64, fd, to, length, at);
+}
+"#;
+
+#[test]
+fn a_gateway_whose_card_hangs_on_its_index_says_so_and_goes_on_saving() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let [source, library, hang] = ["hang.c", "hang.so", "hang"].map(|name| fleet.root().join(name));
+    fs::write(&source, HANGING_INDEX)?;
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?.success()
+    );
+    gateway.start()?;
+    // So many that a start does not read all of the index.
+    (0..200).try_for_each(|number| gateway.put_replicated(&number.to_string(), b"1.42").map(drop))?;
+    gateway.stop();
+    gateway.set_env("LD_PRELOAD", &library.to_string_lossy());
+    gateway.set_env("HANG_WHILE", &hang.to_string_lossy());
+    gateway.start()?;
+
+    fs::write(&hang, [])?;
+    let mut ls = gateway.plain_command(["ls"]).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    assert!(wait_for_alert(gateway, "store_stuck")?.contains("hung"));
+    let saved = gateway.put("level.csv", b"1.57")?.id;
+    fs::remove_file(&hang)?;
+    ls.wait()?;
+    wait_for_no_alert(gateway, "store_stuck")?;
+    wait_until("its copy", || Ok(fleet["archive-0"].get_raw(saved).is_ok()))
+}

@@ -55,7 +55,9 @@ fn what_is_pinned_outlasts_an_error_that_passes_and_what_is_unpinned_meanwhile_d
         fleet.of(Role::Archive).for_each(|archive| archive.kill());
         let Some(_) = with_bad_folder(laptop, folder, &["sync", "--timeout", "2s"])? else { return Ok(()) };
         if is_unpinned {
-            assert!(with_bad_folder(laptop, folder, &["unpin", "--all"])?.is_some_and(|it| it.status.success()));
+            assert!(
+                with_bad_folder(laptop, folder, &["unpin", "--all"])?.is_some_and(|it| it.status.success())
+            );
             laptop.start()?;
             let is_kept = |file: &std::path::PathBuf| file.ends_with("pins.sqlite");
             wait_until("its erasure", || Ok(!files_under(&laptop.data_dir()).iter().any(is_kept)))?;
@@ -95,7 +97,8 @@ fn a_passphrase_is_not_changed_at_the_cost_of_a_keys_last_copy() -> Result<()> {
         let (laptop, words) = (&fleet["analyst-0"], fleet.root().join("words"));
         fleet["gateway-0"].put_replicated("level", b"1.42")?;
         fs::write(&words, "heron")?;
-        let run = |args: &[&str]| laptop.plain_command(args).env("BLINDMESH_PASSPHRASE_FILE", &words).output();
+        let run =
+            |args: &[&str]| laptop.plain_command(args).env("BLINDMESH_PASSPHRASE_FILE", &words).output();
         let set = ["passphrase", "--from", words.to_str().expect("it is plain")];
         assert!(run(&set)?.status.success() && run(&["members"])?.status.success());
         let Some(card) = move_to_card(laptop, 128 * MIB, 4096)? else { return Ok(()) };
@@ -133,7 +136,8 @@ fn a_folder_is_closed_to_the_third_version_even_if_its_disk_is_full() -> Result<
     let fleet = mesh()?;
     let gateway = &fleet["gateway-0"];
     gateway.put("level", b"1.42")?;
-    let (profile, marker) = (gateway.dir().join("identity/profile.json"), gateway.data_dir().join("version-4"));
+    let (profile, marker) =
+        (gateway.dir().join("identity/profile.json"), gateway.data_dir().join("version-4"));
     fs::rename(&marker, gateway.data_dir().join("version-3"))?;
     fs::write(&profile, fs::read_to_string(&profile)?.replace("version\": 4", "version\": 3"))?;
     let Some(_card) = move_to_card(gateway, 24 * MIB, 4096)? else { return Ok(()) };

@@ -106,7 +106,10 @@ impl Folder {
 
     /// What cannot be read just now is erased as soon as it can.
     pub fn erase(&self) -> Result<()> {
-        self.others.iter().filter(|other| stand_in::is_there(other)).try_for_each(|other| mark_unwanted(other))?;
+        self.others
+            .iter()
+            .filter(|other| stand_in::is_there(other))
+            .try_for_each(|other| mark_unwanted(other))?;
         erase_folder(&self.mending)?;
         self.set_aside()?;
         self.finish_erasing()

@@ -117,7 +117,8 @@ impl Reader {
         let pins = &self.parts.pins;
         pins.change_prefixes(|prefixes| prefixes.push(prefix.to_owned()))?;
         pins.scope()?;
-        let (doubts, missed) = self.fetch_until_intact(&[prefix.to_owned()], || self.fetch_pinned(prefix)).await?;
+        let (doubts, missed) =
+            self.fetch_until_intact(&[prefix.to_owned()], || self.fetch_pinned(prefix)).await?;
         // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
         let of_archives = self.demand().accept(doubts.without(&Absence::UNSENT))?;
         let mut doubts = doubts.for_listing();

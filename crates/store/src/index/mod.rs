@@ -22,7 +22,8 @@ use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 
 use crate::{Error, Result};
-use lookups::Lookups;
+pub use lookups::LendThread;
+pub(crate) use lookups::Lookups;
 use recent::Recent;
 use sqlite::{Change, Pair, Table, TableError};
 
@@ -131,10 +132,14 @@ impl Index {
         Self::create(location)
     }
 
-    /// An index that must not block counts as broken if the disk hangs on a read of it.
-    pub fn set_blocking(&mut self, is_blocking: bool) {
+    /// With these, the index counts as broken if the disk hangs on a read of it.
+    pub fn set_lookups(&mut self, lookups: Option<Lookups>) {
         let is_in_memory = Arc::ptr_eq(&self.reader.0, &self.writer.0);
-        self.lookups = (!is_blocking && !is_in_memory).then(|| self.lookups.take().unwrap_or_default());
+        self.lookups = lookups.filter(|_| !is_in_memory).map(Mutex::new);
+    }
+
+    pub fn has_hung(&self) -> bool {
+        self.lookups.as_ref().is_some_and(|lookups| lookups.lock().has_hung())
     }
 
     pub fn into_broken(self) -> Self {
@@ -316,7 +321,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let location = IndexLocation::File(dir.path().join("index.db"));
         let mut index = Index::create(&location).unwrap();
-        index.set_blocking(false);
+        index.set_lookups(Some(Lookups::new(None, 0)));
         assert_eq!(index.get::<u8>(b"early").unwrap(), None);
         index.recent = Mutex::default();
 
@@ -325,5 +330,20 @@ mod tests {
         assert!(matches!(index.get::<u8>(b"late"), Err(Error::Index)) && index.is_broken());
         assert!(matches!(index.get::<u8>(b"later"), Err(Error::Index)));
         assert_eq!(index.replace(&location).unwrap().get::<u8>(b"late").unwrap(), None);
+    }
+
+    #[test]
+    fn a_disk_that_is_merely_slow_is_waited_for_once_earlier_indexes_have_been_given_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut index = Index::create(&IndexLocation::File(dir.path().join("index.db"))).unwrap();
+        index.set_lookups(Some(Lookups::new(None, 4)));
+        let table = index.reader.clone();
+        let slow = table.0.lock();
+        thread::scope(|scope| {
+            let lookup = scope.spawn(|| index.get::<u8>(b"late"));
+            thread::sleep(std::time::Duration::from_secs(10));
+            drop(slow);
+            assert_eq!(lookup.join().unwrap().unwrap(), None);
+        });
     }
 }

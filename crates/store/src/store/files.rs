@@ -167,7 +167,8 @@ pub fn load_earlier(disk: &dyn Disk, name: &str) -> Vec<Bytes> {
         disk.link(&at(&in_use), &at(&free)).ok();
     }
     let is_earlier = |other: &&String| {
-        *other != &in_use && [name, &format!("{name}.2")].contains(&other.trim_end_matches(&format!(".{EARLIER}")))
+        *other != &in_use
+            && [name, &format!("{name}.2")].contains(&other.trim_end_matches(&format!(".{EARLIER}")))
     };
     listed.iter().filter(is_earlier).filter_map(|other| read(disk, &at(other)).ok()?).collect()
 }

@@ -27,6 +27,11 @@ impl Store {
         self.check_keys_are_indexed().is_err() || self.segments.unread().next().is_some()
     }
 
+    /// Whether it is indexing because the disk did not answer a read of the index.
+    pub fn is_indexing_after_hang(&self) -> bool {
+        (self.hung_indexes > 0 || self.ledger.index.has_hung()) && self.is_indexing()
+    }
+
     /// How much of the logs the index has yet to see.
     pub fn unread_bytes(&self) -> u64 {
         self.segments.unread().chain(self.key_logs.unread()).map(|(_, it)| it.size - it.indexed).sum()
@@ -53,13 +58,14 @@ impl Store {
 
     /// Leaves an empty index that counts as broken.
     pub(super) fn take_index(&mut self) -> Result<Index> {
+        self.hung_indexes += u32::from(self.ledger.index.has_hung());
         self.rotten_indexes += u64::from(self.ledger.index.is_broken());
         Ok(replace(&mut self.ledger.index, Index::create(&IndexLocation::Memory)?.into_broken()))
     }
 
     /// Forgets all that the logs hold, so that they are read into a new index.
     pub(super) fn start_afresh(&mut self, mut index: Index) -> Result<()> {
-        index.set_blocking(self.waits_for_index());
+        index.set_lookups(self.lookups());
         let mut old = replace(&mut self.ledger, Ledger::load(index)?);
         self.ledger.unreported = take(&mut old.unreported).into_iter().chain(old.producers()).collect();
         self.envelopes.clear();

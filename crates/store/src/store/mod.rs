@@ -67,6 +67,8 @@ pub struct Options {
     pub checkpoint_rows: usize,
     /// Whether to write those changes on a short-lived thread. Otherwise they lengthen one commit.
     pub checkpoint_in_background: bool,
+    /// Where a lookup in the index runs, if the store may start no thread for it.
+    pub lend_thread: Option<crate::LendThread>,
     /// The most of the logs that a start reads into the index. The rest is left to the commits that follow.
     pub start_bytes: u64,
 }
@@ -83,6 +85,7 @@ impl Default for Options {
             reserve_bytes: 16 << 20,
             checkpoint_rows: 4096,
             checkpoint_in_background: false,
+            lend_thread: None,
             start_bytes: u64::MAX,
         }
     }
@@ -107,6 +110,8 @@ pub struct Store {
     epoch: arrivals::Epoch,
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
+    /// How many have been given up since the start, because the disk did not answer.
+    hung_indexes: u32,
     batches_lost: u64,
     has_found_again: bool,
     rotten_files: rotten::RottenFiles,

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Store;
+use super::{Options, Store};
+use crate::index::Lookups;
 use crate::{Disk, QueuedIo};
 
 impl Store {
@@ -24,13 +25,15 @@ impl Store {
             (if is_blocking { self.disk.clone() } else { queue }, is_blocking);
         self.segments.switch_to(self.owners_disk.clone());
         self.key_logs.switch_to(self.owners_disk.clone());
-        self.ledger.index.set_blocking(self.waits_for_index());
+        self.ledger.index.set_lookups(self.lookups());
         self.age();
     }
 
-    /// Not to wait takes a thread, and a store that has none for its checkpoints has none for this.
-    pub(super) fn waits_for_index(&self) -> bool {
-        self.is_blocking || !self.options.checkpoint_in_background
+    /// Not to wait takes a thread, and a store that may start none for its checkpoints has to borrow one.
+    pub(super) fn lookups(&self) -> Option<Lookups> {
+        let Options { checkpoint_in_background, lend_thread, .. } = self.options;
+        (!self.is_blocking && (checkpoint_in_background || lend_thread.is_some()))
+            .then(|| Lookups::new(lend_thread, self.hung_indexes))
     }
 
     /// The reads and writes that are waiting, if they are worth a thread. Run one at a time.

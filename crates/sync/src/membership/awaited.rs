@@ -155,7 +155,9 @@ pub(super) fn ahead_of(roster: &Roster, lacking: &[Record], open: &Conn, heads: 
 
 /// What was noted in a file that the disk could not read for a while.
 fn earlier<T: for<'b> Decode<'b, ()>>(cx: &Cx, file: &str) -> impl Iterator<Item = T> + use<T> {
-    files::load_earlier(&**cx.store.disk(), file).into_iter().filter_map(|bytes| minicbor::decode(&bytes).ok())
+    files::load_earlier(&**cx.store.disk(), file)
+        .into_iter()
+        .filter_map(|bytes| minicbor::decode(&bytes).ok())
 }
 
 fn removes(record: &Record) -> bool {
