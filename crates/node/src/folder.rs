@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 
 use crate::folder_version::KEYS;
 use crate::passphrase::FileKey;
+use crate::salvage::blame_inode;
 use crate::{Error, Result};
 
 const LOCK_RETRY: Duration = Duration::from_millis(5);
@@ -230,7 +231,7 @@ impl Folder {
         match self.read_or_spare(file) {
             Ok(bytes) => self.reveal(file, Zeroizing::new(bytes)).map(Some),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(source) => Err(Error::File { path, source }),
+            Err(source) => Err(blame_inode(Error::File { path, source }, [self.identity_dir()])),
         }
     }
 
