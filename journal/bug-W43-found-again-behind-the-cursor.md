@@ -17,3 +17,5 @@ its index in a file, since with one in memory each start was a rebuild.
 
 **Cost.** A laptop reads all its batches and fetches their seals once more at the upgrade, and after each rebuild of its index. With no link,
 `pins_behind` may stand from such a rebuild until the next sync. The index has a new kind of row, and a cursor a new field.
+
+**Attacked.** A laptop made its catalog anew while `segments` was out of reach, and then started once with no `index.db` in reach. Afterwards `ls` listed everything.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{self, lacking, open_private, sync_dir};
+use blindmesh_platform::stand_in::has_bad_inode;
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, MachineKey, MeshId};
 use blindmesh_store::log::LogName;
@@ -173,7 +174,7 @@ impl Folder {
         if self.marks_of_data(OWNER_PREFIX).any(|owner| owner != id) {
             return Err(Error::OtherMachinesData(self.data_dir()));
         }
-        if self.marks_of_data(OWNER_PREFIX).next().is_none() && self.has_archives_data() {
+        if self.marks_of_data(OWNER_PREFIX).next().is_none() && self.has_archives_data()? {
             return Err(Error::ArchivesData(self.data_dir()));
         }
         self.bar_first_release();
@@ -181,10 +182,16 @@ impl Folder {
     }
 
     /// A producer of any release has made its outbox before it stores a capsule, and an archive never makes one.
-    fn has_archives_data(&self) -> bool {
-        let has_outbox = self.marks_of_data("outbox").next().is_some();
-        let key_logs = LogName::list(&FsDisk::for_reading(self.data_dir()), KEYS);
-        !has_outbox && key_logs.is_ok_and(|logs| !logs.is_empty())
+    fn has_archives_data(&self) -> Result<bool> {
+        if self.marks_of_data("outbox").next().is_some() {
+            return Ok(false);
+        }
+        // Its stand-in would be empty, whoever's data this is.
+        let keys = self.data_dir().join(KEYS);
+        if has_bad_inode(&keys) {
+            return Err(Error::BadInode(keys));
+        }
+        Ok(!LogName::list(&FsDisk::for_reading(self.data_dir()), KEYS)?.is_empty())
     }
 
     /// Durably makes an empty file in `data/`, whose name is all that it says.

@@ -148,3 +148,17 @@ fn a_folder_is_closed_to_the_third_version_even_if_its_disk_is_full() -> Result<
     assert!(marker.exists());
     Ok(())
 }
+
+#[test]
+fn a_producer_does_not_claim_an_archives_data_while_its_keys_are_out_of_reach() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, archive) = (&fleet["gateway-0"], &fleet["archive-0"]);
+    gateway.put_replicated("level", b"1.42")?;
+    archive.stop();
+    fs::remove_dir_all(gateway.data_dir())?;
+    fs::rename(archive.data_dir(), gateway.data_dir())?;
+    let Some(_) = with_bad_folder(gateway, "keys", &["status"])? else { return Ok(()) };
+    let verify = attempt(gateway, &["verify"])?;
+    assert!(String::from_utf8_lossy(&verify.stderr).contains("an archive's"), "{verify:?}");
+    Ok(())
+}
