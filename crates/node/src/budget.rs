@@ -128,11 +128,16 @@ impl Budget {
     }
 
     pub fn spending(&self) -> Spending {
+        self.count().0
+    }
+
+    /// The spending, and the meter's total that it takes in.
+    fn count(&self) -> (Spending, u64) {
         let Account { spending, counted_bytes } = &mut *self.account.lock();
         let total = self.meter.get().map_or(0, |meter| meter.total());
         spending.add(month_of(SystemTime::now()), total - *counted_bytes);
         *counted_bytes = total;
-        spending.clone()
+        (spending.clone(), total)
     }
 
     pub fn link_status(&self, refused: u64) -> LinkStatus {
@@ -214,13 +219,17 @@ impl Budget {
     }
 
     fn enforce(&self, driver: &Arc<Driver>) -> Spending {
-        let spending = self.spending();
-        let Spending { spent, budget, spared, .. } = spending;
+        // The count is read under the engine's lock, so that an old one undoes nothing that a connection has found.
         driver.with_engine(|engine, now| {
+            let (spending, total) = self.count();
+            let Spending { spent, budget, spared, .. } = spending;
+            if let Some((meter, budget)) = self.meter.get().zip(budget) {
+                meter.set_spent_at(total.saturating_add(budget.saturating_sub(spent)));
+            }
             engine.set_link_costs(LinkCosts { spent, budget, spared });
             engine.set_frugal(now, spending.is_exhausted());
-        });
-        spending
+            spending
+        })
     }
 }
 

@@ -35,6 +35,27 @@ fn a_spent_budget_stops_objects_but_not_roster_news_and_outlives_a_restart() -> 
 }
 
 #[test]
+fn an_upload_stops_within_a_hundredth_of_the_budget_on_a_fast_link() -> Result<()> {
+    let fleet = enrolled(1, 3)?;
+    let gateway = &fleet["gateway-0"];
+    put_many(gateway, "level", 900, 29_000)?;
+    start_all_but_gateways(&fleet)?;
+    let mut spent = 0;
+    // The budget is raised many times, and ends at another place in a step each time.
+    for round in 0..24 {
+        let budget = spent + MIB / 2 + round * 10_000;
+        gateway.set_flags(["--monthly-budget", &budget.to_string()]);
+        gateway.start()?;
+        gateway.wait_for("the budget to be spent", |status| status.has_alert("budget_spent"))?;
+        gateway.stop();
+        spent = status_number(gateway, "/link/spent")? as usize;
+        // The rest is the least step, a batch with its capsule, and a visit for the roster.
+        assert!((budget..budget + budget / 100 + MIB / 16).contains(&spent), "{spent} of {budget}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_rate_limit_is_kept_and_status_counts_what_the_link_carried() -> Result<()> {
     let fleet = enrolled(1, 3)?;
     let gateway = &fleet["gateway-0"];

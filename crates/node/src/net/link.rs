@@ -111,6 +111,11 @@ impl Link {
         self.tls.wants_write() && self.sendable_bytes != Some(0)
     }
 
+    /// Whether all of this node's links together have spent the month's budget.
+    pub fn is_budget_spent(&self) -> bool {
+        self.socket.is_budget_spent()
+    }
+
     /// Whether it is kept from reading, for want of memory.
     pub fn is_queuing(&self) -> bool {
         self.share.as_ref().is_some_and(Share::is_waiting)

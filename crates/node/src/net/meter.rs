@@ -27,6 +27,8 @@ pub struct Meter {
     received: Lane,
     alarm_at_bytes: AtomicU64,
     alarm: Notify,
+    /// The total at which the month's budget is spent.
+    spent_at_bytes: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -49,7 +51,13 @@ pub struct Metered {
 impl Meter {
     pub fn new(bytes_per_s: Option<u64>) -> Self {
         let lane = || Lane { bytes: 0.into(), bytes_per_s, free_at: Mutex::new(Instant::now()) };
-        Self { sent: lane(), received: lane(), alarm_at_bytes: u64::MAX.into(), alarm: Notify::new() }
+        Self {
+            sent: lane(),
+            received: lane(),
+            alarm_at_bytes: u64::MAX.into(),
+            alarm: Notify::new(),
+            spent_at_bytes: u64::MAX.into(),
+        }
     }
 
     pub fn sent(&self) -> u64 {
@@ -70,6 +78,11 @@ impl Meter {
         while self.total() < bytes {
             self.alarm.notified().await;
         }
+    }
+
+    /// Says at which total the month's budget is spent.
+    pub fn set_spent_at(&self, bytes: u64) {
+        self.spent_at_bytes.store(bytes, Relaxed);
     }
 
     /// Counts bytes that are sent before there is a connection to meter.
@@ -111,6 +124,10 @@ impl Lane {
 impl Metered {
     pub fn new(stream: TcpStream, meter: Arc<Meter>) -> Self {
         Self { stream, meter, radio: None, send_pause: None, receive_pause: None }
+    }
+
+    pub fn is_budget_spent(&self) -> bool {
+        self.meter.total() >= self.meter.spent_at_bytes.load(Relaxed)
     }
 
     /// Gives the radio's round trip, if there is one.
