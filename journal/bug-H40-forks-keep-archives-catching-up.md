@@ -11,3 +11,5 @@ agreed, and some archives stayed `catching_up`, with no alert.
 it, which is a race, found all well in four runs of four.
 
 **Cost.** None.
+
+**Attacked.** On real processes, after the forks and the removal, one archive of each half was killed, one of them was wiped, and a new one was admitted. All seven became ready, each `sync` ended, and the trusted version was read with no warning.

@@ -24,3 +24,6 @@ The script in `testing/known` shows the second.
 
 **Attacked.** The archive came back behind a slow link while the others were paused for 8 s. The removed laptop, which reached only that
 one, read nothing.
+
+**Attacked again.** A mesh of four was rebuilt from one archive that had restarted, and all was read again. Until then a read said that no archive "has an undamaged copy", which could make an operator give up on a sound disk. It now says that none gives one out with its key.
+The proof for a mesh of three stands: any message that would tell the two histories apart has to come from one of the two that cannot be reached.

@@ -23,3 +23,5 @@ A read of a laptop's own unsent version, which may also have come back from an i
 `a_version_left_unsent_by_an_earlier_process_is_not_sure_while_three_archives_are_dark` got no warning.
 
 **Cost.** Until a new mesh has its first archive, its founder's reads warn, and its S3 refuses reads by name.
+
+**Attacked again.** Straight after `init`, `put`, `get`, `get -r`, `ls` and `pin` still exit 0 and give what they gave before, with the one warning. A missing name exits 3, or 1 with `--stale`.

@@ -13,3 +13,7 @@ One of any three signers is then among them. Until then it waits, says so if thr
 
 **Cost.** Availability: with three archives dead, no archive's `sync` ends until one is back or removed. With three that are heard only through others, it can take 8 s. Serving and signing do not wait.
 Nor does the monitor: at first it shared this wait, which would have put off each `no_data` by two minutes.
+
+**Attacked.** On real processes, every `sync` ended at once in the handbook's cures: three archives retired one by one, and a mesh of four rebuilt from the one that was left.
+A laptop was then cut off from the three of seven that had a new version. Its `sync` exits 0, as it did before, and that is what DESIGN.md means by caught up: with three archives that answer. It printed that it cannot tell whether all is well, and
+`get`, `pin` and `get --stale` with no link each warned. A laptop vouches to nobody, and its `put --wait` shares that wait, so it must not stop for three dark archives of thirty.

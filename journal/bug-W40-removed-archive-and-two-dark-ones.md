@@ -38,3 +38,6 @@ So does `an_emptied_archive_does_not_end_the_doubt_of_what_it_shared_with_a_remo
 On the wire, `Pong` gains footing 3, which an earlier build reads as partial. An earlier build still says "whole" while it doubts one removal, so upgrade every archive.
 
 **Limits.** The proof needs one signer that stays, and keeps its disk, while that proof is gathered.
+
+**Attacked again.** The handbook's cures were played on real processes, and no read was wrong. But with two archives dead, the `sync` of the first replacement waits, and reads warn, until the second is removed too.
+That is right, since a new archive may have signed and lost its disk. The handbook now says to remove all the dead first.

@@ -44,7 +44,7 @@ pub enum Error {
     )]
     Incomplete { name: String, gap: Range<u64>, doubts: Doubts },
     #[error(
-        "no archive that can be reached has an undamaged copy of {0}. `blindmesh status` shows how many archives answer"
+        "no archive that can be reached gives out an undamaged copy of {0}, with its key. `blindmesh status` shows how many archives answer"
     )]
     Unreachable(ObjectId),
     #[error(
