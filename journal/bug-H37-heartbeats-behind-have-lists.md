@@ -28,3 +28,12 @@ not the cause: it must then bring ten times that, and is excused for 80 s at mos
 **Test.** `an_archive_is_not_dark_while_its_heartbeat_waits_behind_what_is_arriving`. Without the fix it was dark after 20 s.
 
 **Cost.** An archive that dies is missed 10 s after the last of its bytes has arrived. A hostile one that answers no ping, but keeps sending, counts for 80 s and not 20; or for as long as no other answers promptly. It could as well have answered.
+
+**Attacked again.** On real processes, two holes showed, and both broke the 30 s within which a silent archive is to be reported.
+
+- An archive was paused while a laptop fetched a large object from it at 4 kB a second. What was left in the buffers kept it a copy for 44 s. Now nothing excuses an archive that half of the prompt ones, of those that could meet it, say they have lost. The same run then took 7 s.
+- A seized archive answered no ping, sent junk, and made a new connection every 50 s. Each passed for a first list, so after 130 s it was still neither live nor dark. That raised no `holders_dark`, and by the code it also keeps out repairs from gateways. The 80 s now run from its last
+  heartbeat, over all connections, and only a heartbeat ends darkness. It was dark after 79 s.
+
+The tests are `bytes_that_are_still_arriving_do_not_keep_live_an_archive_that_the_others_have_lost` and `an_archive_that_answers_no_ping_does_not_put_off_being_dark_by_connecting_again`, and both failed without this.
+A ping that waits behind a node's own uploads is another bug, H50.

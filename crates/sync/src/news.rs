@@ -118,5 +118,6 @@ pub(crate) enum News {
     Damaged,
     // From queries.
     AuditReply(MachineId, Option<Reply>),
+    PreviewReply(MachineId, Option<Reply>),
     SalvageReply(Option<Reply>),
 }

@@ -41,6 +41,7 @@ pub(crate) struct Claimant {
     live_until: Now,
     /// When its last heartbeat was asked for.
     pub heard_at: Option<Now>,
+    known_since: Now,
     /// It is not dark before this, since we have only just started, or its list is still arriving.
     awaited_until: Now,
     /// It failed our audits. This is our verdict alone, and is never passed on.
@@ -96,6 +97,11 @@ impl Claimant {
         self.is_live && !self.is_discounted
     }
 
+    /// Since when we have been waiting for a heartbeat, over however many connections.
+    pub fn unheard_since(&self) -> Now {
+        self.heard_at.unwrap_or(self.known_since)
+    }
+
     /// Not live, and not merely because we have only just started.
     pub fn is_dark(&self, now: Now) -> bool {
         !self.is_live && now >= self.awaited_until
@@ -122,6 +128,7 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
+                known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
                 free_bytes: None,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::Claims;
 use super::announce::WINDOW_BYTES;
+use super::probe::Probes;
 use crate::cx::Cx;
 use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
 use crate::news::News;
@@ -121,16 +122,21 @@ impl Heartbeats {
 
     /// Excuses the archives whose answers may be behind what is arriving. The flow must have had no break since the last
     /// one was due, or it could be what a dead archive left in our buffers while we were paused.
-    pub fn excuse_the_flowing(&mut self, cx: &Cx, claims: &mut Claims) {
-        let is_any_prompt = self.0.values().any(|pings| pings.is_prompt(cx.now));
+    pub fn excuse_the_flowing(&mut self, cx: &Cx, claims: &mut Claims, probes: &Probes) {
+        let prompt = self.0.iter().filter(|(_, pings)| pings.is_prompt(cx.now));
+        let prompt: Vec<_> = prompt.map(|(&conn, _)| conn).collect();
         for (conn, open) in cx.conns.archives() {
-            let Some(pings) = self.0.get_mut(&conn) else { continue };
-            let enough_bytes = if is_any_prompt { LONE_FLOW_BYTES } else { FLOW_BYTES };
+            let (Some(pings), Some(holder)) = (self.0.get_mut(&conn), claims.get(open.peer)) else {
+                continue;
+            };
+            let enough_bytes = if prompt.is_empty() { FLOW_BYTES } else { LONE_FLOW_BYTES };
             let until = pings.flow.observe(cx.now, open.received_bytes, enough_bytes);
-            let asked_at = pings.answered.unwrap_or(open.opened_at);
-            if pings.flow.since < asked_at + LIVE_FOR
-                && !(is_any_prompt && until > asked_at + LONGEST_LONE_FLOW)
-            {
+            let is_unbroken = pings.flow.since < pings.answered.unwrap_or(open.opened_at) + LIVE_FOR;
+            let is_too_long = !prompt.is_empty() && until > holder.unheard_since() + LONGEST_LONE_FLOW;
+            // Only a heartbeat ends darkness, and no new connection does.
+            let is_dark = pings.answered.is_none() && holder.is_dark(cx.now);
+            // A buffer on the way can go on bringing a dead archive's bytes for minutes.
+            if is_unbroken && !is_too_long && !is_dark && !probes.is_lost_to(cx, open.peer, &prompt) {
                 claims.excuse(open.peer, until, pings.answered.is_some());
             }
         }

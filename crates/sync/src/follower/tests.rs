@@ -12,6 +12,7 @@ use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SIDE};
 use crate::line::Uplink;
 use crate::news::News;
+use crate::query::Asker;
 use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply, Want};
 use crate::{ConnId, Now};
 
@@ -666,6 +667,43 @@ fn a_twin_that_is_yet_to_be_fetched_does_not_put_the_history_behind_it_below_thr
     assert_eq!((below, is_alarming), (vec![(1, 1)], false));
 }
 
+/// We have an object, and three peers claim another batch at its position, which never arrives. Each shows one of
+/// these if it is asked. Says whether that raises the alarm within a minute, and gives the scene as it then is.
+fn is_alarmed_beside(theirs: [&Sample; 3]) -> (bool, Scene) {
+    let mut scene = Scene::new();
+    let ours = vec![(id(GATEWAYS[0]), vec![list_one(&mut scene, 1)])];
+    scene.follower.on_committed(&mut scene.kit.cx(), ours);
+    for (peer, sample) in theirs.iter().enumerate() {
+        let run = Run { start: 1, end: 2, base: sample.batch.prev(), tip: sample.batch.id() };
+        claim_runs(&mut scene, peer, id(GATEWAYS[0]), vec![run]);
+    }
+    let mut is_alarmed = false;
+    for _ in 0..240 {
+        scene.run_for(STEP);
+        for news in scene.kit.news() {
+            let News::Ask { conn, asker: Asker::Preview(archive), .. } = news else { continue };
+            let batch = &theirs[scene.peers.iter().position(|&it| it == conn).unwrap()].batch;
+            let reply = Reply::Batches(vec![batch.bytes().clone()]);
+            scene.follower.on_preview_reply(&scene.kit.cx(), archive, Some(reply));
+        }
+        is_alarmed |= scene.follower.take_census(&mut scene.kit.cx()).1;
+    }
+    (is_alarmed, scene)
+}
+
+#[test]
+fn a_twin_that_is_slow_to_fetch_raises_no_alarm_and_a_fork_does() {
+    let twin = Sample::new(GATEWAYS[0], 1, 100).moved(GATEWAYS[0], 1, Some(BatchId::from_bytes([7; 32])));
+    let fork = Sample::new(GATEWAYS[0], 1, 101);
+    assert!(is_alarmed_beside([&twin, &fork, &fork]).0);
+    assert!(!is_alarmed_beside([&twin, &twin, &fork]).0);
+    let (is_alarmed, mut scene) = is_alarmed_beside([&twin; 3]);
+    assert!(!is_alarmed);
+
+    (0..2).for_each(|peer| claim_runs(&mut scene, peer, id(GATEWAYS[0]), Vec::new()));
+    assert!(scene.follower.take_census(&mut scene.kit.cx()).1);
+}
+
 #[test]
 fn objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants() {
     let mut scene = Scene::new();
@@ -803,27 +841,61 @@ fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
     }
 }
 
+/// A second passes in which every peer sends so much. The first answers no ping.
+fn flow_for_a_second(Scene { kit, follower, peers }: &mut Scene, bytes: u64, others_answer: bool) {
+    kit.advance(4 * STEP);
+    for &conn in peers.iter() {
+        let open = kit.conns.get_mut(conn).unwrap();
+        (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes);
+    }
+    follower.keep_house(&mut kit.cx());
+    for &conn in peers[1..].iter().filter(|_| others_answer) {
+        for message in kit.sent(conn) {
+            let Message::Ping(number) = message else { continue };
+            follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+        }
+    }
+}
+
 /// For how many seconds, up to 300, a peer stays live that answers no ping and goes on sending.
 fn lasts_unanswered(bytes_per_s: u64, others_answer: bool, pause: Duration) -> usize {
     let mut scene = Scene::new();
     scene.kit.advance(pause);
     let is_live = |_: &usize| {
-        let Scene { kit, follower, peers } = &mut scene;
-        kit.advance(4 * STEP);
-        for &conn in peers.iter() {
-            let open = kit.conns.get_mut(conn).unwrap();
-            (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes_per_s);
-        }
-        follower.keep_house(&mut kit.cx());
-        for &conn in peers[1..].iter().filter(|_| others_answer) {
-            for message in kit.sent(conn) {
-                let Message::Ping(number) = message else { continue };
-                follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
-            }
-        }
-        follower.claims().counts(id(ARCHIVES[1]))
+        flow_for_a_second(&mut scene, bytes_per_s, others_answer);
+        scene.follower.claims().counts(id(ARCHIVES[1]))
     };
     (0..300).take_while(is_live).count()
+}
+
+#[test]
+fn bytes_that_are_still_arriving_do_not_keep_live_an_archive_that_the_others_have_lost() {
+    for (witnesses, is_live) in [(1, true), (2, false)] {
+        let mut scene = Scene::new();
+        for second in 0..30 {
+            for &conn in scene.peers[1..=witnesses].iter().filter(|_| second == 13) {
+                scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[1])]);
+            }
+            flow_for_a_second(&mut scene, 12_000, true);
+        }
+        assert_eq!(scene.follower.claims().counts(id(ARCHIVES[1])), is_live);
+    }
+}
+
+#[test]
+fn an_archive_that_answers_no_ping_does_not_put_off_being_dark_by_connecting_again() {
+    for (others_answer, away) in [(true, Duration::ZERO), (false, 2 * LIVE_FOR)] {
+        let mut scene = Scene::new();
+        for _ in 0..3 {
+            scene.lose(0);
+            scene.peers.remove(0);
+            scene.run_for(away);
+            scene.peers.insert(0, scene.kit.connect(ARCHIVES[1]));
+            scene.follower.ping(&mut scene.kit.cx(), scene.peers[0]);
+            (0..40).for_each(|_| flow_for_a_second(&mut scene, 30_000, others_answer));
+        }
+        assert!(scene.follower.claims().get(id(ARCHIVES[1])).unwrap().is_dark(scene.kit.now));
+    }
 }
 
 #[test]

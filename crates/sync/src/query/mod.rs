@@ -45,6 +45,7 @@ struct Open {
 pub(crate) enum Asker {
     Driver,
     Audit(MachineId),
+    Preview(MachineId),
     Salvage,
     /// An analyst whose query we passed on, and its own number for that.
     Analyst(ConnId, u64),
@@ -218,6 +219,7 @@ impl Queries {
         match self.open.remove(&number).map(|open| open.asker) {
             Some(Asker::Driver) => cx.act(Action::Reply { query: QueryId(number), reply }),
             Some(Asker::Audit(archive)) => cx.tell(News::AuditReply(archive, reply)),
+            Some(Asker::Preview(archive)) => cx.tell(News::PreviewReply(archive, reply)),
             Some(Asker::Salvage) => cx.tell(News::SalvageReply(reply)),
             Some(Asker::Analyst(conn, number)) => {
                 cx.send(conn, &Message::Reply { number, reply: reply.unwrap_or(Reply::Unreached) });

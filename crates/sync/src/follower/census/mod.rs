@@ -1,11 +1,12 @@
 //! Counting live copies, from fresh heartbeats alone. The work follows the runs, not the objects.
 //!
 //! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
-//! remembers what was counted before it could be listed, `twins` counts an object in two batches once, and
-//! `summary` digests the whole set.
+//! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
+//! `previews` finds such before they are fetched, and `summary` digests the whole set.
 
 mod alarm;
 mod lost;
+mod previews;
 mod summary;
 mod twins;
 mod unlisted;
@@ -22,6 +23,7 @@ use rangemap::RangeSet;
 
 pub(super) use self::alarm::Alarm;
 pub(crate) use self::lost::Lost;
+pub(super) use self::previews::Previews;
 pub use self::unlisted::Vanished;
 use super::have::is_within;
 use super::need::{Ours, depths, shelf};
@@ -77,23 +79,25 @@ pub(crate) struct Snapshot<'a> {
 pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
-pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost) -> Census {
+pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews) -> Census {
     let has_tip = |producer, run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
     claims.note_placed(|producer, runs| runs.iter().all(|run| has_tip(producer, run)));
     let producers = producers(cx.roster);
     let tally = |producer| {
         let snapshot = Snapshot::of(cx, claims, lost);
         let (mut listed, unlisted) = (snapshot.listed(producer), snapshot.unlisted(producer));
+        let contested = contested(claims, producer, &listed);
+        previews.credit(cx, claims, producer, &mut listed);
         twins::share_out(&mut cx.store.holdings(), producer, &mut listed);
         let stretches: Vec<_> = listed.into_iter().map(|(_, stretch)| stretch).chain(unlisted).collect();
-        (producer, Tally { contested: contested(claims, producer, &stretches), stretches })
+        (producer, Tally { contested, stretches })
     };
     producers.map(tally).collect()
 }
 
-fn contested(claims: &Claims, producer: MachineId, stretches: &[Stretch]) -> RangeSet<u64> {
-    let scarce = stretches.iter().filter(|stretch| stretch.is_listed && stretch.copies < COPIES);
-    let scarce: RangeSet<u64> = scarce.map(|stretch| stretch.positions.clone()).collect();
+fn contested(claims: &Claims, producer: MachineId, listed: &[(Run, Stretch)]) -> RangeSet<u64> {
+    let scarce = listed.iter().filter(|(_, stretch)| stretch.copies < COPIES);
+    let scarce: RangeSet<u64> = scarce.map(|(_, stretch)| stretch.positions.clone()).collect();
     if scarce.is_empty() {
         return scarce;
     }

@@ -11,7 +11,7 @@ use crate::limits::COPIES;
 
 /// How many batches one census reads for one producer. Beyond that it reports too many objects below
 /// three, and never too few.
-const BATCHES: usize = 64;
+pub(super) const BATCHES: usize = 64;
 
 /// Shares out a producer's twins among the stretches of its runs, leaving the safest first.
 ///
@@ -54,7 +54,7 @@ fn shared_objects(
     shared.len() as u64
 }
 
-fn objects_at(
+pub(super) fn objects_at(
     store: &mut Holdings,
     producer: MachineId,
     run: &Run,
