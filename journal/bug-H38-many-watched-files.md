@@ -6,7 +6,7 @@
 glibc kept the holes of large buffers, and nothing bounded the uploads at once. A trusted run took more memory than it weighed.
 
 **Fix.** Beyond 1,024 files, the cursor of a quiet one rests on the disk (`watch/cursors/resting.rs`), and each scan takes up at most 512 others. A gateway unmaps its code before it opens its folder and once it has started,
-and gives large blocks back at once. It serves 32 S3 connections, and two uploads at a time. Five crates are compiled for size. A trusted run weighs 32 bytes more.
+and gives large blocks back at once. Uploads to its S3 take turns. Five crates are compiled for size.
 Taking 2,048 files to a round, and boxing the records, had saved nothing. `MADV_RANDOM` does not stop the kernel mapping a page's neighbours.
 
 | Peak of a release for x86-64, MiB | Before | After |
@@ -15,12 +15,26 @@ Taking 2,048 files to a round, and boxing the records, had saved nothing. `MADV_
 | S3, two clients | 35 | 26 |
 | S3, 32 clients | not run | 30.5 |
 | 50,000 watched files | 84 | 26 |
-| A roster full of trusted runs | about 33 | 28, before they weighed more |
+| A roster full of trusted runs | about 33 | 28 |
 
 **Test.** `fifty_thousand_watched_files_fit_a_gateway` took 63 MiB without the fix, and `many_uploads_at_once_fit_a_gateway` 37, where each allows 12. Three tests of the tracker have resting cursors. All its others, and the histories,
 passed once with every cursor allowed to rest. The full roster's tests now count all of a test build's own memory, and 20 MiB for a release's code.
 
-**Cost.** A large folder takes one listing for each 512 files that are new, changed or due, and so after each start. A third upload to a gateway waits. What compiling for size and giving blocks back cost in speed was not measured.
-A roster holds about 30% fewer trusted runs before it is full.
+**Cost.** A large folder takes one listing for each 512 files that are new, changed or due, and so after each start. What compiling for size and giving blocks back cost in speed was not measured.
 
-**Still open.** `ls --versions`, and S3's listing of versions, hold all of one name's in memory: 60,000 took 23 MiB. To page them, the search for a growing file's tips must be carried from page to page, which was not built.
+**Attacked.** It had caused four new bugs, and each now has a test that failed.
+- Trusted runs had been made to weigh more, so a roster that the release before allowed could be full, and take no removal. That is undone (`as_many_trusted_runs_as_the_release_before_allowed...`).
+  A start no longer holds the roster's file beside its records. The full roster's tests now count 18 MiB for code, which is all of a release at rest: with 20, trusted runs were 60 KiB over, where a release had taken 28 MiB.
+- Two stalled uploads kept all others waiting, and a gateway served only 32 connections. It serves 128 again. A turn now ends after a second's wait for its client, or 8 MiB, and that upload goes on in less memory.
+  None waits more than 20 s for one (`slow_uploads_and_idle_connections_keep_no_upload...`). A test build took 9 MiB of its own under 100 uploads at once.
+- Of 4,000 logs that were rotated at once, most were sent again. A cursor now waits a scan for a file that was left (`a_crowd_of_logs_that_are_rotated_at_once...`).
+- Of 4,000 that their logger deleted and began again in plain view, 2,976 warned of lost rows (`a_crowd_of_logs_that_their_logger_deletes...`).
+
+The histories take `--many-cursors`. With 1 to 4 they found no row lost, doubled or out of order. A few in a thousand warn of lost rows where a file was replaced before the gateway had been through the whole folder once, which counts as out of its sight.
+So none of those runs is among the tests.
+
+**Second fix.** A name's versions are found a thousand at a time (`reader/version_pages.rs`), for `ls --versions` and for S3. `listing_a_names_versions_takes_no_memory_for_each_and_misses_none` is the script that showed 23 MiB, and allows 8.
+
+**Its cost.** Each later page of S3's listing goes twice through the versions before it. A version that only repeats a later one is listed if over a thousand others lie between them.
+
+**Still open.** Each large upload that is slow keeps about 300 kB, so some dozens at once take a gateway past its 32 MiB. Making them wait is what hung real clients.

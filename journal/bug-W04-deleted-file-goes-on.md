@@ -36,3 +36,10 @@ has been seen to overwrite that name. The logger's next replacement ends any dou
 
 **What cannot be told.** A logger that has only ever appended under a name, and replaces that file for the first time just after its deletion, makes the very calls on the very bytes that one which appends would, but for `O_TRUNC` on a
 file that is not there. So does one that replaces a day's long file with a few later rows. Both read as the whole, since the one that appends must.
+
+**Attacked again.** A header and 500 rows were written in one go under an undated name, and deleted. Ten later rows followed, and no more. In six styles of row, with and without a new header, `get` warned and S3 refused the file for good.
+
+**Fourth fix.** A deleted file's cursor keeps the time of its last row, if at least eight rows rise in time (`watch/ending.rs`). A join is sure if the new file begins, after any header, with later rows of the same shape. All twelve then read whole,
+and S3 served them. Rows that began again, or were earlier, still warned. `rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt` fails without it. The histories again check exactly which parts tell of a doubt, given what the tracker held of the join.
+
+**The cost of that.** A thief reads that one time or row number from the card, beside the file's own time. A logger that replaces a deleted file with later rows reads as both files, with no warning, until it is seen to overwrite one.

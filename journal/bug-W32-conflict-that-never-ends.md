@@ -17,3 +17,6 @@ The record is a retraction of an id that is derived from the version's, so it is
 had left that unproved, so one command for each copy is enough. The test above now settles too, and checks that the other card's rows read plainly; without the fix there is no such command.
 
 **Its cost.** One command, and two rules in FORMAT.md. A laptop that is not upgraded goes on warning. `remove` lists an admin's settlements among its retractions, by their ids alone.
+
+**Attacked again.** In two of some thousands of histories with resting cursors (`--many-cursors=1`, seed 1209, and 1623 with `--live`), a clone saved again rows from which its original had gone on. Since marks now prove that order, the read gave the longer file with
+no warning, where the model wants the last write or a warning. It had every row of both.

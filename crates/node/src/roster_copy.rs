@@ -123,7 +123,8 @@ impl RosterCopy {
 impl Folder {
     /// The roster in `identity/`, if that can be read.
     pub(crate) fn spare_roster(&self, mesh: MeshId) -> Option<Roster> {
-        Roster::from_bytes(mesh, &self.read_identity(IdentityFile::Roster).ok()??).ok()
+        let mut file = self.read_identity(IdentityFile::Roster).ok()??;
+        Roster::from_buffer(mesh, &std::mem::take(&mut *file).into()).ok()
     }
 
     /// The roster in the store, likewise.

@@ -273,18 +273,27 @@ pub(crate) fn each_version(
     visibility: &Visibility,
     mut visit: impl FnMut(Object) -> Result<bool>,
 ) -> Result<()> {
-    // A file whose last parts are hidden is two versions: with them, and without.
-    let (mut shown, mut hidden) = (Tips::default(), Tips::default());
-    snapshot.versions(name, |object| {
-        if !object.key.is_named() || !visibility.counts(&object) {
-            return Ok(true);
+    let mut picker = VersionPicker::default();
+    snapshot.versions(name, |object| if picker.picks(&object, visibility) { visit(object) } else { Ok(true) })
+}
+
+/// Picks out the versions, when it is shown one name's objects from the latest back.
+///
+/// A file whose last parts are hidden is two versions: with them, and without.
+#[derive(Clone, Default)]
+pub(crate) struct VersionPicker {
+    shown: Tips,
+    hidden: Tips,
+}
+
+impl VersionPicker {
+    pub fn picks(&mut self, object: &Object, visibility: &Visibility) -> bool {
+        if !object.key.is_named() || !visibility.counts(object) {
+            return false;
         }
-        let tips = if visibility.is_hidden(&object) { &mut hidden } else { &mut shown };
-        match file_part(&object, (), false) {
-            Some(part) if !tips.is_tip(&part) => Ok(true),
-            _ => visit(object),
-        }
-    })
+        let tips = if visibility.is_hidden(object) { &mut self.hidden } else { &mut self.shown };
+        file_part(object, (), false).is_none_or(|part| tips.is_tip(&part))
+    }
 }
 
 /// Where a marked part ends.

@@ -9,8 +9,8 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
-use crate::layout::{Lookup, Parts, each_version};
-use crate::resolve::{Choice, Resolved, Which, resolve};
+use crate::layout::Lookup;
+use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
 use crate::{Answer, Doubts, Reader, Result, Stat};
@@ -125,16 +125,6 @@ impl Reader {
             Ok(snapshot.first_escaped_name(&prefix)?.is_some_and(|name| name.starts_with(&prefix)))
         })
         .await
-    }
-
-    /// The versions of one full name, the latest first, as this node knows them.
-    pub async fn versions(&self, name: &str) -> Result<Answer<Vec<Version>>> {
-        let wanted = name.to_owned();
-        let mut answer =
-            self.query(move |snapshot, visibility| versions(&wanted, snapshot, visibility)).await?;
-        self.confirm_conflicts(name, &mut answer.doubts).await;
-        self.leave_out_continued(&mut answer).await;
-        Ok(answer)
     }
 
     /// Whether any object under a file's name but its own last one has a time in this range.
@@ -302,16 +292,4 @@ impl Browse {
 /// The first string that sorts after this one.
 fn just_after(name: &str) -> String {
     format!("{name}\0")
-}
-
-fn versions(name: &str, snapshot: &Snapshot, visibility: &Visibility) -> Result<Answer<Vec<Version>>> {
-    let latest = resolve(name, Which::Latest, snapshot, visibility)?.found().map(Choice::list).transpose()?;
-    let (latest_id, mut versions) = (latest.as_ref().map(|latest| latest.value.id), Vec::new());
-    each_version(name, snapshot, visibility, |last| {
-        let (suspect, retracted) = (visibility.is_suspect(&last), visibility.is_retracted(&last));
-        let stat = Parts::new(last, snapshot, visibility).stat()?;
-        versions.push(Version { latest: Some(stat.id) == latest_id, stat, suspect, retracted });
-        Ok(true)
-    })?;
-    Ok(Answer { value: versions, doubts: latest.map(|latest| latest.doubts).unwrap_or_default() })
 }

@@ -146,13 +146,21 @@ impl Layout {
 impl Reader {
     /// Leaves out each version that a later one of the same file only continues. A gateway that crashed before it had
     /// noted a part saves those rows again, and that makes no new version. One that cannot be compared now stays.
-    pub(crate) async fn leave_out_continued(&self, answer: &mut Answer<Vec<Version>>) {
+    pub(crate) async fn without_continued(
+        &self,
+        versions: Vec<Version>,
+        given: &[Version],
+        doubts: &Doubts,
+    ) -> Vec<Version> {
         let kind = |it: &Version| (it.stat.file, it.suspect, it.retracted);
-        let is_warned_of =
-            |id| answer.doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
+        let is_warned_of = |id| doubts.iter().any(|it| matches!(it, Doubt::Conflict(it) if it.version == id));
         // For each growing file, the versions that are kept. Each is laid out when it is first compared.
         let mut later = HashMap::<_, Vec<(ObjectId, OnceCell<Option<Layout>>)>>::new();
-        'versions: for version in std::mem::take(&mut answer.value) {
+        for version in given.iter().filter(|it| it.stat.file.is_some()) {
+            later.entry(kind(version)).or_default().push((version.stat.id, OnceCell::new()));
+        }
+        let mut kept = Vec::new();
+        'versions: for version in versions {
             let Stat { id, name, file, .. } = &version.stat;
             if file.is_some() {
                 let later = later.entry(kind(&version)).or_default();
@@ -166,8 +174,9 @@ impl Reader {
                 }
                 later.push((*id, OnceCell::new()));
             }
-            answer.value.push(version);
+            kept.push(version);
         }
+        kept
     }
 }
 

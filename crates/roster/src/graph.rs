@@ -7,7 +7,7 @@ use blindmesh_seal::{MachineId, RecordId, SealingKey};
 
 use crate::limits::{
     MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PREDECESSOR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES,
-    REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE, TIP_OVERHEAD_BYTES,
+    REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
 };
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role, first_release};
@@ -240,12 +240,6 @@ impl Graph {
         self.by_id.insert(record.id(), index);
         // Its bytes, the same again decoded, and at worst a bit for each earlier record in its past.
         self.record_bytes += 2 * record.bytes().len() + index / 8 + RECORD_OVERHEAD_BYTES;
-        if let Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } =
-            record.deed()
-        {
-            self.record_bytes +=
-                TIP_OVERHEAD_BYTES * runs.iter().map(|trust| trust.tips.len()).sum::<usize>();
-        }
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {

@@ -18,9 +18,6 @@ pub const NAMED_HEADS: usize = MAX_ANALYSTS;
 /// What a record weighs beyond its bytes, for the memory that indexes it.
 pub const RECORD_OVERHEAD_BYTES: usize = 256;
 
-/// What each trusted run weighs beyond its bytes, for it is larger once decoded.
-pub const TIP_OVERHEAD_BYTES: usize = 32;
-
 /// What each profile in an admission weighs beyond its bytes.
 pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 

@@ -4,6 +4,7 @@ use blindmesh_seal::{MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
 use crate::graph::Graph;
+use crate::objects::Source;
 use crate::past::{Index, Past};
 use crate::view::View;
 use crate::{Error, Record, Roster, Standing, rights};
@@ -126,14 +127,19 @@ impl Roster {
     /// Reads what [`Self::to_bytes`] wrote. A damaged file gives up what is intact, which peers then
     /// complete; it is an error only if not even the founding is left.
     pub fn from_bytes(mesh: MeshId, file: &[u8]) -> Result<Self, Error> {
-        Self::of(mesh, with_intact(mesh, Graph::default(), file))
+        Self::of(mesh, with_intact(mesh, Graph::default(), file, &()))
+    }
+
+    /// The same, but the records stay in the file's buffer, so that they are never in memory twice.
+    pub fn from_buffer(mesh: MeshId, file: &Bytes) -> Result<Self, Error> {
+        Self::of(mesh, with_intact(mesh, Graph::default(), file, file))
     }
 
     /// Adds what is intact of another such file, from this machine's own disk.
     pub fn absorb_bytes(&mut self, file: &[u8]) -> Result<(), Error> {
         // Otherwise every start would keep a second copy of all that follows from the records.
         if !self.has_all_of(file) {
-            *self = Self::of(self.mesh(), with_intact(self.mesh(), self.graph().clone(), file))?;
+            *self = Self::of(self.mesh(), with_intact(self.mesh(), self.graph().clone(), file, &()))?;
         }
         Ok(())
     }
@@ -172,11 +178,11 @@ fn sponsored(ours: &Graph, offered: &Graph) -> Vec<Record> {
     }
 }
 
-fn with_intact(mesh: MeshId, mut graph: Graph, file: &[u8]) -> Graph {
+fn with_intact(mesh: MeshId, mut graph: Graph, file: &[u8], source: &impl Source) -> Graph {
     for bytes in Roster::split_bytes(file) {
         if Record::id_of(mesh, bytes).is_ok_and(|id| graph.index(&id).is_none()) {
             // A damaged record costs itself and those that had seen it.
-            let _ = Record::verify(mesh, bytes).and_then(|record| add(mesh, &mut graph, record));
+            let _ = Record::verify_in(mesh, bytes, source).and_then(|record| add(mesh, &mut graph, record));
         }
     }
     graph

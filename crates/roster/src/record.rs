@@ -323,9 +323,14 @@ impl Record {
 
     /// Parses a record, and checks its signature.
     pub fn verify(mesh: MeshId, bytes: &[u8]) -> Result<Self, Error> {
-        let (signed, signature) = split(bytes)?;
         // A copy, because a slice would keep a whole network buffer alive for good.
-        let bytes = Bytes::copy_from_slice(bytes);
+        Self::verify_in(mesh, bytes, &())
+    }
+
+    /// The same, of bytes that are a part of `source`.
+    pub(crate) fn verify_in(mesh: MeshId, bytes: &[u8], source: &impl Source) -> Result<Self, Error> {
+        let (signed, signature) = split(bytes)?;
+        let bytes = source.keep(bytes);
         let mut body = parse(bytes.slice(..signed.len()))?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;

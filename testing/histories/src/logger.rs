@@ -8,7 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use crate::record::{Record, brief};
 
-pub const NAMES: [&str; 5] = ["a.csv", "a.csv.1", "b.csv", "state.txt", "photo.raw"];
+/// The one name that is not that of a file of lines.
+pub const PHOTO: &str = "photo.raw";
+pub const NAMES: [&str; 5] = ["a.csv", "a.csv.1", "b.csv", "state.txt", PHOTO];
 /// Every new file of rows begins alike, and every row is as wide as every other: the worst case for stitching.
 const HEADER: &[u8] = b"header\n";
 

@@ -51,6 +51,9 @@ struct Args {
     /// The link is mostly up, and rows leave unasked, gathered for a few scans
     #[arg(long)]
     live: bool,
+    /// Cursors rest beyond this many, and a scan takes up half as many files, as in a very large folder
+    #[arg(long, value_name = "COUNT")]
+    many_cursors: Option<usize>,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -68,7 +71,9 @@ fn main() -> ExitCode {
     let gather_for = if args.live { LIVE_GATHER_FOR } else { Duration::ZERO };
     let play = || {
         while let Some(seed) = take_seed() {
-            match History::play(Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some())) {
+            let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
+            record.many_cursors = args.many_cursors;
+            match History::play(record) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
                 Err(error) => {
                     failures.fetch_add(1, Relaxed);

@@ -28,10 +28,7 @@ class LostRows(Feature):
 
     @step(2.5)
     def cut_the_power(self, dice):
-        """The logger goes on from what is left, before its gateway is back.
-
-        A row is always left. With none, and no reboot, the file is just what a logger leaves that empties it.
-        """
+        """The logger goes on from what is left, before its gateway is back."""
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["no card"])
         only_if(mesh.can_replicate(gateway) and gateway.is_running)
         gateway.station.only_added_to.add(f"{gateway.station.name}/{NAME}")
@@ -39,7 +36,7 @@ class LostRows(Feature):
             log(mesh, gateway, NAME, mesh.rows(dice, dice.choice([2, 5, 400])))
             catch_up(mesh, gateway)
         rows = gateway.disk.files[NAME].data.splitlines(keepends=True)
-        kept = b"".join(rows[: dice.randrange(2, len(rows))])
+        kept = b"".join(rows[: dice.randrange(len(rows))])
         with mesh.stopped(gateway, kill=True):
             write_file(mesh, gateway, NAME, kept + mesh.rows(dice, dice.choice([1, 5, 400])), in_place=True)
         self._read(gateway, NAME, dice)

@@ -413,17 +413,16 @@ fn a_log_that_its_logger_empties_while_the_gateway_restarts_reads_as_the_new_fil
     let station = Station::new()?;
     station.watch(&[])?;
     ["time,level\n1,1\n", "2,1\n"].iter().try_for_each(|rows| station.log("level.csv", rows))?;
-    for (is_stopped, text) in [(true, "time,level\n3,1\n"), (false, "time,level\n4\n")] {
-        if is_stopped {
-            station.gateway().stop();
-        }
-        station.gateway().kill();
+    let restart_with = |text: &str| {
         fs::write(station.logger.join("level.csv"), text)?;
         station.watch(&[])?;
-        assert_eq!(station.wait_to_read("level.csv", text)?, Read::plainly(text));
-    }
+        station.wait_to_read("level.csv", text)
+    };
     station.gateway().stop();
-    assert!(!station.gateway().data_dir().join("watch/boot").exists(), "a reboot would pass for a power cut");
+    assert_eq!(restart_with("time,level\n3,1\n")?, Read::plainly("time,level\n3,1\n"));
+    // This is just what a power cut leaves of a file on a card that lies, once the logger has gone on.
+    station.gateway().kill();
+    assert_ne!(restart_with("time,level\n4\n")?, Read::plainly("time,level\n4\n"));
     Ok(())
 }
 
@@ -688,6 +687,72 @@ list(ThreadPoolExecutor(32).map(lambda _: s3.put_object(**file, Body=body), rang
     with_s3(gateway, UPLOADS)?;
     let own = kib_of(gateway, "VmHWM:")?.saturating_sub(kib_of(gateway, "RssFile:")?);
     assert!(own <= 12 << 10, "they took {own} KiB");
+    Ok(())
+}
+
+/// Each of the others holds its place for longer than boto waits for an answer.
+#[test]
+fn slow_uploads_and_idle_connections_keep_no_upload_from_a_gateway() -> Result<()> {
+    const UPLOADS: &str = "import botocore.config, http.client, threading
+config = botocore.config.Config(signature_version='s3v4', retries={'total_max_attempts': 1})
+s3 = boto3.Session(keys['access_key'], keys['secret_key']).client('s3', 'us-east-1', endpoint_url=url, config=config)
+path = s3.generate_presigned_url('put_object', file).removeprefix(url)
+slow, idle = ([http.client.HTTPConnection(url.removeprefix('http://')) for _ in range(count)] for count in (3, 29))
+def use(connection):
+    connection.request('HEAD', s3.generate_presigned_url('head_bucket', {'Bucket': keys['bucket']}).removeprefix(url))
+    connection.getresponse().read()
+def keep_places():
+    while not done.wait(1):
+        [connection.send(b'x') for connection in slow]
+        [use(connection) for connection in idle]
+for connection in slow:
+    connection.request('PUT', path, b'x', {'Content-Length': 100_000})
+[use(connection) for connection in idle]
+done = threading.Event()
+threading.Thread(target=keep_places, daemon=True).start()
+print(s3.put_object(**file, Body=b'1')['ResponseMetadata']['HTTPStatusCode'])
+done.set()";
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.set_flags(["--s3=0"]);
+    gateway.start()?;
+    assert_eq!(with_s3(gateway, UPLOADS)?.trim(), "200");
+    Ok(())
+}
+
+#[test]
+fn listing_a_names_versions_takes_no_memory_for_each_and_misses_none() -> Result<()> {
+    const VERSIONS: usize = 60_000;
+    const FIRST_PAGES: &str = "pages = s3.get_paginator('list_object_versions').paginate(
+    Bucket=file['Bucket'], Prefix=file['Key'], PaginationConfig={'MaxItems': 3000})
+print(*(version['VersionId'] for page in pages for version in page['Versions']))";
+    let fleet = mesh()?;
+    let (gateway, analyst, path) =
+        (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("states.tar"));
+    let (mut tar, mut header) = (tar::Builder::new(File::create(&path)?), tar::Header::new_gnu());
+    header.set_size(0);
+    (0..VERSIONS).try_for_each(|_| tar.append_data(&mut header, "level.csv", &[][..]))?;
+    tar.finish()?;
+    assert_eq!(exit_code(gateway, &["put", "--tar", &path.to_string_lossy()])?, 0);
+    assert_eq!(exit_code(gateway, &["sync"])?, 0);
+    analyst.stop();
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level.csv"])?, 0);
+    analyst.add_flags(["--s3=0"]);
+    analyst.start()?;
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level.csv"])?, 0);
+
+    let own_peak =
+        || -> Result<u64> { Ok(kib_of(analyst, "VmHWM:")?.saturating_sub(kib_of(analyst, "RssFile:")?)) };
+    let before = own_peak()?;
+    let listed = attempt(analyst, &["ls", "--versions", "gateway-0/level.csv"])?.stdout;
+    let added = own_peak()?.saturating_sub(before);
+    let listed = String::from_utf8_lossy(&listed);
+    let ids = Vec::from_iter(
+        listed.lines().filter(|it| it.contains("level.csv")).filter_map(|it| it.split(' ').next()),
+    );
+    assert_eq!((ids.len(), std::collections::HashSet::<_>::from_iter(&ids).len()), (VERSIONS, VERSIONS));
+    assert!(added <= 8 << 10, "they took {added} KiB");
+    assert!(with_s3(analyst, FIRST_PAGES)?.trim() == ids[..3000].join(" "));
     Ok(())
 }
 

@@ -5,19 +5,18 @@ use std::sync::Arc;
 use blindmesh_node::{Node, StationName};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
-use tokio::sync::Semaphore;
 
 use super::BUCKET;
 use super::doubt::Warnings;
 use super::multipart::Uploads;
 use super::read::target;
+use super::turns::Turns;
 
 #[derive(Clone)]
 pub(super) struct Bucket {
     pub node: Node,
     pub uploads: Arc<Uploads>,
-    /// One for each request that may be sealing bytes.
-    pub write_turns: Arc<Semaphore>,
+    pub turns: Turns,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,
 }
@@ -79,7 +78,6 @@ impl S3 for Bucket {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        let _turn = self.write_turns.acquire().await;
         self.put(request).await.map(S3Response::new)
     }
 
@@ -91,7 +89,6 @@ impl S3 for Bucket {
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        let _turn = self.write_turns.acquire().await;
         self.take_part(request).await.map(S3Response::new)
     }
 

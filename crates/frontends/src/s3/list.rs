@@ -124,9 +124,12 @@ impl Bucket {
                 listed.push((file, warnings.refuses_any(&doubts)));
                 continue;
             }
-            let versions = reader.versions(&name).await.map_err(to_s3)?.tell(warnings);
-            if versions.iter().any(|version| version.suspect && !version.retracted) {
-                warnings.expect_whole_listing(&Doubt::Flaw(name, Flaw::Suspect).into())?;
+            let mut pages = reader.versions(&name).await.map_err(to_s3)?.tell(warnings);
+            while let Some(versions) = pages.next_page().await.map_err(to_s3)? {
+                if versions.iter().any(|version| version.suspect && !version.retracted) {
+                    warnings.expect_whole_listing(&Doubt::Flaw(name, Flaw::Suspect).into())?;
+                    break;
+                }
             }
         }
         Ok(listed.into_iter().unzip())

@@ -21,6 +21,7 @@ mod keyed_page;
 mod list;
 mod multipart;
 mod read;
+mod turns;
 mod versions;
 mod write;
 
@@ -35,12 +36,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
 pub use self::doubt::REFUSED_DOUBTS;
 use self::multipart::Uploads;
+use self::turns::Turns;
 use crate::accept::{self, Queue};
 
 /// The one bucket's name.
@@ -48,9 +49,8 @@ pub const BUCKET: &str = "blindmesh";
 
 /// Each may hold a few megabytes of an upload or a read.
 const MAX_CONNECTIONS: usize = 128;
-/// A gateway has memory for only so many connections, and uploads at once. The others wait.
-const GATEWAY_CONNECTIONS: usize = 32;
-const GATEWAY_WRITES: usize = 2;
+/// A gateway has memory for only so many uploads at full speed.
+const GATEWAY_TURNS: usize = 2;
 /// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 /// Enough to list the most parts that an upload may have.
@@ -86,17 +86,15 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
-    let (connections, writes) = match node.role() {
-        Role::Gateway => (GATEWAY_CONNECTIONS, GATEWAY_WRITES),
-        _ => (MAX_CONNECTIONS, MAX_CONNECTIONS),
-    };
-    let write_turns = Arc::new(Semaphore::new(writes));
-    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, write_turns, despite });
+    let turns = Turns::new(if node.role() == Role::Gateway { GATEWAY_TURNS } else { MAX_CONNECTIONS });
+    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, turns, despite });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
     let service = service.build();
-    accept::spawn(node, listener, connections, move |socket, queue| serve(socket, queue, service.clone()));
+    accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
+        serve(socket, queue, service.clone())
+    });
     Ok(address)
 }
 

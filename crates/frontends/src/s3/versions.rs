@@ -1,6 +1,6 @@
 //! `ListObjectVersions`.
 
-use blindmesh_node::{Browse, Doubts, Page, ReadError, Reader, Target, Version, Warn};
+use blindmesh_node::{Browse, Doubts, ObjectId, Page, ReadError, Reader, Target, Version, Warn};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
@@ -79,9 +79,10 @@ impl Bucket {
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
             let name = request.after.as_deref().ok_or_else(unknown)?;
-            let mut versions = versions_of(&reader, name, Doubts::default(), warnings).await?;
-            let place = place_of(&reader, name, id, &versions).await?.ok_or_else(unknown)?;
-            entries.extend(shown(versions.split_off(place + 1), warnings));
+            let marked = marked_by(&reader, name, id).await?.ok_or_else(unknown)?;
+            entries.extend(
+                versions_of(&reader, name, Some(marked), request.limit, Doubts::default(), warnings).await?,
+            );
         }
         loop {
             let Page { files, folders, next } =
@@ -98,7 +99,7 @@ impl Bucket {
                 } else if let Some(file) = file {
                     let mut doubts = Doubts::default();
                     file.tell(&mut doubts);
-                    entries.extend(shown(versions_of(&reader, &name, doubts, warnings).await?, warnings));
+                    entries.extend(versions_of(&reader, &name, None, request.limit, doubts, warnings).await?);
                 } else {
                     entries.push(Entry::Folder(name));
                 }
@@ -129,32 +130,79 @@ impl Bucket {
     }
 }
 
-/// Newest first. If a read by name would be refused, none is marked as the latest: a read by its id would not be.
+/// Newest first, after any that is marked, and at least `limit` if there are so many.
+///
+/// If a read by name would be refused, none is marked as the latest: a read by its id would not be.
 async fn versions_of(
     reader: &Reader,
     name: &str,
+    mut after: Option<Marked>,
+    limit: usize,
     mut doubts: Doubts,
     warnings: &mut Warnings,
-) -> S3Result<Vec<Version>> {
-    let mut versions = reader.versions(name).await.map_err(to_s3)?.tell(&mut doubts);
+) -> S3Result<Vec<Entry>> {
+    let (mut pages, mut entries) =
+        (reader.versions(name).await.map_err(to_s3)?.tell(&mut doubts), Vec::new());
     warnings.warn_of(&doubts);
-    if warnings.refuses_any(&doubts) {
-        versions.iter_mut().for_each(|version| version.latest = false);
+    while entries.len() < limit
+        && let Some(mut versions) = pages.next_page().await.map_err(to_s3)?
+    {
+        if let Some(marked) = after {
+            let Some(place) = versions.iter().position(|version| marked.is(version)) else { continue };
+            (versions, after) = (versions.split_off(place + 1), None);
+        }
+        if warnings.refuses_any(&doubts) {
+            versions.iter_mut().for_each(|version| version.latest = false);
+        }
+        entries.extend(shown(versions, warnings));
     }
-    Ok(versions)
+    if after.is_some() {
+        return Err(s3_error!(
+            ServiceUnavailable,
+            "The version that the markers name has just changed: ask again."
+        ));
+    }
+    Ok(entries)
 }
 
 /// Which of a name's versions a marker stands for. A file that has grown since has a new id, and the marker is a part of it.
-async fn place_of(reader: &Reader, name: &str, id: &str, versions: &[Version]) -> S3Result<Option<usize>> {
+async fn marked_by(reader: &Reader, name: &str, id: &str) -> S3Result<Option<Marked>> {
     let Ok(id) = id.parse() else { return Ok(None) };
-    if let Some(place) = versions.iter().position(|version| version.stat.id == id) {
-        return Ok(Some(place));
+    if Marked::Version(id).is_listed(reader, name).await? {
+        return Ok(Some(Marked::Version(id)));
     }
     let file = match reader.open(&Target::Version(name.to_owned(), id)).await {
         Err(ReadError::NotFound { .. }) => return Ok(None),
         opened => opened.map_err(to_s3)?.despite_doubts().stat().file,
     };
-    Ok(versions.iter().position(|version| file.is_some() && version.stat.file == file))
+    let Some(marked) = file.map(Marked::File) else { return Ok(None) };
+    Ok(marked.is_listed(reader, name).await?.then_some(marked))
+}
+
+/// The last version of the page before.
+#[derive(Clone, Copy)]
+enum Marked {
+    Version(ObjectId),
+    File(ObjectId),
+}
+
+impl Marked {
+    fn is(self, version: &Version) -> bool {
+        match self {
+            Self::Version(id) => version.stat.id == id,
+            Self::File(file) => version.stat.file == Some(file),
+        }
+    }
+
+    async fn is_listed(self, reader: &Reader, name: &str) -> S3Result<bool> {
+        let mut pages = reader.versions(name).await.map_err(to_s3)?.despite_doubts();
+        while let Some(versions) = pages.next_page().await.map_err(to_s3)? {
+            if versions.iter().any(|version| self.is(version)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// S3 has no way to mark a version as suspect or retracted, so those are left out.

@@ -70,9 +70,13 @@ impl Bucket {
     }
 
     pub(super) async fn write(&self, heading: Heading, mut body: Body) -> S3Result<Written> {
+        body.turn = self.turns.take().await;
         let mut upload = self.node.upload().map_err(to_s3)?;
         while let Some(bytes) = body.next().await? {
             upload.write(&bytes).await.map_err(to_s3)?;
+            if body.turn.has_ended() && self.node.role() == Role::Gateway {
+                upload.spill().await.map_err(to_s3)?;
+            }
         }
         heading.save(&self.node, upload, body.finish()?, Vec::new()).await
     }

@@ -147,8 +147,10 @@ impl Cursor {
 
     /// Whether its logger has emptied it, though no scan may have seen that.
     pub fn is_emptied_to(&self, file: &File, stamp: Stamp) -> io::Result<bool> {
-        let opening = self.opening.filter(|_| !self.is_deleted);
-        opening.map_or(Ok(false), |it| it.is_emptied_in(file, stamp, self.stamp))
+        let Some(opening) = self.opening.filter(|_| !self.is_deleted) else { return Ok(false) };
+        // A logger may have a supply of its own, and a power cut of its own.
+        Ok(opening.is_emptied_in(file, stamp, self.stamp)?
+            && (self.has_overwritten || opening.is_replaced_in(file)?))
     }
 
     /// That of the file which replaces it.

@@ -15,7 +15,7 @@ use super::cursors::Cursor;
 use super::files;
 
 /// A name with this many digits is taken to be that of one day's file, or one month's.
-const DATE_DIGITS: usize = 6;
+pub const DATE_DIGITS: usize = 6;
 
 /// The doubt about where a file goes on from deleted ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -35,7 +35,8 @@ pub enum Join {
 impl Cursor {
     /// What is known of the join, if this deleted file is continued by that one.
     pub fn join_with(&self, name: &str, file: &File, len: u64) -> io::Result<Join> {
-        if self.has_overwritten || self.may_begin(file, len)? {
+        let goes_on = self.ending.map_or(Ok(false), |ending| ending.leads_to(file))?;
+        if self.has_overwritten || !goes_on && self.may_begin(file, len)? {
             return Ok(Join::Doubted(self.mark));
         }
         let has_appended = match self.earlier.join {
@@ -45,7 +46,7 @@ impl Cursor {
         };
         Ok(match self.earlier.join {
             Join::Doubted(mark) => Join::Doubted(if has_appended { mark } else { self.mark }),
-            _ if has_appended || self.is_a_days_log_of(name, file, len)? => Join::Sure,
+            _ if has_appended || goes_on || self.is_a_days_log_of(name, file, len)? => Join::Sure,
             _ => Join::Unproved,
         })
     }
@@ -93,7 +94,7 @@ pub fn row_shape_of(file: &File) -> io::Result<Option<u16>> {
 }
 
 /// It says which fields have letters, and nothing of any value.
-fn shape_of(line: &[u8]) -> u16 {
+pub fn shape_of(line: &[u8]) -> u16 {
     let fields = line.split(|byte| b",;\t".contains(byte));
     fields.fold(0, |shape: u16, field| {
         shape.wrapping_mul(3).wrapping_add(1 + u16::from(field.iter().any(u8::is_ascii_alphabetic)))

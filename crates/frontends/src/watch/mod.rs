@@ -10,6 +10,7 @@ mod cards;
 mod continuing;
 mod cursors;
 mod emptying;
+mod ending;
 mod files;
 mod fingerprint;
 mod found;
@@ -35,6 +36,7 @@ mod upgrade;
 /// The model test's way in. The program never uses it.
 #[doc(hidden)]
 pub mod model {
+    pub use super::joins::Join;
     pub use super::piece::Piece;
     pub use super::round::{Outlet, gather, round};
     pub use super::tracker::{Surroundings, Tracker};

@@ -12,6 +12,7 @@ use super::cursors::Origin;
 use super::emptying::Opening;
 use super::files;
 use super::fingerprint::{DigestKey, Fingerprint, Walk};
+use super::joins::Join;
 
 /// The bytes of a file between two fingerprints. There are none if only its name is new.
 #[derive(Clone)]
@@ -59,6 +60,11 @@ impl Piece {
     /// How many bytes of deleted files a reader finds before those of its own file.
     pub fn deleted_bytes(&self) -> u64 {
         self.earlier.len
+    }
+
+    /// What was known of the join with those, before it was found.
+    pub fn join(&self) -> Join {
+        self.earlier.join
     }
 
     /// What to say of its object.

@@ -129,12 +129,6 @@ impl Logger {
         self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_joined()
     }
 
-    fn reboot(&mut self, boot: u8) {
-        let surroundings = Surroundings { boot: vec![boot], ..Surroundings::default() };
-        let state = self.dir.path().join("state");
-        self.tracker = Tracker::open(&state, self.options.clone(), self.outbox, surroundings).unwrap();
-    }
-
     fn pause_until_deleted(&mut self, name: &str) {
         self.round();
         self.now += HOUR;
@@ -863,21 +857,73 @@ fn a_join_is_in_doubt_unless_something_shows_that_the_logger_appends() {
 }
 
 #[test]
-fn a_log_that_is_emptied_at_each_boot_is_doubted_only_once_and_only_after_a_power_cut() {
-    for is_stopped in [true, false] {
+fn rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt() {
+    let styles: [fn(usize) -> String; 5] = [
+        |row| format!("{row},1\n"),
+        |row| format!("2027-01-04T{:02}:{:02}:00Z,1.5\n", row / 60, row % 60),
+        |row| format!("\"2027-01-04 {:02}:{:02}:00\",{row},1.5\r\n", row / 60, row % 60),
+        |row| format!("G1,04/01/2027,{:02}:{:02},1.5\n", row / 60, row % 60),
+        |row| format!("{{\"t\": {}.5, \"level\": 1.5}}\n", 1_790_000_000 + row / 2),
+    ];
+    let cases = [("", 502..512, false), ("time,level\n", 502..503, false), ("", 502..1200, false)];
+    let doubted = [("time,level\n", 100..110, true), ("", 0..10, true), ("", 499..510, true)];
+    for (style, (header, later, is_in_doubt)) in
+        styles.into_iter().flat_map(|style| cases.iter().chain(&doubted).map(move |it| (style, it.clone())))
+    {
+        let mut logger = Logger::with(|options| options.delete = true);
+        let first = format!("time,level\n{}", String::from_iter((100..500).map(style)));
+        logger.write_at("level.csv", &first, UNIX_EPOCH);
+        logger.pause_until_deleted("level.csv");
+        let second = format!("{header}{}", String::from_iter(later.map(style)));
+        logger.append("level.csv", &second);
+        logger.round();
+        assert!(logger.read("level.csv") == first + &second);
+        assert_eq!(logger.is_in_doubt("level.csv"), is_in_doubt, "{second}");
+    }
+}
+
+#[test]
+fn a_log_that_is_emptied_out_of_sight_is_believed_only_where_no_power_cut_could_have_done_it() {
+    for (is_stopped, rows, is_believed) in
+        [(true, 1, true), (true, 0, false), (false, 1, false), (false, 0, false)]
+    {
         let mut logger = Logger::new();
-        for boot in 0..4 {
-            fs::write(logger.path("a.csv"), format!("time,level\n{boot},1\n")).unwrap();
-            logger.reboot(boot);
-            logger.round();
-            assert_eq!(logger.is_unvouched("a.csv"), boot == 0 || boot == 1 && !is_stopped);
-            logger.append("a.csv", "9,9\n");
-            logger.round();
+        logger.append("a.csv", "time,level\n");
+        // A card that has lost a whole file once may well do so again.
+        for time in 1..=3 {
+            for row in [format!("{time}0,1\n"), format!("{time}1,1\n")] {
+                logger.append("a.csv", &row);
+                logger.round();
+            }
             if is_stopped {
                 logger.tracker.stop();
             }
+            fs::write(logger.path("a.csv"), format!("time,level\n{}", format!("{time},1\n").repeat(rows)))
+                .unwrap();
+            logger.restart();
+            logger.round();
+            assert_eq!(logger.is_unvouched("a.csv"), !is_believed, "{is_stopped} {rows}");
         }
     }
+}
+
+#[test]
+fn a_log_that_comes_back_empty_with_its_folder_is_unvouched() {
+    let mut logger = Logger::new();
+    for row in ["1,1\n", "2,1\n"] {
+        logger.append("a.csv", row);
+        logger.round();
+    }
+    let away = logger.dir.path().join("away");
+    fs::rename(logger.path(""), &away).unwrap();
+    logger.scan();
+    *logger.tracker.trouble() = Default::default();
+    fs::write(away.join("a.csv"), "").unwrap();
+    fs::rename(away, logger.path("")).unwrap();
+    logger.round();
+    logger.append("a.csv", "3,1\n");
+    logger.round();
+    assert!(logger.is_unvouched("a.csv"));
 }
 
 /// A logger with so many files that most of their cursors rest.
@@ -943,4 +989,27 @@ fn resting_cursors_move_to_a_new_file_with_the_others() {
     logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
     logger.append("new.csv", "1\n");
     assert_eq!(logger.catch_up(), 2);
+}
+
+#[test]
+fn a_crowd_of_logs_that_are_rotated_at_once_is_not_sent_again() {
+    let mut logger = crowded(|_| ());
+    for number in 0..CROWD {
+        logger.rename(&format!("{number}.csv"), &format!("{number}.csv.1"));
+        logger.append(&format!("{number}.csv"), "x\n");
+    }
+    assert_eq!((0..40).map(|_| logger.round()).sum::<usize>(), CROWD * 2);
+    assert_eq!([logger.read("7.csv.1"), logger.read("7.csv")], ["7\n", "x\n"]);
+    assert!((0..CROWD).all(|number| !logger.is_unvouched(&format!("{number}.csv"))));
+}
+
+#[test]
+fn a_crowd_of_logs_that_their_logger_deletes_in_view_and_begins_again_is_in_no_doubt() {
+    let mut logger = crowded(|_| ());
+    let names = Vec::from_iter((0..CROWD).map(|number| format!("{number}.csv")));
+    names.iter().for_each(|name| fs::remove_file(logger.path(name)).unwrap());
+    logger.catch_up();
+    names.iter().for_each(|name| logger.append(name, "x\n"));
+    assert_eq!(logger.catch_up(), CROWD * 2);
+    assert_eq!(names.iter().filter(|name| logger.is_unvouched(name)).count(), 0);
 }

@@ -114,8 +114,10 @@ impl Admin {
                 page.iter().filter(|object| object.name.as_deref() == Some(name)).map(|object| object.id),
             );
         }
-        let files = self.reader.get()?.versions(name).await?.despite_doubts();
-        versions.extend(files.iter().filter_map(|version| version.stat.file));
+        let mut files = self.reader.get()?.versions(name).await?.despite_doubts();
+        while let Some(page) = files.next_page().await? {
+            versions.extend(page.iter().filter_map(|version| version.stat.file));
+        }
         Ok(versions.into_iter().collect())
     }
 }

@@ -58,6 +58,17 @@ impl Upload {
         Ok(())
     }
 
+    /// Writes out what it can now, so as to hold less memory until more comes.
+    pub async fn spill(&mut self) -> Result<()> {
+        let least_bytes = if self.file.0.is_some() { 0 } else { LARGE_OBJECT_BYTES };
+        if self.ciphertext.len() as u64 > least_bytes {
+            self.begin_writing()?;
+            self.file.append(&self.saver, std::mem::take(&mut self.ciphertext)).await?;
+            self.is_writing = false;
+        }
+        Ok(())
+    }
+
     /// Ends the object, and queues it for the disk. It is saved once what this returns says so.
     ///
     /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.

@@ -250,7 +250,7 @@ impl<T: Clone> Stitcher<T> {
 }
 
 /// Picks out the parts that nothing goes on from, when it is shown one name's parts from the latest back.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Tips {
     /// Where parts begin whose predecessors have not been shown yet.
     awaited: HashSet<(u64, Joint)>,
@@ -265,11 +265,12 @@ impl Tips {
         let Some(Range { start, end }) = part.joints() else { return self.unmarked_files.insert(file) };
         let was_awaited = self.awaited.remove(&(file, end));
         let is_repeat = self.recent.iter().any(|recent| recent.contains(&(file, end)));
-        if self.recent[0].len() == RECENT_JOINTS {
+        if self.recent[0].len() >= RECENT_JOINTS {
             self.recent[1] = mem::take(&mut self.recent[0]);
         }
         self.recent[0].insert((file, end));
-        self.awaited.insert((file, start));
+        // Few files have an empty part before their first bytes, and each would otherwise be awaited for ever.
+        if start.0 == 0 { &mut self.recent[0] } else { &mut self.awaited }.insert((file, start));
         if part.follows_unmarked() {
             self.unmarked_files.insert(file);
         }

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use blindmesh_roster::limits::MAX_RETRACTED;
-use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Trust};
-use blindmesh_seal::{Heads, MachineId, ObjectId};
+use blindmesh_roster::limits::{MAX_RETRACTED, MAX_TIPS};
+use blindmesh_roster::{Deed, Profile, Record, Role, Roster, Tip, Trust};
+use blindmesh_seal::{BatchId, Heads, MachineId, ObjectId};
 
 use crate::cast::*;
 
@@ -215,6 +215,20 @@ fn an_honest_roster_that_has_replaced_every_gateway_twice_has_room_to_spare() {
                 admin.sign("a", admission(vec![gateway(&pair[1], &name, Some(id(&pair[0])))]));
             }
         }
+    });
+    assert!(!is_full);
+}
+
+/// A full roster takes no removal, so it must not fill any sooner than it did for the release before.
+#[test]
+fn as_many_trusted_runs_as_the_release_before_allowed_do_not_fill_a_roster() {
+    let tips = (1..=MAX_TIPS as u64).map(|end| Tip { start: 0, end, id: BatchId::from_bytes([0; 32]) });
+    let vouch = Deed::Vouch { trusted: vec![Trust { machine: id("gauge"), tips: tips.collect() }] };
+    let is_full = survives(&founded(), |admin| {
+        admin.sign("a", admission(vec![gateway("gauge", "gauge", None)]));
+        admin.sign("a", vouch.clone());
+        let weight = 2 * admin.records[1].bytes().len() + 256;
+        admin.repeat((7 << 20) / weight, "a", &vouch);
     });
     assert!(!is_full);
 }

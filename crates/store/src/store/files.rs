@@ -3,6 +3,8 @@
 //! Each holds its contents twice, as `contents | CRC | contents | CRC`, so that it outlives some rot. A name with a bad
 //! inode cannot be replaced, so `NAME.2` then stands in for it, for good.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use super::Store;
@@ -93,9 +95,7 @@ fn replace(disk: &dyn Disk, name: &str, (draft, file): (&str, &dyn File), parts:
     if total_len(parts) > MAX_FILE_BYTES {
         return Err(Error::Invalid("the file is too long"));
     }
-    let mut hasher = crc32fast::Hasher::new();
-    parts.iter().for_each(|part| hasher.update(part));
-    let crc = hasher.finalize().to_le_bytes();
+    let crc = crc_of(parts);
     let twice = [parts, &[&crc], parts, &[&crc]].concat();
     file.write_at(0, &twice)?;
     file.truncate(total_len(&twice) as u64)?;
@@ -160,6 +160,7 @@ pub fn load_earlier(disk: &dyn Disk, name: &str) -> Vec<Bytes> {
     let asides = (1..MOST_NAMESAKES).map(|count| in_use.clone() + &format!(".{EARLIER}").repeat(count));
     let at = |name: &str| format!("{FILES}/{name}");
     if is_listed(&in_use)
+        && !is_intact(disk, &at(&in_use)).unwrap_or(false)
         && read(disk, &at(&in_use)).is_err()
         && let Some(free) = asides.into_iter().find(|aside| !is_listed(aside))
     {
@@ -184,6 +185,41 @@ fn read(disk: &dyn Disk, path: &str) -> Result<Option<Bytes>> {
         Some(contents) => Ok(Some(contents)),
         None => checked(file.read_at(half, half as usize)?).map(Some).ok_or(Error::Damaged),
     }
+}
+
+/// Whether [`load`] would give just these parts. It takes the memory of only one at a time.
+pub fn has_contents(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> bool {
+    let (Ok(file), crc, mut offset) = (open(disk, name), crc_of(parts), 0) else { return false };
+    let is_next = |part: &[u8]| {
+        let read = file.read_at(offset, part.len());
+        offset += part.len() as u64;
+        read.is_ok_and(|bytes| bytes == part)
+    };
+    parts.iter().copied().chain([&crc[..]]).all(is_next) && file.size().is_ok_and(|size| size / 2 == offset)
+}
+
+/// Whether its first copy is right. It takes little memory, however long that is.
+fn is_intact(disk: &dyn Disk, path: &str) -> Result<bool> {
+    const PIECE_BYTES: usize = 64 << 10;
+    let (file, mut hasher) = (disk.open(path)?, crc32fast::Hasher::new());
+    let len = (file.size()? / 2).saturating_sub(4).min(MAX_FILE_BYTES as u64) as usize;
+    for offset in (0..len).step_by(PIECE_BYTES) {
+        hasher.update(&file.read_at(offset as u64, PIECE_BYTES.min(len - offset))?);
+    }
+    Ok(file.read_at(len as u64, 4)? == hasher.finalize().to_le_bytes()[..])
+}
+
+fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
+    match disk.open(&stand_in_path(name)?).map_err(Error::from) {
+        Err(Error::Missing) => Ok(disk.open(&path(name)?)?),
+        stand_in => stand_in,
+    }
+}
+
+fn crc_of(parts: &[&[u8]]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize().to_le_bytes()
 }
 
 fn checked(copy: Bytes) -> Option<Bytes> {

@@ -34,19 +34,20 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn load(roster: &mut Roster, disk: &dyn Disk) -> Self {
-        // A file that cannot be read is written afresh, from the copy that the node started with.
-        let file = files::load(disk, ROSTER_FILE).ok().flatten().unwrap_or_default();
-        if let Err(error) = roster.absorb_bytes(&file) {
-            tracing::warn!(%error, "the saved list of members is damaged; the rest of it will be fetched from the archives");
-        }
+        // Reading a full roster's file, beside its records, takes more memory than a gateway has.
+        let records = Vec::from_iter(roster.records().cloned());
+        let is_current =
+            Roster::with_file_parts(&records, |parts| files::has_contents(disk, ROSTER_FILE, parts))
+                || absorb(roster, disk);
+        let known = roster.record_count();
         for earlier in files::load_earlier(disk, ROSTER_FILE) {
             // Whatever is wrong with one, the rest of it counts.
             roster.absorb_bytes(&earlier).ok();
         }
         // What the node started with came from a disk too, so a removal in it calls for no embargo.
         let stored = roster.record_count();
-        let is_current = roster.has_all_of(&file) && Roster::split_bytes(&file).count() == stored;
-        let tried = if is_current && files::has_reserve(disk, ROSTER_FILE) { stored } else { 0 };
+        let tried =
+            if is_current && known == stored && files::has_reserve(disk, ROSTER_FILE) { stored } else { 0 };
         Self { stored, tried, flagged: flags(disk), is_saving: false, retry_at: None }
     }
 
@@ -104,6 +105,16 @@ impl Storage {
             }
         }
     }
+}
+
+/// Adds the disk's records to the roster. Says whether the disk has all that this then has.
+fn absorb(roster: &mut Roster, disk: &dyn Disk) -> bool {
+    // A file that cannot be read is written afresh, from the copy that the node started with.
+    let file = files::load(disk, ROSTER_FILE).ok().flatten().unwrap_or_default();
+    if let Err(error) = roster.absorb_bytes(&file) {
+        tracing::warn!(%error, "the saved list of members is damaged; the rest of it will be fetched from the archives");
+    }
+    roster.has_all_of(&file) && Roster::split_bytes(&file).count() == roster.record_count()
 }
 
 /// Says how many records the disk has now.

@@ -1,9 +1,10 @@
 //! `ls --versions`: what each name has been, with a file that grew as one version.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{ObjectId, Reader, Stat, Version, is_time_doubtful};
+use blindmesh_node::{ObjectId, Reader, Stat, Version, VersionPages, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
 use super::Flaws;
@@ -40,13 +41,8 @@ pub async fn list(
     for prefix in selection.prefixes(reader) {
         let mut last = None;
         while let Some(name) = reader.next_name(&prefix, last.as_deref()).await? {
-            let versions = if selection.has_name(&name) {
-                reader.versions(&name).await?.tell(flaws)
-            } else {
-                Vec::new()
-            };
-            for line in Line::all(versions).into_iter().filter(|line| selection.has(&name, line.time_ns)) {
-                output.message(&line).await?;
+            if selection.has_name(&name) {
+                list_pages(reader.versions(&name).await?.tell(flaws), selection, output).await?;
             }
             last = Some(name);
         }
@@ -54,27 +50,39 @@ pub async fn list(
     Ok(())
 }
 
+/// Each line waits for the version before it, whose time may show that the clock went back.
+async fn list_pages(mut pages: VersionPages, selection: &mut Selection, output: &mut Output) -> Result<()> {
+    let mut versions = VecDeque::new();
+    loop {
+        while versions.len() < 2
+            && let Some(page) = pages.next_page().await?
+        {
+            versions.extend(page);
+        }
+        let Some(version) = versions.pop_front() else { return Ok(()) };
+        let line = Line::of(version, versions.front());
+        if selection.has(&line.name, line.time_ns) {
+            output.message(&line).await?;
+        }
+    }
+}
+
 impl Line {
-    /// A line for each of one name's versions, which are in order from the latest.
-    fn all(versions: Vec<Version>) -> Vec<Self> {
-        let times: Vec<_> = versions.iter().map(|version| version.stat.time_ns).collect();
-        let line = |(index, Version { stat, latest, suspect, retracted }): (usize, Version)| {
-            let Stat { name, id, size, time_ns, fingerprint, .. } = stat;
-            let went_back = |&earlier_ns: &u64| time_ns < earlier_ns && !is_time_doubtful(earlier_ns);
-            let time_doubtful = is_time_doubtful(time_ns) || times.get(index + 1).is_some_and(went_back);
-            Self {
-                name,
-                id,
-                fingerprint: hex::encode(fingerprint),
-                size,
-                time_ns,
-                time_doubtful,
-                latest,
-                suspect,
-                retracted,
-            }
-        };
-        versions.into_iter().enumerate().map(line).collect()
+    fn of(Version { stat, latest, suspect, retracted }: Version, earlier: Option<&Version>) -> Self {
+        let Stat { name, id, size, time_ns, fingerprint, .. } = stat;
+        let went_back = |it: &Version| time_ns < it.stat.time_ns && !is_time_doubtful(it.stat.time_ns);
+        let time_doubtful = is_time_doubtful(time_ns) || earlier.is_some_and(went_back);
+        Self {
+            name,
+            id,
+            fingerprint: hex::encode(fingerprint),
+            size,
+            time_ns,
+            time_doubtful,
+            latest,
+            suspect,
+            retracted,
+        }
     }
 
     pub fn describe(&self, out: &mut dyn Write) -> io::Result<()> {

@@ -92,10 +92,11 @@ impl Bucket {
         let mut digests = if is_claim_of_whole { Digests::claimed_in(&headers)? } else { Digests::default() };
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
-        let _turn = self.write_turns.acquire().await;
+        let mut turn = self.turns.take().await;
         let mut whole = self.node.upload().map_err(to_s3)?;
         for part in &parts {
             part.copy_to(&self.node, &mut whole, &mut digests).await?;
+            turn.spend(part.len);
         }
         let mut sums = digests.check(&HeaderMap::new())?;
         sums.checksum = sums.checksum.or(composite);

@@ -140,6 +140,7 @@ impl Bucket {
         }
         let wanted = self.uploads.with(id, key, |upload| upload.checksum)?;
         body.digests.keep(wanted.map(|wanted| wanted.algorithm));
+        body.turn = self.turns.take().await;
         let file = NamedTempFile::new_in(&self.uploads.folder).map_err(to_s3)?;
         let part = Arc::new(Part::write(&self.node, file, body).await?);
         self.uploads.with(id, key, |upload| upload.parts.insert(number, part.clone()))?;

@@ -19,6 +19,7 @@ use minicbor::{Decode, Encode};
 use self::resting::{Key, Resting, key_of};
 use crate::watch::continuing::{Earlier, Habit, Pauses};
 use crate::watch::emptying::Opening;
+use crate::watch::ending::Ending;
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::gathering::Held;
@@ -91,6 +92,9 @@ pub struct Cursor {
     /// Unless its last part could not be synced, or it is not of rows.
     #[n(18)]
     pub opening: Option<Opening>,
+    /// Once it is deleted, if its rows have times.
+    #[n(19)]
+    pub ending: Option<Ending>,
 }
 
 /// How the start of a file was saved.
@@ -133,6 +137,7 @@ impl Cursor {
             has_overwritten: false,
             row_shape: None,
             opening: None,
+            ending: None,
         }
     }
 
@@ -174,6 +179,8 @@ pub struct Cursors {
     /// Each with its slot. Slot 0 is for the losses.
     all: BTreeMap<u64, (u64, Box<Cursor>)>,
     pub resting: Resting,
+    /// None rests while there are no more than this.
+    pub many: usize,
     losses: u64,
     free_slots: BTreeSet<u64>,
     slots: u64,
@@ -186,7 +193,7 @@ pub struct Cursors {
 
 impl Cursors {
     /// A damaged slot costs only radio bytes: its file is saved again, as a new version. The cursors of `held` rows do not rest.
-    pub fn load(dir: &Path, sync: Fsync, held: &Range<u64>) -> io::Result<Self> {
+    pub fn load(dir: &Path, sync: Fsync, many: usize, held: &Range<u64>) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let (path, file) = open_newest(dir)?;
         for folder in dir.ancestors().take(2) {
@@ -194,8 +201,20 @@ impl Cursors {
         }
         let (all, resting, losses, free_slots, dirty, needs_sync, is_unsound) = Default::default();
         let slots = (file.metadata()?.len() / SLOT_BYTES as u64).max(1);
-        let mut cursors =
-            Self { path, file, sync, all, resting, losses, free_slots, slots, dirty, needs_sync, is_unsound };
+        let mut cursors = Self {
+            path,
+            file,
+            sync,
+            all,
+            resting,
+            many,
+            losses,
+            free_slots,
+            slots,
+            dirty,
+            needs_sync,
+            is_unsound,
+        };
         let mut is_unreadable = false;
         for slot in 0..slots {
             let read = read_slot(&cursors.file, slot);

@@ -10,9 +10,6 @@ use blindmesh_platform::files::FileExt;
 use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
 use crate::watch::found::Stillness;
 
-/// No cursor rests while there are no more than this.
-pub const MANY: usize = 1024;
-
 /// The start of a name's hash. Of two names that share one, only one rests.
 pub type Key = u64;
 
@@ -30,7 +27,7 @@ pub struct Rest {
     pub inode: u32,
     /// `None` if its file is to be looked at as soon as may be.
     pub stillness: Option<Stillness>,
-    /// Whether the listing that is under way has its name.
+    /// Whether the listing that is under way has found its file.
     pub is_listed: bool,
     /// Whether the last one had not.
     pub is_missing: bool,
@@ -65,7 +62,7 @@ impl Resting {
 
 impl Cursors {
     pub fn are_many(&self) -> bool {
-        self.all.len() > MANY
+        self.all.len() > self.many
     }
 
     /// Leaves a cursor on the disk, if it is there and has a name. Says whether it did.

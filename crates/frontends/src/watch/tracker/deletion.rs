@@ -10,6 +10,7 @@ use blindmesh_platform::files::Lease;
 use super::{CURSORS, Tracker};
 use crate::watch::continuing::Habit;
 use crate::watch::cursors::{Cursor, Origin};
+use crate::watch::ending::Ending;
 use crate::watch::files::{self, Stamp};
 use crate::watch::losses;
 
@@ -52,7 +53,13 @@ impl Tracker {
         let numbers: Vec<_> = names.iter().filter_map(|&name| self.found.get(name)?.number).collect();
         // This is durable first, so that no power cut can part a file from the next of its name. A scan that finds
         // the file still there takes it back.
-        numbers.iter().for_each(|&number| self.cursors.update(number, |cursor| cursor.is_deleted = true));
+        for (name, &number) in names.iter().zip(&numbers) {
+            let file = files::open(&self.path_of(name)).ok().filter(|_| files::has_lines(name));
+            self.cursors.update(number, |cursor| {
+                cursor.is_deleted = true;
+                cursor.ending = file.and_then(|file| Ending::of(&file, cursor.saved.len));
+            });
+        }
         self.cursors.sync_soon();
         let is_noted = self.commit();
         for (name, number) in names.into_iter().zip(numbers) {

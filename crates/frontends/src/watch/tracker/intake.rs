@@ -7,12 +7,9 @@ use std::time::Instant;
 
 use super::{Tracker, is_saved};
 use crate::watch::cursors::hash_name;
-use crate::watch::cursors::resting::{Key, MANY, key_of};
+use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::files::{self, Stamp};
 use crate::watch::found::Found;
-
-/// The most files that one scan takes up, beyond those of the last.
-pub const MOST_TAKEN_UP: usize = 512;
 
 /// One listing, as it goes.
 struct Intake {
@@ -71,7 +68,7 @@ impl Tracker {
 
     /// Files that cannot be saved stay in memory, so no more are taken up while there are many of those.
     pub(super) fn room(&self) -> usize {
-        MOST_TAKEN_UP.saturating_sub(self.unsaved_pieces)
+        self.cursors.many.div_ceil(2).saturating_sub(self.unsaved_pieces)
     }
 
     fn consider(&mut self, intake: &mut Intake, name: &str, stamp: Stamp) {
@@ -80,7 +77,8 @@ impl Tracker {
         let is_awake = before.is_some() || intake.names.contains(&key);
         let mut is_unseen = self.left_unsaved.contains(&key);
         if let Some(rest) = self.cursors.resting.get_mut(key) {
-            (rest.is_listed, is_unseen) = (true, rest.stillness.is_none());
+            // Another file may have its name and be left for later, while its own is taken up under a new one.
+            (rest.is_listed, is_unseen) = (rest.inode == stamp.short_inode(), rest.stillness.is_none());
             before = before.or_else(|| rest.stillness?.recall(name, stamp, now, finished_after));
             if !is_awake && rest.stillness.zip(before.as_ref()).is_some_and(|(it, found)| it.lasts(found)) {
                 rest.is_missing = false;
@@ -107,7 +105,7 @@ impl Tracker {
         let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_deleted).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
-        let mut room = if is_partial { 0 } else { MANY.saturating_sub(lost) };
+        let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         for (key, rest) in self.cursors.resting.iter_mut() {
             if std::mem::take(&mut rest.is_listed) {
@@ -116,8 +114,8 @@ impl Tracker {
             if room > 0 || inodes.contains(&rest.inode) {
                 room = room.saturating_sub(1);
                 wanted.push(key);
-            } else {
-                rest.is_missing = true;
+            } else if !std::mem::replace(&mut rest.is_missing, true) {
+                self.matcher.note_gone(key);
             }
         }
         wanted.into_iter().for_each(|key| _ = self.wake(key, now));

@@ -29,6 +29,7 @@ use super::{Options, gathering, losses, taken, upgrade};
 const MAX_PART_BYTES: u64 = 16 << 20;
 /// The most files that one scan saves parts of.
 const MAX_PIECES: usize = 16_384;
+const MANY_CURSORS: usize = 1024;
 /// What an alert calls the cursors.
 pub(super) const CURSORS: &str = "the record of what is saved";
 
@@ -40,8 +41,8 @@ pub struct Surroundings {
     pub sync: Fsync,
     /// The node's own keys and data, which must never be watched.
     pub own_folders: Vec<PathBuf>,
-    /// What differs at each boot. Empty if that is not known.
-    pub boot: Vec<u8>,
+    /// No cursor rests while there are no more than this, and a scan takes up half as many more.
+    pub many_cursors: usize,
 }
 
 impl Default for Surroundings {
@@ -50,7 +51,7 @@ impl Default for Surroundings {
             entropy: Box::new(OsEntropy),
             sync: Box::new(File::sync_data),
             own_folders: Vec::new(),
-            boot: emptying::boot_id(),
+            many_cursors: MANY_CURSORS,
         }
     }
 }
@@ -79,8 +80,7 @@ pub struct Tracker {
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
-    /// Until it is on the disk, which waits for all files to have been looked at since any power cut.
-    boot: Option<Vec<u8>>,
+    is_noted_running: bool,
     trouble: Trouble,
 }
 
@@ -90,16 +90,16 @@ impl Tracker {
         state: &Path,
         options: Options,
         outbox: OutboxMarks,
-        Surroundings { entropy, sync, own_folders, boot }: Surroundings,
+        Surroundings { entropy, sync, own_folders, many_cursors }: Surroundings,
     ) -> io::Result<Self> {
-        let mut cursors = Cursors::load(state, sync, &outbox.held())?;
+        let mut cursors = Cursors::load(state, sync, many_cursors, &outbox.held())?;
         upgrade::take_over(state, &mut cursors)?;
         let unsaved = cursors.iter().filter(|(_, cursor)| cursor.saved.len < cursor.stamp.len);
         let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete, emptying::has_lost_power(state, &boot));
+        let matcher = Matcher::new(!options.delete, emptying::was_stopped(state));
         Ok(Self {
             options,
             state: state.to_owned(),
@@ -117,7 +117,7 @@ impl Tracker {
             unsaved_pieces: 0,
             has_displaced,
             rows_saved_at: None,
-            boot: Some(boot),
+            is_noted_running: false,
             trouble,
         })
     }
@@ -135,16 +135,15 @@ impl Tracker {
         if !self.commit() {
             return Vec::new();
         }
-        if let Some(boot) = self.boot.take_if(|_| !self.matcher.has_lost_power()) {
-            // Without this, a power cut is only taken for a clean stop.
-            let _ = emptying::note_running(&self.state, &boot);
+        if !self.is_noted_running {
+            self.is_noted_running = emptying::note_running(&self.state).is_ok();
         }
         pieces
     }
 
     /// Records that the watcher was stopped, and did not lose its power.
     pub(super) fn stop(&self) {
-        if self.boot.is_none() {
+        if !self.matcher.may_have_missed_a_cut() {
             // Without this, a clean stop is only taken for a power cut.
             let _ = emptying::note_stopped(&self.state);
         }
@@ -247,6 +246,11 @@ impl Tracker {
 
     pub(super) fn options(&self) -> &Options {
         &self.options
+    }
+
+    /// Whether the last scan left files for the next.
+    pub fn has_deferred(&self) -> bool {
+        self.has_deferred
     }
 
     /// How long to wait before the next scan.

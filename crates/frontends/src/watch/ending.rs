@@ -1,0 +1,74 @@
+//! Telling whether the rows of a new file go on in time from those of a deleted one.
+//!
+//! A row's time is its first number, be that a date, a count of seconds or a count of rows. It is believed to be one only
+//! if it rises from row to row, so no measurement is kept.
+
+use std::fs::File;
+use std::io;
+
+use blindmesh_platform::files::FileExt;
+use blindmesh_seal::saturating_usize;
+use minicbor::{Decode, Encode};
+
+use super::continuing::UNGUESSABLE_BYTES;
+use super::joins::{DATE_DIGITS, lines, shape_of, start_of};
+
+/// Fewer could rise by chance.
+const LEAST_ROWS: usize = 8;
+/// As many as always fit 64 bits.
+const MOST_DIGITS: usize = 19;
+/// A number this large is a clock's, which may give several rows one time.
+const LEAST_CLOCK: u64 = 100_000_000;
+
+/// How a file's rows ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Ending {
+    #[n(0)]
+    shape: u16,
+    #[n(1)]
+    time: u64,
+}
+
+impl Ending {
+    /// That of a file of this length, if its last rows have times.
+    pub fn of(file: &File, len: u64) -> Option<Self> {
+        let from = len.saturating_sub(UNGUESSABLE_BYTES);
+        let mut tail = vec![0; saturating_usize(len - from)];
+        file.read_exact_at(&mut tail, from).ok()?;
+        let rows = || lines(&tail).skip(usize::from(from > 0));
+        let shape = shape_of(rows().last()?);
+        let times = rising_times(rows(), shape).filter(|times| times.len() >= LEAST_ROWS)?;
+        let (&first, &time) = times.first().zip(times.last())?;
+        (first < time).then_some(Self { shape, time })
+    }
+
+    /// Whether this file begins with later rows of the same kind, after any header.
+    pub fn leads_to(&self, file: &File) -> io::Result<bool> {
+        let times = rising_times(lines(&start_of(file)?), self.shape);
+        Ok(times.is_some_and(|times| times.first().is_some_and(|&first| first > self.time)))
+    }
+}
+
+/// The times of the rows of one shape, if they rise.
+fn rising_times<'a>(rows: impl Iterator<Item = &'a [u8]>, shape: u16) -> Option<Vec<u64>> {
+    let times = Vec::from_iter(rows.filter(|row| shape_of(row) == shape).filter_map(time_of));
+    times.is_sorted_by(|&time, &next| time < next || time == next && time >= LEAST_CLOCK).then_some(times)
+}
+
+/// The digits of its first number, with the time of day if that follows a date.
+fn time_of(row: &[u8]) -> Option<u64> {
+    // A name such as G1 or "TOA5" is no number.
+    let words = row.split(|byte| !byte.is_ascii_alphanumeric() && !b"-/:._+".contains(byte));
+    let mut numbers = words.filter(|word| word.first().is_some_and(u8::is_ascii_digit));
+    let first = numbers.next()?;
+    let of_day = numbers.next().filter(|next| next.contains(&b':') && !first.contains(&b':'));
+    let mut digits = Vec::from_iter(whole_digits(first).chain(of_day.into_iter().flat_map(whole_digits)));
+    let is_measurement = first.contains(&b'.') && digits.len() < DATE_DIGITS;
+    digits.truncate(MOST_DIGITS);
+    (!is_measurement).then(|| digits.iter().fold(0, |time, digit| time * 10 + u64::from(digit - b'0')))
+}
+
+/// Those before any fraction, whose length may vary.
+fn whole_digits(number: &[u8]) -> impl Iterator<Item = u8> {
+    number.iter().copied().take_while(|&byte| byte != b'.').filter(u8::is_ascii_digit)
+}

@@ -1,0 +1,100 @@
+//! The versions of one name, a page at a time, since a file of state can have millions.
+
+use std::mem;
+
+use blindmesh_seal::ObjectId;
+
+use crate::catalog::{Object, Snapshot};
+use crate::layout::{Lookup, Parts, VersionPicker};
+use crate::resolve::{Choice, Which, resolve};
+use crate::versions::Rank;
+use crate::visibility::Visibility;
+use crate::{Answer, Doubts, Reader, Result, Version};
+
+const VERSIONS_PER_PAGE: usize = 1024;
+
+/// The versions of a name, the latest first.
+pub struct VersionPages {
+    reader: Reader,
+    doubts: Doubts,
+    search: Search,
+    /// The next page, if it has been found already.
+    found: Vec<Version>,
+    /// The last page. A version in the next may only repeat one of these.
+    given: Vec<Version>,
+}
+
+/// How far the name's objects have been gone through.
+#[derive(Clone)]
+struct Search {
+    name: String,
+    latest: Option<ObjectId>,
+    picker: VersionPicker,
+    /// The place of the last object. `None` before the first page, and after the last.
+    below: Option<(Rank, u64)>,
+}
+
+impl Reader {
+    /// The versions of one full name, as this node knows them.
+    pub async fn versions(&self, name: &str) -> Result<Answer<VersionPages>> {
+        let wanted = name.to_owned();
+        let first_page = self.query(move |snapshot, visibility| {
+            let latest = resolve(&wanted, Which::Latest, snapshot, visibility)?.found();
+            let (latest, doubts) =
+                latest.map(Choice::list).transpose()?.map(|it| (it.value.id, it.doubts)).unzip();
+            let search =
+                Search { name: wanted.clone(), latest, picker: VersionPicker::default(), below: None };
+            Ok((search.go_on(snapshot, visibility)?, doubts.unwrap_or_default()))
+        });
+        let ((search, found), mut doubts) = first_page.await?;
+        self.confirm_conflicts(name, &mut doubts).await;
+        let pages =
+            VersionPages { reader: self.clone(), doubts: doubts.clone(), search, found, given: Vec::new() };
+        Ok(Answer { value: pages, doubts })
+    }
+}
+
+impl VersionPages {
+    /// The next thousand or so, or `None` at the end.
+    pub async fn next_page(&mut self) -> Result<Option<Vec<Version>>> {
+        if self.found.is_empty() && self.search.below.is_some() {
+            let search = self.search.clone();
+            let go_on = move |snapshot: &Snapshot, visibility: &Visibility| {
+                search.clone().go_on(snapshot, visibility)
+            };
+            (self.search, self.found) = self.reader.query(go_on).await?;
+        }
+        if self.found.is_empty() {
+            return Ok(None);
+        }
+        self.given =
+            self.reader.without_continued(mem::take(&mut self.found), &self.given, &self.doubts).await;
+        Ok(Some(self.given.clone()))
+    }
+}
+
+impl Search {
+    fn go_on(mut self, snapshot: &Snapshot, visibility: &Visibility) -> Result<(Self, Vec<Version>)> {
+        let (from, mut last_place, mut page) = (self.below.take(), None, Vec::new());
+        let visit = |object: Object| {
+            // Forks share a place, and the next page begins below it.
+            let place = Some((object.key.rank, object.position()));
+            if page.len() >= VERSIONS_PER_PAGE && place != last_place {
+                self.below = last_place;
+                return Ok(false);
+            }
+            last_place = place;
+            if self.picker.picks(&object, visibility) {
+                let (suspect, retracted) = (visibility.is_suspect(&object), visibility.is_retracted(&object));
+                let stat = Parts::new(object, snapshot, visibility).stat()?;
+                page.push(Version { latest: Some(stat.id) == self.latest, stat, suspect, retracted });
+            }
+            Ok(true)
+        };
+        match from {
+            Some((rank, position)) => snapshot.versions_below(&self.name, rank, position, visit)?,
+            None => snapshot.versions(&self.name, visit)?,
+        }
+        Ok((self, page))
+    }
+}
