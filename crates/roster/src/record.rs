@@ -293,7 +293,7 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a restatement that [is wary](Self::is_wary).
+    /// Signs a restatement under which a removal that it had not seen suspends any machine.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: None, is_wary: Some(true) });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })

@@ -253,6 +253,24 @@ fn a_message_that_is_taken_late_is_followed_by_what_is_true_now() -> Result<()> 
     })
 }
 
+#[test]
+fn alerts_are_looked_at_while_a_delivery_hangs() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, told, gate) = (&mesh["archive-0"], mesh.root().join("told"), mesh.root().join("gate"));
+    fs::write(&told, "")?;
+    let held = format!("cat >> {}; until test -e {}; do sleep 0.2; done", told.display(), gate.display());
+    notify(archive, &format!("command:{held}"), "0s")?;
+    expect(archive, &["gateway-0", "--within", "1s"])?;
+    wait_until("a delivery", || Ok(fs::read_to_string(&told)?.contains("gateway-0")))?;
+    expect(archive, &["gateway-0", "--as-usual"])?;
+    wait_until("a message about its end", || {
+        let saved: Value = serde_json::from_slice(&fs::read(archive.dir().join("monitor/messages.json"))?)?;
+        Ok(saved["waiting"].as_array().is_some_and(|waiting| waiting.len() > 1))
+    })?;
+    assert!(!archive.status()?.has_alert("notify_failed"), "it waited for the delivery to time out");
+    Ok(fs::write(gate, "")?)
+}
+
 fn assert_a_clock_that_is_put_right_is_no_silence(name: &str, is_restarted: bool) -> Result<()> {
     let mesh = mesh()?;
     let (node, clock) = (&mesh[name], mesh.root().join("clock"));

@@ -25,7 +25,7 @@ use self::clock::Clock;
 pub(crate) use self::disks::Disks;
 pub use self::disks::Forecast;
 use self::message::Message;
-use self::news::{Certainty, Standing};
+use self::news::{Certainty, Debouncer, Standing};
 use self::notifier::Notifier;
 pub use self::notifier::Notify;
 use self::stations::Stations;
@@ -225,17 +225,21 @@ impl Monitor {
     }
 
     async fn tell(self, notify: Notify) {
-        let node = &self.0.node;
-        let (mut notifier, mut in_touch_since) = (Notifier::open(node, notify).await, None);
+        let notifier = Notifier::open(&self.0.node, notify).await;
+        tokio::join!(self.write_messages(&notifier), notifier.deliver());
+    }
+
+    async fn write_messages(&self, notifier: &Notifier) {
+        let (mut debouncer, mut in_touch_since) = (Debouncer::default(), None);
         loop {
-            let status = node.status();
+            let status = self.0.node.status();
             in_touch_since =
                 if is_in_touch(&status) { in_touch_since.or(Some(Instant::now())) } else { None };
             let certainty = match in_touch_since {
                 Some(since) if since.elapsed() > ALERTS_RETURN_WITHIN => Certainty::Whole,
                 _ => Certainty::MayLackSome,
             };
-            notifier.step(Standing::of(&status, self.overdue()), certainty).await;
+            notifier.write(&mut debouncer, Standing::of(&status, self.overdue()), certainty).await;
             sleep(LOOK_EVERY).await;
         }
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use blindmesh_node::{Fault, Node};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use super::message::Message;
 use super::news::{Certainty, Debouncer, News, Standing};
@@ -32,13 +33,17 @@ pub struct Notify {
     pub proxy: Option<String>,
 }
 
+/// It writes messages and delivers them side by side, so that a target which hangs hides no alert.
 pub struct Notifier {
     node: Node,
     notify: Notify,
-    debouncer: Debouncer,
-    messages: Messages,
-    is_saved: bool,
-    /// How many of the first messages the target has refused in this round of attempts.
+    messages: Mutex<Messages>,
+    written: tokio::sync::Notify,
+}
+
+/// The present round of attempts.
+struct Round {
+    /// How many of the first messages the target has refused.
     refused: usize,
     retry_at: Instant,
     retry_after: Duration,
@@ -52,11 +57,14 @@ struct Messages {
     /// How many of the first that wait have been overtaken.
     #[serde(default)]
     overtaken: usize,
+    #[serde(skip)]
+    is_unsaved: bool,
 }
 
 impl Messages {
     fn on_delivered(&mut self, index: usize, node: &str) {
         let Some(message) = self.waiting.remove(index) else { return };
+        self.is_unsaved = true;
         let is_late = index < self.overtaken;
         self.overtaken = if is_late { self.overtaken - 1 } else { index };
         let correction = self.told.correct(message.news());
@@ -74,73 +82,76 @@ impl Notify {
 
 impl Notifier {
     pub async fn open(node: &Node, notify: Notify) -> Self {
-        Self {
-            node: node.clone(),
-            notify,
-            debouncer: Debouncer::default(),
-            messages: saved::load(node, FILE).await,
-            is_saved: true,
-            refused: 0,
-            retry_at: Instant::now(),
-            retry_after: FIRST_RETRY,
-        }
+        let messages = Mutex::new(saved::load(node, FILE).await);
+        Self { node: node.clone(), notify, messages, written: Default::default() }
     }
 
-    /// Writes a message if there is news, and delivers those that wait.
-    pub async fn step(&mut self, standing: Standing, certainty: Certainty) {
-        if self.messages.waiting.len() < MAX_WAITING {
-            self.write(standing, certainty);
-        }
-        self.save().await;
-        while !self.messages.waiting.is_empty() && Instant::now() >= self.retry_at {
-            // A stop between a delivery and the note of it would cause a repeat.
-            self.node.clone().unbroken(self.deliver_next()).await;
-        }
-    }
-
-    fn write(&mut self, mut standing: Standing, certainty: Certainty) {
+    /// Writes a message if there is news.
+    pub async fn write(&self, debouncer: &mut Debouncer, mut standing: Standing, certainty: Certainty) {
+        let mut messages = self.messages.lock().await;
         if certainty == Certainty::MayLackSome {
-            standing.keep_unsure(&self.messages.told);
+            standing.keep_unsure(&messages.told);
         }
-        let news = self.debouncer.take(&standing, &mut self.messages.told, self.notify.after, Instant::now());
-        if news != News::default() {
-            self.messages.waiting.push_back(Message::of(news, self.node.name(), unix_now()));
-            self.is_saved = false;
+        if messages.waiting.len() < MAX_WAITING {
+            let news = debouncer.take(&standing, &mut messages.told, self.notify.after, Instant::now());
+            if news != News::default() {
+                messages.waiting.push_back(Message::of(news, self.node.name(), unix_now()));
+                messages.is_unsaved = true;
+            }
+        }
+        self.save(&mut messages).await;
+        self.written.notify_one();
+    }
+
+    /// Delivers those that wait, after each call of [`write`](Self::write). It never returns.
+    pub async fn deliver(&self) {
+        let mut round = Round { refused: 0, retry_at: Instant::now(), retry_after: FIRST_RETRY };
+        loop {
+            self.written.notified().await;
+            while !self.messages.lock().await.waiting.is_empty() && Instant::now() >= round.retry_at {
+                // A stop between a delivery and the note of it would cause a repeat.
+                self.node.unbroken(self.deliver_next(&mut round)).await;
+            }
         }
     }
 
-    async fn deliver_next(&mut self) {
-        let Some(message) = self.messages.waiting.get(self.refused) else { return self.retry_later() };
-        match self.notify.deliver(message).await {
+    async fn deliver_next(&self, round: &mut Round) {
+        let next = self.messages.lock().await.waiting.get(round.refused).cloned();
+        let Some(message) = next else { return round.retry_later() };
+        let outcome = self.notify.deliver(&message).await;
+        let mut messages = self.messages.lock().await;
+        match outcome {
             Ok(()) => {
                 tracing::info!(id = message.id, title = message.title, "sent a message");
-                self.messages.on_delivered(self.refused, self.node.name());
-                (self.is_saved, self.retry_after) = (false, FIRST_RETRY);
-                self.save().await;
-                if self.refused == 0 {
+                messages.on_delivered(round.refused, self.node.name());
+                round.retry_after = FIRST_RETRY;
+                self.save(&mut messages).await;
+                if round.refused == 0 {
                     self.node.alerts().clear(Fault::NotifyFailed);
                 }
             }
             Err(error) => {
-                let waiting = count(self.messages.waiting.len() as u64, "message");
+                let waiting = count(messages.waiting.len() as u64, "message");
                 self.node.alerts().raise(Fault::NotifyFailed, format!("{error} ({waiting} waiting)"));
                 if error.may_be_of_one_message() {
-                    self.refused += 1;
+                    round.refused += 1;
                 } else {
-                    self.retry_later();
+                    round.retry_later();
                 }
             }
         }
     }
 
+    async fn save(&self, messages: &mut Messages) {
+        if messages.is_unsaved {
+            messages.is_unsaved = !saved::save_or_alert(&self.node, FILE, messages).await;
+        }
+    }
+}
+
+impl Round {
     fn retry_later(&mut self) {
         (self.refused, self.retry_at) = (0, Instant::now() + self.retry_after);
         self.retry_after = (self.retry_after * 2).min(LONGEST_RETRY);
-    }
-
-    async fn save(&mut self) {
-        if !self.is_saved {
-            self.is_saved = saved::save_or_alert(&self.node, FILE, &self.messages).await;
-        }
     }
 }
