@@ -18,3 +18,6 @@ the roster, which is enough for the settings and the first stub.
 stub for which there is no room is a hole as long as its file, which takes none. It is replaced by an ordinary one once the file has gone.
 `a_bucket_cures_a_disk_that_is_filled_again_before_anything_has_moved` waited in vain without that. An earlier build takes such a stub for a
 rotten one, and fetches the file from other archives.
+
+**Attacked again.** An archive whose files had all moved lost its index, and then started once each with `cold`, `cold-segments` and `cold-large` out of reach.
+After each, it served both its objects, `verify` passed, and there was no alert.

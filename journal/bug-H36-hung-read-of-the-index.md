@@ -16,7 +16,7 @@ that over one read of the index costs a rebuild, which the next `verify` or scru
 
 **Attacked.** A gateway still asked in place, since it may run only four threads: the first form of this fix gave it a fifth (H47). It now lends a lookup one of the three that it has for its
 disk, if one is free. `store_stuck` stands on any node from the hang until the new index is made.
-`a_gateway_whose_card_hangs_on_its_index_says_so_and_goes_on_saving` got no answer from `status` without that. It costs a gateway two changes of thread for each lookup that reaches SQLite.
+`a_gateway_whose_card_hangs_on_its_index_says_so_and_goes_on_saving` got no answer from `status` without that. On real processes it also answered with two saves hung as well. It costs a gateway two changes of thread for each lookup that reaches SQLite.
 
 On a disk that is merely slow, each new index would have been given up in its turn. Each one that is now doubles the wait, until the next start
 (`a_disk_that_is_merely_slow_is_waited_for_once_earlier_indexes_have_been_given_up`). So a second hang pauses the node for sixteen seconds.
