@@ -26,3 +26,5 @@ What came at second hand goes no further, so a liar gains nothing by naming an h
 **Test.** `hearsay_is_passed_on_and_outlasts_a_restart_and_ends_everywhere_with_its_tellers_removal` fails if nothing is taken back.
 
 **Cost.** `Stranded` gains a trailing field, and archives keep one more file, `data/files/hearsay`. A node learns of a dark archive's objects only through at most two others. An earlier build still passes hearsay on as its own, and so does one that had saved some before its upgrade.
+
+**Attacked again.** On real processes, a liar named an honest archive as its witness. One hearer was then killed and restarted, and another was off during the liar's removal. No archive or laptop had `below_three` 40 s later.

@@ -9,3 +9,5 @@
 **Test.** `a_laptops_verdict_outlasts_restarts_and_absence_and_is_lifted_by_many_short_commands` fails if only archives save.
 
 **Cost.** One more file, `data/files/passes`. A discounted archive that goes dark stays under `audit_failed` until it is back and passes, or is removed.
+
+**Attacked.** On real processes, the laptop was killed after its verdict. It then ran forty short commands with the liar away, and forty with it back and still lying. `audit_failed` still stood.
