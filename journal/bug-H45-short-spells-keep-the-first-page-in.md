@@ -12,3 +12,5 @@ that hangs up again and again cannot use them up any sooner. The wait for answer
 now left after 52 s. A laptop on the same link took 30 s, and was not changed.
 
 **Cost.** An honest archive that eight calls in a row fail to hear counts as out of reach, even if the link's drops were why.
+
+**Attacked.** Only by reading. We looked for a way in which a thief's archive could use up the eight calls to an honest one that is in reach, by hanging up, and found none.

@@ -6,7 +6,7 @@ In a second script, the three that it could reach were honest, and parted from t
 **Cause.** `Session::is_cleared` wanted any three archives, and witnesses were asked only when they were due.
 
 **Fix.** `publisher/clearance.rs`: after a start, no page leaves until each of the first 64 addresses has answered, or has been dialled in vain. A gateway that stays running names them in its first visit,
-so that a later split does not stop it. One that runs only to sync names them if it has something to publish. Among six or more archives, a run is marked on the card at its start, or as soon as there are so many. A start that finds the mark also waits for more than half of the archives, with no time limit, and keeps the mark until they have answered.
+so that a later split does not stop it. One that runs only to sync names them if it has something to publish. A run is marked on the card at its start. Among six or more archives, a start that finds the mark also waits for more than half of the archives, with no time limit, and keeps the mark until they have answered.
 A laptop does not wait for that, but is shown a removal ahead of junk, as a gateway is. Later archives take the places of retired ones among those that are asked
 (`an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start`).
 
@@ -17,7 +17,7 @@ At first that wait lasted five minutes, or 25 syncs. But time proves nothing.
 With `skip-clearance` planted, the search for sieges finds a page that opens to the thief.
 
 **Cost.** A start of `run`, or the first upload of a command, takes an answer from every archive, about 2 kB for thirty, and a dial to each that is dark or removed. A dial that hangs holds the page for four seconds
-and six round trips. Among six or more archives, each run writes one small file twice, and a gateway that starts after an unclean stop while half of them are out of its reach goes on saving, sends nothing, and raises `too_few_answer`.
+and six round trips. Each run makes and deletes an empty file. Among six or more archives, a gateway that starts after an unclean stop while half of them are out of its reach goes on saving, sends nothing, and raises `too_few_answer`.
 That lasts until they are back, or an admin has removed those that are gone. One that was running already goes on. A thief who admits as many dark archives as there are honest ones gains that outage, until they are removed.
 `Hello` has a new last field, since an older laptop would hang up on a removal that is sent ahead.
 A gateway's own archive may be a thief's, so a link that fails just as the dials are made counts as archives that are out of reach.
@@ -29,7 +29,17 @@ up to two if one is refused, and 20 if an archive declares records and does not 
 A gateway whose card refuses a removal now calls every senior address at once, and so leaves the removal with each archive in its reach. After a restart, any of them stops it. That costs a handshake with each
 (`a_gateway_whose_card_refuses_a_removal_calls_every_archive_once_to_leave_it_there`, which failed before).
 
-**No fix is possible.** What is left is a publisher that can reach none of the archives that have the removal, if those are fewer than half, if its card is an image of a clean stop, or if it is a laptop. Take these two histories:
+**Attacked again.** The mark was a small file that was queued for the next commit, and whose failure was only logged. So a run on a full card was never marked, and after a power cut its next start published on the word of half.
+It is now an empty file, made durably before the first dial (`a_run_on_a_full_card_is_marked_before_it_hears_anything`, which failed before). That costs each start of a gateway two fsyncs. A card that has no inode left still goes unmarked.
+
+A full card also refused the note of a removal that had been shown ahead of its past. On real processes, `removal_awaited` was gone after a restart. Publishers now keep 8 KiB in reserve for those notes, and the alert stayed
+(`a_removal_that_is_shown_to_a_full_card_is_still_awaited_after_a_restart`).
+
+A removed admin's archive stopped a laptop's publishing with a false removal. Reads went on, and a restatement made on that same laptop ended it. We could not refute the proof below, but the README claimed more than it gives.
+All six honest archives had an admin's removal, and a gateway that was put back to an unclean stop could reach only three of the thief's. It waited, until the thief removed the six, and he then read what it published.
+An honest admin who removes six archives that are gone for good leaves the same evidence. Asking for the phrase there would not help, since a thief can as well admit seven beforehand.
+
+**No fix is possible.** What is left is a publisher that can reach none of the archives that have the removal, if those are fewer than half, if its card is an image of a clean stop, if it is a laptop, or if the thief is an admin. Take these two histories:
 
 1. North sends the gateway ben's removal. The card refuses it and the power is cut, or the card is later put back from an image. North stays parted from the gateway and from the other archives, for as long as we please.
 2. There is no removal. The same power cut, or the same image, and north is gone for good. No admin opens a laptop.

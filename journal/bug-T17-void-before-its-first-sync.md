@@ -14,3 +14,6 @@ Both raise `unknown_members`. Once an admin has admitted its request again, what
 which waited in vain for the alert without the fix.
 
 **Cost.** A new message, `Callers`, which goes only to laptops that know it. A removed admin can raise the alert with keys of its own, and with more than 64 can push an honest name out until its next call.
+
+**Attacked.** By reading: a laptop took any archive's list on trust, and its alert did not say whose it was. So one hostile archive could keep `unknown_members` standing, and no admin could tell which to remove.
+The alert now names an archive for each caller (`a_laptop_says_on_whose_word_it_names_a_caller`).

@@ -15,6 +15,18 @@ The test that a thousand more archives make no sync much dearer now holds once t
 **Cost.** Until a restatement, each address that a thief has admitted costs every gateway a dial a day: a few SYNs, or about 2 kB if it answers. A thousand that answer are 2 MB a day, where the most was 330 kB.
 One of the first 64 that cuts every call costs a handshake, and up to 32 KiB, at each sync.
 
-**Still open.** A gateway that runs only to sync, and boots from one image each time, asks the same few addresses and one by chance. It asks the first 64 before it publishes, but not the rest.
-Beyond the first 64, a thief's names that never resolve can still use up an honest name's turn, and so can two calls that are cut. A gateway of the first release keeps its own rules.
-A restatement that is lost after a gateway was shown it still takes a visit, since an older one, which a thief can replay, must not end the wait. The alert rests on what running archives remember.
+**Attacked.** A gateway that ran only to sync, and booted from one image each time, asked the same few addresses for ever, and none that was admitted after the image was made. Its schedule now has the time of its last sync, and the age of its folder.
+A start also takes the turns that have come since by the clock, and all of them if the folder is a copy or the schedule is missing. It then asks each address that it learns of during that sync too
+(`a_card_that_is_a_day_old_or_a_copy_asks_every_archive_at_its_start`, which asked 14 of 106 before). The script, which copied the folder, then found all well, and now keeps the folder as an image of the card's blocks would.
+A gateway's first start, and one after a day off, so costs a day's witnesses, and so does each boot from an image that old: about 2 kB for thirty archives, a dial to each that is dark, and 2 MB for a thousand of a thief's that answer.
+
+**No fix is possible** for a gateway of the first release. It takes no calls, and dials only until an archive serves it. Let that archive, and those whose answers it passes on, lack the removal or be a thief's.
+The gateway then sees just what it would if there were no removal, and never speaks to an archive that has it. So nothing that those do can reach it. If archives that lack a removal turned such gateways away in case there is one,
+none could publish, and a thief's would not do it anyway. Archives that have the removal raise `removal_unheard`, if they know of a visit.
+
+**Still open.** A gateway that boots from one image for each sync, and whose clock does not show the image's age, asks the same few addresses and one by chance. It asks the first 64 before it publishes, but not the rest.
+Nothing tells it from any other gateway that runs only to sync, so the fix is for all of those to ask every address at every sync. We have not done that, since a thief's thousand archives would then cost each 48 MB a day.
+Beyond the first 64, a thief's names that never resolve can still use up an honest name's turn, and so can two calls that are cut. Not counting those turns has the same price.
+
+A restatement that is lost after a gateway was shown it still takes a visit. It is not enough that another has come, and that the lost one lists every member: that other may be an older one, and the thief can afterwards
+show the admission of his laptop, which lay between the two. A restatement would have to name the one that it replaces, and we have not built that. The alert rests on what running archives remember.

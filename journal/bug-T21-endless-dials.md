@@ -22,7 +22,13 @@ A power cut between the two steps still left them. So the log is now named `spen
 A card's own controller may keep any old block, which no program can reach.
 
 **Still open.** Every envelope is kept in memory, and only the roster's room bounds an admin's generations. A bound on them has to be the same on every node, or the keys would not converge, and we have not built one.
+We thought through three. A bound for each author fails, since a thief can appoint a thousand. Keeping the first so many in some order lets a thief erase what was granted before the theft. Refusing any beyond a number leaves the archives' digests apart for good.
 A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
 
 **Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
 All 274 files read back, with no alert. Power cuts were not tried.
+
+**Attacked again.** A thief can give each of his gateways an admitter of its own. The honest admin's machines are then the most, and the laptop that brings the removal could be the one to give way. A laptop now does so only if no gateway is connected
+(`a_laptop_keeps_its_place_however_many_admitters_a_thief_has`, which failed before). In that way he can still push out honest gateways, and archives beyond the first 64 addresses, until he is removed.
+
+To see whether giving way harms an honest storm, 240 gateways with a file each came up at once, on a link with a round trip of 0.3 s, at three archives that had 64 places each. All were replicated within 15 s, and none dialled again in the ten seconds after that.

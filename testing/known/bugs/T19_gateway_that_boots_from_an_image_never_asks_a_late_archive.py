@@ -1,16 +1,27 @@
 """A thief with an admin's laptop admits hundreds of archives that never answer. An honest archive that is admitted
 later is the only one in a gateway's reach that knows of the laptop's removal. The gateway runs only to sync, and
-its card returns to one image at each boot, so that archive's turn never comes. That breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs, whatever a
-thief signs or admits".
+its card returns to one image at each boot. Its clock shows less than an hour since the image was made, so that
+archive's turn never comes. That breaks "a gateway that can reach one honest archive learns of a removal within 25
+syncs, whatever a thief signs or admits".
 
 Right: it hears within 25.
 """
 
+import shutil
+
 from ..links import Firewall
-from ..mesh import Mesh, free_address, image, knows, out, restore, syncs_until
+from ..mesh import Mesh, free_address, image, knows, out, syncs_until
 from ..outcome import FAULT, verdict
 
 THIEFS, PROMISED_SYNCS = 400 if FAULT else 4, 25
+
+
+def put_back(node, card):
+    """As with an image of the card's blocks, the folder `data` is still as old as it was."""
+    for path in [*(node.dir / "data").iterdir(), node.dir / "identity"]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    shutil.copytree(card, node.dir, dirs_exist_ok=True)
+
 
 with Mesh() as mesh:
     (gauge,), (tom,), admin = mesh.usual(), mesh.enrol("analyst", ["tom"], "--admin"), mesh.admin
@@ -38,6 +49,6 @@ with Mesh() as mesh:
     card = image(gauge)
     for _ in range(PROMISED_SYNCS):
         if FAULT:
-            restore(gauge, card)
+            put_back(gauge, card)
         gauge.call("sync")
     verdict("tom" in out(gauge), f"the gateway has not heard after {PROMISED_SYNCS} syncs", is_race=True)

@@ -52,7 +52,10 @@ fn save_parts(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result<()> {
 }
 
 pub(super) fn save_or_warn(disk: &dyn Disk, name: &str, contents: &[u8]) {
-    if let Err(error) = save(disk, name, contents) {
+    let saved = save(disk, name, contents).or_else(|error| {
+        if has_reserve(disk, name) { save_into_reserve(disk, name, &[contents]) } else { Err(error) }
+    });
+    if let Err(error) = saved {
         tracing::warn!(%error, name, "a file could not be saved");
     }
 }
@@ -72,6 +75,16 @@ pub fn save_into_reserve(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> Result
         tracing::debug!(%error, name, "less room than usual is set aside for the next save");
     }
     Ok(())
+}
+
+/// Sets room aside for a file that [`Store::save_file_soon`] writes, unless it has some. It is used only if the disk is full.
+pub fn reserve(disk: &dyn Disk, name: &str, bytes: usize) -> Result<()> {
+    let path = reserve_path(name)?;
+    if disk.open(&path).and_then(|file| file.size()).is_ok_and(|size| size >= bytes as u64) {
+        return Ok(());
+    }
+    disk.create_dir(FILES)?;
+    set_aside(disk, &path, bytes)
 }
 
 /// Frees the room that was set aside for a file, until its next save.

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Deed, Record, Role, Roster};
 use blindmesh_seal::{Heads, MachineId, RecordId};
+use blindmesh_store::files;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -22,6 +23,8 @@ use crate::wire::{Blobs, Message};
 
 const FILE: &str = "awaited-removals";
 const LINES_FILE: &str = "awaited-lines";
+/// Room for some dozens of removals in each of those.
+const RESERVED_BYTES: usize = 4 << 10;
 /// A thief can sign any number, and must not take the places of an honest admin's.
 const MOST_PER_AUTHOR: usize = 16;
 /// It can also appoint any number of admins. Honest ones never come to this many records between them.
@@ -111,6 +114,15 @@ impl Lines {
             let mut lacking = line.iter().take_while(|(id, _)| !roster.contains(id));
             lacking.any(|&(_, author)| roster.may_remove(author))
         });
+    }
+}
+
+/// Sees that a full disk will not refuse the note of a removal that is awaited. Blocks.
+pub(crate) fn reserve_for_awaited(cx: &Cx) {
+    for file in [FILE, LINES_FILE] {
+        if let Err(error) = files::reserve(&**cx.store.disk(), file, RESERVED_BYTES) {
+            tracing::debug!(%error, file, "no room is set aside");
+        }
     }
 }
 

@@ -26,6 +26,7 @@ use blindmesh_seal::{Heads, MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
 use self::awaited::AwaitedRemovals;
+pub(crate) use self::awaited::reserve_for_awaited;
 pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;

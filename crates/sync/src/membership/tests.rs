@@ -161,6 +161,16 @@ fn false_removal(author: &str, number: u8) -> Bytes {
 }
 
 #[test]
+fn a_removal_that_is_shown_to_a_full_card_is_still_awaited_after_a_restart() {
+    let mut kit = Kit::new(GATEWAYS[0]);
+    let mut membership = started(&mut kit);
+    reserve_for_awaited(&kit.cx());
+    fill(&kit);
+    membership.on_removal(&mut kit.cx(), &false_removal(ADMIN, 0), &[]).unwrap();
+    assert_eq!(started(&mut kit).embargo(), Some(Embargo::Awaited));
+}
+
+#[test]
 fn only_an_admins_removal_is_awaited_and_only_until_a_restatement_leaves_that_out() {
     let mut kit = Kit::new(GATEWAYS[0]);
     let mut membership = started(&mut kit);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster, Standing, is_name};
 use blindmesh_seal::MachineId;
 
+use super::Peer;
 use crate::cx::Cx;
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -25,16 +26,21 @@ pub(crate) struct Callers {
     own: Vec<(Now, MachineId, String)>,
     is_untold: bool,
     /// On a laptop, each archive's list.
-    told: BTreeMap<ConnId, Vec<(MachineId, String)>>,
+    told: BTreeMap<ConnId, (MachineId, Vec<(MachineId, String)>)>,
 }
 
 impl Callers {
-    /// Each one's name and id, until it is admitted.
+    /// Each one's name and id, until it is admitted. An archive can make them up, so one that it called is named too.
     pub fn describe(&self, roster: &Roster) -> impl Iterator<Item = String> + use<> {
-        let mut all =
-            BTreeMap::from_iter(self.list().into_iter().chain(self.told.values().flatten().cloned()));
+        let mut all = BTreeMap::from_iter(
+            self.own.iter().map(|(_, machine, name)| (*machine, format!("{name} ({machine})"))),
+        );
+        for (archive, list) in self.told.values() {
+            let archive = roster.name_of(*archive);
+            all.extend(list.iter().map(|(id, name)| (*id, format!("{name} ({id}, says {archive})"))));
+        }
         all.retain(|&machine, _| roster.standing(machine) == Standing::Stranger);
-        all.into_iter().map(|(machine, name)| format!("{name} ({machine})"))
+        all.into_values()
     }
 
     pub fn on_call(&mut self, cx: &Cx, machine: MachineId, name: String) {
@@ -46,11 +52,11 @@ impl Callers {
         self.own.drain(..self.own.len().saturating_sub(MOST));
     }
 
-    pub fn on_list(&mut self, conn: ConnId, list: Vec<(MachineId, String)>) -> Handled {
+    pub fn on_list(&mut self, archive: Peer, list: Vec<(MachineId, String)>) -> Handled {
         if list.len() > MOST || !list.iter().all(|(_, name)| is_name(name)) {
             return Err(Refusal::TooMuch);
         }
-        self.told.insert(conn, list);
+        self.told.insert(archive.conn, (archive.id, list));
         Ok(())
     }
 
@@ -87,6 +93,13 @@ impl Callers {
 mod tests {
     use super::*;
     use crate::kit::{ADMIN, ARCHIVES, Kit, id};
+
+    #[test]
+    fn a_laptop_says_on_whose_word_it_names_a_caller() {
+        let (mut kit, mut callers) = (Kit::new(ADMIN), Callers::default());
+        callers.on_list(kit.peer(ARCHIVES[1]), vec![(id("weir"), "weir".to_owned())]).unwrap();
+        assert!(callers.describe(&kit.roster).any(|it| it.starts_with("weir") && it.contains(ARCHIVES[1])));
+    }
 
     #[test]
     fn a_thiefs_callers_take_little_room_and_are_forgotten_once_they_stop() {

@@ -27,10 +27,10 @@ pub(super) fn displaced_by(cx: &Cx, archive: MachineId) -> Option<ConnId> {
 }
 
 /// The connection that has to go, if the driver is to accept any more. A publisher dials again when it has something to say.
+/// Laptops are few and may bring a removal, so they go last: a thief can give each of its gateways an admitter of its own.
 pub(crate) fn spare_publisher(cx: &Cx) -> Option<ConnId> {
-    let publishers =
-        cx.conns.iter().filter(|(_, conn)| matches!(conn.role, Some(Role::Gateway | Role::Analyst)));
-    least_missed(cx, publishers)
+    let spare = |role| least_missed(cx, cx.conns.iter().filter(move |(_, conn)| conn.role == Some(role)));
+    spare(Role::Gateway).or_else(|| spare(Role::Analyst))
 }
 
 /// The quietest of those whose admitter has the most, so that one admin's machines push out only each other.
@@ -81,5 +81,20 @@ mod tests {
         kit.advance(Duration::from_secs(1));
         let conns = Vec::from_iter(thiefs.iter().map(|name| kit.connect(name)));
         assert_eq!(spare_publisher(&kit.cx()), Some(conns[0]));
+    }
+
+    #[test]
+    fn a_laptop_keeps_its_place_however_many_admitters_a_thief_has() {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], true).unwrap();
+        let laptop = kit.connect("ben");
+        kit.advance(Duration::from_secs(1));
+        kit.connect(GATEWAYS[0]);
+        for (admin, gateway) in (0..20).map(|number| (format!("a{number}"), format!("g{number}"))) {
+            kit.roster.admit(&signer(ADMIN), &[request(&admin, Role::Analyst)], true).unwrap();
+            kit.roster.admit(&signer(&admin), &[request(&gateway, Role::Gateway)], false).unwrap();
+            kit.connect(&gateway);
+        }
+        assert_ne!(spare_publisher(&kit.cx()), Some(laptop));
     }
 }

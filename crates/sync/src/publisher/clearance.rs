@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Address;
 use blindmesh_seal::MachineId;
-use minicbor::{Decode, Encode};
+use blindmesh_store::files;
 
 use super::calls::Calls;
 use super::witnesses::Answers;
@@ -25,7 +25,8 @@ use crate::limits::{SENIOR_ADDRESSES, SILENCE};
 use crate::membership::quorum_of;
 use crate::news::News;
 
-const FILE: &str = "last-run";
+/// An empty file, which a full card takes too.
+const MARK: &str = "unfinished-run";
 /// A witness shows any removal right after its `Hello`. One that drips holds up pages for no longer than this.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
@@ -49,35 +50,25 @@ pub(super) struct Clearance {
     is_stalled: bool,
     retry_at: Option<Now>,
     is_in_doubt: bool,
-    last_run: LastRun,
-}
-
-#[derive(Default, Encode, Decode)]
-struct LastRun {
-    #[n(0)]
-    is_unfinished: bool,
 }
 
 impl Clearance {
+    /// Blocks until the mark is durable, since the first thing that this run hears may be a removal.
     pub fn start(cx: &mut Cx) -> Self {
-        let last_run: LastRun = cx.load_state(FILE);
-        let mut clearance = Self { is_in_doubt: last_run.is_unfinished, last_run, ..Self::default() };
-        clearance.mark_run(cx);
-        clearance
-    }
-
-    /// Among few archives, a quorum is more than half anyway.
-    pub fn mark_run(&mut self, cx: &mut Cx) {
-        if !self.last_run.is_unfinished && 2 * quorum_of(cx.roster) <= cx.roster.archives().len() {
-            self.last_run.is_unfinished = true;
-            cx.save_state(FILE, &self.last_run);
+        let disk = &**cx.store.disk();
+        let is_in_doubt = files::names(disk).is_ok_and(|names| names.iter().any(|name| name == MARK));
+        if let Err(error) = files::touch(disk, MARK) {
+            tracing::warn!(%error, "this run could not be marked, so the next start will not know if it ends uncleanly");
         }
+        Self { is_in_doubt, ..Self::default() }
     }
 
     /// For a clean shutdown. A doubt outlasts that, and a removal that stops us may not have reached the disk.
-    pub fn flush(&mut self, cx: &mut Cx) {
-        self.last_run.is_unfinished &= cx.embargo.is_some() || !self.is_granted && !self.has_enough(cx);
-        cx.save_state_if_changed(FILE, &self.last_run);
+    pub fn flush(&self, cx: &Cx) {
+        if cx.embargo.is_none() && (self.is_granted || self.has_enough(cx)) {
+            // A mark that stays costs only a wait.
+            files::remove(&**cx.store.disk(), MARK).ok();
+        }
     }
 
     pub fn is_granted(&self) -> bool {
@@ -211,8 +202,9 @@ impl Clearance {
         }
     }
 
+    /// Among few archives, a quorum is more than half anyway.
     fn has_enough(&self, cx: &Cx) -> bool {
-        !self.is_in_doubt || self.has_most(cx)
+        !self.is_in_doubt || 2 * quorum_of(cx.roster) > cx.roster.archives().len() || self.has_most(cx)
     }
 
     fn has_most(&self, cx: &Cx) -> bool {

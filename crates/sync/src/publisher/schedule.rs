@@ -29,6 +29,11 @@ pub(super) struct Schedule {
     sync: u64,
     #[n(1)]
     turns: BTreeMap<Fingerprint, Turn>,
+    /// What the clock said at the latest sync, and when the folder was made in which that took place.
+    #[n(2)]
+    synced_at_s: Option<u32>,
+    #[n(3)]
+    folder_made_ns: Option<u64>,
 }
 
 /// Stands for an address, which can be 300 bytes long.
@@ -57,7 +62,7 @@ pub(super) enum Outcome {
 impl Schedule {
     /// It starts anywhere, so that a fleet's gateways do not all ask the same archives at once.
     pub fn new(cx: &mut Cx) -> Self {
-        Self { sync: cx.random_below(TURNS.into()), turns: BTreeMap::new() }
+        Self { sync: cx.random_below(TURNS.into()), ..Self::default() }
     }
 
     /// False if it was saved damaged: it has counted more syncs than there can have been, or has a turn beyond its wait.
@@ -92,6 +97,33 @@ impl Schedule {
         queue.sort_by_key(|&(_, since, _)| since);
         queue.truncate(JUNIORS_PER_SYNC);
         due.into_iter().chain(queue).map(|(.., address)| address.clone()).collect()
+    }
+
+    pub fn date(&mut self, cx: &Cx) {
+        (self.synced_at_s, self.folder_made_ns) = ((cx.config.clock)(), Some(cx.config.folder_made_ns));
+    }
+
+    /// How many syncs there may have been since the latest that this counts. A wrong clock costs only a few more answers.
+    pub fn syncs_since_saved(&self, cx: &Cx) -> u32 {
+        let is_copy = self.folder_made_ns.unwrap_or(0) != cx.config.folder_made_ns;
+        match (self.synced_at_s, (cx.config.clock)()) {
+            (Some(then), Some(now)) if !is_copy => {
+                let interval_s = u32::try_from(cx.config.sync_interval.as_secs()).unwrap_or(u32::MAX);
+                now.abs_diff(then) / interval_s.max(1)
+            }
+            (_, None) if !is_copy => 0,
+            _ => TURNS_AFTER_DIAL,
+        }
+    }
+
+    /// The witnesses of so many syncs after this one, except those that would queue.
+    pub fn due_within(&self, roster: &Roster, syncs: u32) -> Vec<Address> {
+        let later = self.sync + 1..=self.sync + u64::from(syncs);
+        let is_due = |&(place, address): &(usize, &Address)| {
+            self.turns.get(&fingerprint(address)).is_some_and(|turn| later.contains(&turn.due))
+                && (place < SENIOR_ADDRESSES || !roster.is_left_out(address.archive))
+        };
+        roster.addresses().iter().enumerate().filter(is_due).map(|(_, address)| address.clone()).collect()
     }
 
     /// Any senior address whose last answer took no dial.

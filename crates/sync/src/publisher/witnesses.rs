@@ -45,6 +45,8 @@ struct Round {
     /// A round counts, and dials, only once somebody has been heard. Until then the link may be down.
     link: Option<Link>,
     unheard: Vec<Address>,
+    /// How many addresses the roster had, if any further ones are to be asked in this round too.
+    known_addresses: Option<usize>,
     /// Where the store's writes had got to when the finished round was saved.
     last_save: Option<WriteNumber>,
 }
@@ -81,13 +83,25 @@ impl Witnesses {
         if cx.role == Role::Gateway {
             self.clearance = Clearance::start(cx);
         }
+        let lost_syncs = self.schedule.syncs_since_saved(cx).saturating_sub(1);
         self.on_sync(cx);
-        // A gateway that returns to one image at each boot never leaves that image's turn, so chance adds one.
-        if let Some(round) = &mut self.round
-            && let Some(spare) = self.schedule.draw_cheap_address(cx)
+        let Some(round) = &mut self.round else { return };
+        // A gateway that returns to one image at each boot never leaves that image's turn. So it also takes the turns
+        // that may have come since. Its card and its clock may show no sign of those, so chance adds one.
+        round.unheard.extend(self.schedule.due_within(cx.roster, lost_syncs));
+        round.known_addresses = (lost_syncs > 0).then_some(cx.roster.addresses().len());
+        if let Some(spare) = self.schedule.draw_cheap_address(cx)
             && !round.unheard.contains(&spare)
         {
             round.unheard.push(spare);
+        }
+    }
+
+    /// An image learns again at each boot of the archives that were admitted after it was made.
+    pub fn on_roster_changed(&mut self, cx: &Cx) {
+        if let Some(Round { known_addresses: Some(known), unheard, last_save: None, .. }) = &mut self.round {
+            let addresses = cx.roster.addresses();
+            unheard.extend(addresses.iter().skip(std::mem::replace(known, addresses.len())).cloned());
         }
     }
 
@@ -103,8 +117,10 @@ impl Witnesses {
             answers: Answers::Unasked,
             link: None,
             unheard: self.schedule.begin_sync(cx.roster),
+            known_addresses: None,
             last_save: None,
         });
+        self.schedule.date(cx);
     }
 
     pub fn is_done(&self) -> bool {
@@ -160,14 +176,10 @@ impl Witnesses {
         &self.clearance
     }
 
-    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+    pub fn flush(&self, cx: &Cx) {
         if cx.role == Role::Gateway {
-            self.clearance.mark_run(cx);
+            self.clearance.flush(cx);
         }
-    }
-
-    pub fn flush(&mut self, cx: &mut Cx) {
-        self.clearance.flush(cx);
     }
 
     /// Says whether pages may leave.

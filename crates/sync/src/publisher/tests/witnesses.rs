@@ -123,7 +123,6 @@ fn a_call_that_is_cut_short_is_made_again_at_the_next_sync_but_only_once() {
 fn hearing_half() -> (Gateway, ConnId) {
     let mut publisher = Gateway::new();
     admit_archives(&mut publisher.kit, 1);
-    publisher.publisher.on_roster_changed(&mut publisher.kit.cx());
     let conn = start_hearing_half(&mut publisher);
     (publisher, conn)
 }
@@ -235,6 +234,7 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
 #[test]
 fn after_a_clean_stop_a_page_leaves_once_the_other_archives_have_been_dialled_in_vain() {
     let mut gateway = Gateway::new();
+    gateway.publisher.flush(&mut gateway.kit.cx());
     admit_archives(&mut gateway.kit, 1);
     gateway.restart();
     gateway.publisher.flush(&mut gateway.kit.cx());
@@ -286,4 +286,39 @@ fn a_gateway_that_is_stopped_comes_straight_back_when_its_archive_hangs_up() {
         gateway.hang_up(conn);
         assert_eq!(dials(&gateway.wait(SECOND, None)).is_empty(), embargo.is_none());
     }
+}
+
+#[test]
+fn a_run_on_a_full_card_is_marked_before_it_hears_anything() {
+    let mut gateway = Gateway::new();
+    gateway.publisher.flush(&mut gateway.kit.cx());
+    admit_archives(&mut gateway.kit, 1);
+    let disk = gateway.kit.disk.clone();
+    disk.set_capacity(Some(disk.files().iter().map(|(_, bytes)| bytes).sum()));
+    gateway.restart();
+    disk.set_capacity(None);
+    let conn = start_hearing_half(&mut gateway);
+    assert!(!publishes_within(60, &mut gateway, conn, &ARCHIVES[..3]));
+}
+
+/// Whom a gateway among 105 archives names or dials in the first sync after a start, in which it learns of one more.
+fn asked_after_a_start(change: impl FnOnce(&mut crate::Config)) -> usize {
+    let mut gateway = Gateway::new();
+    (gateway.kit.config.stays_running, gateway.kit.config.clock) = (false, || Some(0));
+    admit_archives(&mut gateway.kit, 100);
+    gateway.restart();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.wait(60 * SECOND, Some(conn));
+    change(&mut gateway.kit.config);
+    gateway.restart();
+    gateway.kit.roster.admit(&kit::signer(ADMIN), &[kit::request("far", Role::Archive)], false).unwrap();
+    gateway.publisher.on_roster_changed(&mut gateway.kit.cx());
+    gateway.publisher.witnesses.take_unasked(&gateway.kit.cx(), false).unwrap().len()
+}
+
+#[test]
+fn a_card_that_is_a_day_old_or_a_copy_asks_every_archive_at_its_start() {
+    assert!(asked_after_a_start(|config| config.clock = || Some(3600)) <= 15);
+    assert_eq!(asked_after_a_start(|config| config.clock = || Some(24 * 3600)), 106);
+    assert_eq!(asked_after_a_start(|config| config.folder_made_ns = 1), 106);
 }
