@@ -331,16 +331,19 @@ impl Route {
             Wanted::Home => {}
             Wanted::Another => archives.retain(|&id| Some(id) != self.home),
             Wanted::Any { is_home_better } => {
-                // After a nudge it was the link that died. But an archive that answers every dial, and
-                // nothing after it, must not keep us for ever.
-                let is_home_first =
-                    (is_home_better || cx.now < self.next_nudge) && self.hangups < FREE_FAILURES;
-                // A frozen home's host would answer, and take the place of one that can help.
-                if !is_home_first {
-                    let first_few =
-                        archives.iter().take(COPIES).take_while(|&&id| is_archive(cx, id)).count();
-                    archives[..first_few].rotate_left(first_few.min(1));
-                }
+                let ahead_of_home = if self.hangups >= FREE_FAILURES {
+                    // One that answers every dial, and nothing after it, must not keep us for ever, whichever others are dark.
+                    archives.len()
+                } else if is_home_better || cx.now < self.next_nudge {
+                    // After a nudge it was the link that died.
+                    0
+                } else {
+                    // A frozen home's host would answer, and take the place of one that can help.
+                    STANDBYS
+                };
+                let moved =
+                    archives.iter().take(ahead_of_home + 1).take_while(|&&id| is_archive(cx, id)).count();
+                archives[..moved].rotate_left(moved.min(1));
             }
         }
         archives
@@ -349,4 +352,25 @@ impl Route {
 
 fn is_archive(cx: &Cx, machine: MachineId) -> bool {
     cx.roster.member(machine).is_some_and(|member| member.role == Role::Archive)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn an_archive_that_answers_only_dials_is_in_the_end_dialled_after_every_other() {
+        let (mut kit, mut route) = (Kit::new(GATEWAYS[0]), Route::default());
+        for _ in 0..FREE_FAILURES {
+            let conn = kit.connect(ARCHIVES[0]);
+            route.choose(&mut kit.cx(), false).unwrap();
+            kit.disconnect(conn);
+            route.on_session_ended(&mut kit.cx(), true, Now::ZERO);
+        }
+        kit.connect(ARCHIVES[0]);
+        route.choose(&mut kit.cx(), false).unwrap();
+        let round = route.plan_round(&mut kit.cx(), Wanted::Any { is_home_better: false });
+        assert_eq!((round.len(), round.last()), (ARCHIVES.len(), Some(&id(ARCHIVES[0]))));
+    }
 }
