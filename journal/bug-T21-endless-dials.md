@@ -26,3 +26,5 @@ A thief's gateways can also keep honest uploads queuing, and fill a have-list, u
 
 **Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
 All 274 files read back, with no alert. Power cuts were not tried.
+
+**Attacked again.** By reading only: no crash between the steps of `spent-NAME` was found to lose or blank a live log. But the new name hid deletions from the simulator's check, and three planted tests failed. It now counts that rename as one.

@@ -29,6 +29,13 @@ impl Card {
         std::mem::take(&mut self.deleted.lock().expect("nothing panics with it locked"))
     }
 
+    fn delete(&self, path: &str, act: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let ids = if path.starts_with("outbox/staged-") { None } else { self.only_in(path) };
+        act()?;
+        self.deleted.lock().expect("nothing panics with it locked").extend(ids.into_iter().flatten());
+        Ok(())
+    }
+
     fn mended_copy(&self) -> MemDisk {
         let copy = MemDisk::new();
         copy.restore(&self.disk.snapshot());
@@ -55,10 +62,7 @@ impl Card {
 
 impl Disk for Card {
     fn remove(&self, path: &str) -> io::Result<()> {
-        let ids = if path.starts_with("outbox/staged-") { None } else { self.only_in(path) };
-        self.disk.remove(path)?;
-        self.deleted.lock().expect("nothing panics with it locked").extend(ids.into_iter().flatten());
-        Ok(())
+        self.delete(path, || self.disk.remove(path))
     }
 
     fn create_dir(&self, dir: &str) -> io::Result<()> {
@@ -78,7 +82,9 @@ impl Disk for Card {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.rename(from, to)
+        let rename = || self.disk.rename(from, to);
+        // Nothing reads a log under that name.
+        if to.starts_with("outbox/spent-") { self.delete(from, rename) } else { rename() }
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
