@@ -18,10 +18,13 @@ The last three tests of `catalog/tests.rs` cover the first three cases; the scri
 
 Catalogs are rebuilt once. They gain an index, and each batch costs a look at its two neighbours. In a life that has twins or replaced rows it costs a look at all the others, up to 8,192. Beyond that the life proves nothing. Once an image has sent held rows, reading that file may fetch some of it twice.
 
-**Still open.** The original saves A and then the name, and A rots, or dies in its backlog. The copy saves the name under A's link. In another history one process saves the name twice, cannot read the first for a while, and sends it late.
-If the copy exports before it has heard of its original, both histories publish the same links at the same positions in one era, and a snapshot can put the clock back too. The first wants the lower link read, and the second the higher, with
-no conflict, since it had only one card. No reader can be right in both. If the copy has heard, as in the script, its era is later, and the twin of that history is an image that sends what its original lost. There a read could warn in both, at the price of
-a conflict for every name that such an image sends late. That was not built. 
+**Attacked.** One form was left silent. The original saves A and then the name, and A rots, or dies in its backlog. The copy saves the name under A's link, hears of its original, and so signs in a later era.
+An image that sends what its original lost publishes the same. A read now warns in both (`sent_by_later_disk`), and the next write of the name ends that. The Python reader does the same.
+`a_version_that_only_a_later_card_sends_is_a_conflict_though_its_link_is_the_earlier` got a plain answer without it. It costs a conflict for each name that an image sends late, and one more look for each name that has several versions.
+
+**Still open.** If the copy publishes in no later era than its original, as when it exports before it has heard, the read is still silent. One process that saves the name twice, and sends the first late, publishes the same links at the same positions in one era.
+That is every backlog that goes newest first, so no reader can warn on today's batches. It does not prove that there is no fix: a batch could commit to all the earlier objects of its life, in a tree of hashes,
+and a late object could bring its path. That is a new format for every batch, with more bytes on the radio, and was not built.
 
 The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was never published looks like none. A thief with the key signs what its gateway could have. The first release never let its time go back on one disk,
 so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.

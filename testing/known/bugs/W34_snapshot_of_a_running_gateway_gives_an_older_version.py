@@ -1,5 +1,6 @@
 """A running gateway is put back from a snapshot that has its memory, and saves a name again. Its original had saved one
-object, which rotted, and then that name. A read gives the original's older bytes, with exit 0 and no word.
+object, which rotted, and then that name. The copy exports before it has heard of its original.
+A read gives the original's older bytes, with exit 0 and no word.
 
 Right: the later bytes, or a warning. Two processes are given one chain here, as a snapshot would, by giving both the
 same random bytes and time for their first save only. (--control: they are not. )
@@ -11,8 +12,8 @@ import signal
 import time
 
 from ..links import Link
-from ..mesh import Mesh, preload, wipe
-from ..outcome import FAULT, is_honest, said, verdict
+from ..mesh import Mesh, alerts, preload, wipe
+from ..outcome import FAULT, is_honest, said, until, verdict
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -57,13 +58,16 @@ with Mesh() as mesh:
         log.write(bytes(16))
     link.up = True
     gauge.call("sync", check=False)
+    gauge.call("write-off")
+    gauge.call("sync")
+    until(lambda: not any(map(alerts, mesh.archives)), "the alert does not end")
     mesh.until_reads("gauge/rating.txt", b"older")
     gauge.stop(signal.SIGKILL)
     wipe(gauge)
     shutil.copytree(image, gauge.dir / "data")
     come_to_the_snapshot()
     gauge.put("rating.txt", b"later")
-    link.up = True
-    gauge.call("sync")
+    gauge.call("export", mesh.root / "stick")
+    mesh.admin.call("import", mesh.root / "stick")
     run = mesh.read("gauge/rating.txt")
     verdict(is_honest(run, b"later"), said(run))

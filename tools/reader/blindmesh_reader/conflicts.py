@@ -71,12 +71,16 @@ class History:
         same = [other for other in others if _is_same(other, latest)]
         past = self._past([it.dot for it in [latest, *same, *settled]], True)
         own = self._past([it.dot for it in [latest, *withdrawn, *settled] if it.dot], False)
+        greatest = max(versions, key=lambda it: it.lateness())
 
         def conflicts(other):
             if not other.dot:
                 return False
             is_own = self._is_in(own, other) and other.dot[:2] not in self._replaced
             has_other_rows = _is_same_file(other, latest) and not is_own and not begins_with(other)
+            may_be_a_copys = other is greatest and other.era > latest.era and other not in same
+            if may_be_a_copys and not (_is_same_file(other, latest) and begins_with(other)):
+                return True
             return has_other_rows or not (other in same or self._is_in(past, other))
 
         old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)

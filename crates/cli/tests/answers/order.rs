@@ -64,6 +64,25 @@ fn what_an_image_had_yet_to_send_does_not_come_back_as_the_latest() -> Result<()
 }
 
 #[test]
+fn a_version_that_only_a_later_card_sends_is_a_conflict_though_its_link_is_the_earlier() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    // A running copy that saved this last, under a link that its original had lost, would publish the same.
+    gateway.put("config", b"first")?;
+    let (image, log) = (Image::of(gateway)?, outbox_log(gateway));
+    let length = fs::metadata(&log)?.len();
+    gateway.put("config", b"second")?;
+    spoil(&log, length - 80, 8)?;
+    attempt(gateway, &["sync"])?;
+    image.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(station.read("config")?, Read::against("second", &["first"]));
+    gateway.put_replicated("config", b"third")?;
+    assert_eq!(station.read("config")?, Read::plainly("third"));
+    Ok(())
+}
+
+#[test]
 fn a_write_that_leaves_by_courier_from_a_restored_card_is_never_passed_over_in_silence() -> Result<()> {
     let station = Station::new()?;
     let (gateway, file) = (station.gateway(), station.mesh.root().join("courier"));
