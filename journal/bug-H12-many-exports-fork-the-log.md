@@ -17,3 +17,5 @@ The next export repeats it, if it is the same cut and no further removal has mad
 It costs the card each such batch's page, and a capsule, until its receipts come. A card too full for that still exports, under a new cover. A log that has forked 32 times already is not mended.
 
 **Attacked.** With a laptop removed and no node running, the 33rd file was refused, and the archive raised `fork_refused`.
+
+**Attacked again.** A gateway that watched a file exported 48 times, with large objects, two removals and a dozen kills. The files were imported in a random order. All were taken, and everything read back. But the gateway refused the receipts, which is H52.

@@ -172,10 +172,14 @@ impl Roster {
     }
 
     /// The same roster, less the generations that only other generations have seen. The mesh's first always stays: every
-    /// analyst is granted it in its ticket.
-    pub fn without_latest_generations(&self) -> Self {
+    /// analyst is granted it in its ticket. So do those that have `spread` already.
+    pub fn without_latest_generations(&self, spread: &[GenerationId]) -> Self {
         let (graph, first) = (self.graph(), self.generations().next().map(|(id, _)| id));
-        let stays = |it: &Record| !matches!(it.deed(), Deed::Generation { .. }) || Some(it.id()) == first;
+        let stays = |it: &Record| {
+            !matches!(it.deed(), Deed::Generation { .. })
+                || Some(it.id()) == first
+                || spread.contains(&it.id())
+        };
         let kept = graph.closure(graph.records().filter(|(_, it)| stays(it)).map(|(index, _)| index));
         if kept.len() == self.record_count() {
             return self.clone();

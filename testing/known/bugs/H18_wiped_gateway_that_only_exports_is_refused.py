@@ -1,5 +1,5 @@
-"""A gateway with no link, whose `data` is empty at each boot, adds a run to its log with each file that it exports. Once
-there are 2,048, all its further files are refused.
+"""A gateway with no link, whose `data` is empty at each boot and which imports nothing, adds a run to its log with each
+file that it exports. Once there are 2,048, all its further files are refused.
 
 Right: every file is taken. (--control: it keeps its disk, for fewer boots.)
 """

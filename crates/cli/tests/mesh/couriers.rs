@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role};
-use blindmesh_sync::courier::{Entry, Found, Scanner};
+use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use serde_json::Value;
 
 use crate::support::*;
@@ -220,7 +220,7 @@ fn the_gateway_checks_three_receipts_itself() -> Result<()> {
     forgeries.extend(other.receipts.iter().map(|of_another| vec![a.clone(), b.clone(), of_another.clone()]));
     for receipts in forgeries {
         let mut forged = honest.clone();
-        forged[first] = Entry::Proof(blindmesh_sync::courier::Proof { receipts, ..proof.clone() });
+        forged[first] = Entry::Proof(Proof { receipts, ..proof.clone() });
         rewrite(&file, &forged)?;
         assert_eq!(import(gateway, &file)?["unreplicated"], OBJECTS);
     }
@@ -396,5 +396,50 @@ fn a_large_object_streams_through_a_pipe_in_little_memory() -> Result<()> {
         let peak = process_number(node, "VmHWM") * KIB;
         assert!(peak < 32 * MIB, "{} took {peak} bytes", node.name());
     }
+    Ok(())
+}
+
+#[test]
+fn an_empty_disk_goes_on_from_an_earlier_run_when_a_couriers_file_says_that_it_has_too_many() -> Result<()> {
+    let fleet = enrolled(2, 3)?;
+    start_all_but_gateways(&fleet)?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let mut ids = vec![gateway.put("level.csv", b"0")?.id];
+    round_trip(&fleet, "analyst-0")?;
+    analyst.sync()?;
+    let mut back = export(&fleet, "analyst-0", &[])?;
+    for has_exported in [false, true] {
+        gateway.wipe()?;
+        ids.push(gateway.put("level.csv", b"later")?.id);
+        if has_exported {
+            export(&fleet, "gateway-0", &[])?;
+        }
+        let crowded = |entry| match entry {
+            Entry::Proof(proof) => Entry::Proof(Proof { crowd: Some(2048), ..proof }),
+            other => other,
+        };
+        rewrite(&back, &Vec::from_iter(entries(&back)?.into_iter().map(crowded)))?;
+        import(gateway, &back)?;
+        assert_eq!(round_trip(&fleet, "analyst-0")?.1["replicated"], 1);
+
+        analyst.sync()?;
+        back = export(&fleet, "analyst-0", &[])?;
+        let is_end_of_run =
+            |entry: &&Entry| matches!(entry, Entry::Proof(proof) if proof.receipts.is_empty());
+        assert_eq!(entries(&back)?.iter().filter(is_end_of_run).count(), 1);
+    }
+    assert_archives_hold(&fleet, &ids)
+}
+
+#[test]
+fn receipts_that_were_signed_after_a_removal_count_though_the_laptop_exports_with_no_link() -> Result<()> {
+    let fleet = enrolled(2, 3)?;
+    start_all_but_gateways(&fleet)?;
+    let admin = &fleet["analyst-0"];
+    admin.remove("gateway-1", &[])?;
+    admin.sync()?;
+    admin.stop();
+    fleet["gateway-0"].put("level.csv", b"1.42")?;
+    assert_eq!(round_trip(&fleet, "analyst-0")?.1["replicated"], 1);
     Ok(())
 }

@@ -2,9 +2,10 @@
 //!
 //! Each proof is a file, `courier/PRODUCER-END-BATCH`. None is synced: a lost one costs only importing again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, MachineId, saturating_usize};
+use blindmesh_seal::{BatchRef, MachineId, RecordId, saturating_usize};
 use blindmesh_store::{Disk, LargeWriter, QueuedIo};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
@@ -51,6 +52,17 @@ impl CourierDir {
             &file.read_at(0, saturating_usize(file.size().ok()?.min(COURIER_ENTRY_BYTES as u64))).ok()?,
         );
         if let Found::Entry(entry) = scanner.scan()? { Some(entry) } else { None }
+    }
+
+    /// The roster records that the proofs' receipts were signed under.
+    pub fn heads_of_receipts(&self) -> Result<Vec<RecordId>> {
+        let mut all = BTreeSet::new();
+        for name in self.names()? {
+            if let Some(Entry::Proof(proof)) = self.read(&name) {
+                all.extend(proof.receipts.iter().flat_map(|it| &it.heads).flat_map(|heads| heads.iter()));
+            }
+        }
+        Ok(all.into_iter().collect())
     }
 
     /// Drops the proofs that a producer has shown it no longer needs.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blindmesh_store::{Cut, CutBodies, LargeFile, Outbox, OutboxCursor};
-use blindmesh_sync::courier::{Entry, Proof, last_batches};
+use blindmesh_sync::courier::{Entry, last_batches};
 use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -43,8 +43,9 @@ impl Courier {
         if let Some(saver) = &self.saver {
             saver.gather().await;
         }
+        let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
         let (cursor, letter) =
-            self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter())).await?;
+            self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter(&heads))).await?;
         let mut export = Export { courier: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
         let letter = Entry::Letter(letter);
@@ -56,7 +57,9 @@ impl Courier {
         let lost = self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
         if lost > 0 {
             // This export may be what has found them, and then the first letter's report is out of date.
-            export.write(&Entry::Letter(self.unless_embargoed(|engine, _| engine.letter()).await?)).await?;
+            export
+                .write(&Entry::Letter(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?))
+                .await?;
         }
         export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(Exported { lost, ..export.done })
@@ -90,9 +93,8 @@ impl Export<'_> {
         let members = roster.machines().map(|machine| machine.id).filter(|&id| roster.member(id).is_some());
         for producer in Vec::from_iter(members.filter(|&id| id != driver.cx().signer.id())) {
             // If they cannot be read now, the file goes without. That can cost a warning, and no data.
-            for batch in store.read_here(|store| last_batches(store, producer)).unwrap_or_default() {
-                self.write(&Entry::Proof(Proof { batch: batch.bytes().clone(), receipts: Vec::new() }))
-                    .await?;
+            for proof in store.read_here(|store| last_batches(store, producer)).unwrap_or_default() {
+                self.write(&Entry::Proof(proof)).await?;
             }
         }
         Ok(())

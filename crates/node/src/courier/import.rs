@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindmesh_seal::Batch;
+use blindmesh_store::outbox::MAX_NEWS;
 use blindmesh_store::{LargeFile, LargeWriter};
 use blindmesh_sync::courier::{Entry, Found, Letter, Parcel, Proof, Rejection, Scanner};
 use bytes::Bytes;
@@ -21,6 +22,8 @@ pub struct Import {
     deliverer: Deliverer,
     /// The pieces of a large object, for as long as none is missing.
     large: Option<LargeWriter>,
+    /// The last batches of this machine's runs, if the file says that it has too many.
+    crowded_ends: Vec<Batch>,
     tally: Tally,
 }
 
@@ -35,6 +38,7 @@ impl Courier {
             courier: self.clone(),
             scanner: Scanner::default(),
             large: None,
+            crowded_ends: Vec::new(),
             tally: Tally::default(),
         }
     }
@@ -51,9 +55,22 @@ impl Import {
     pub async fn finish(mut self) -> Result<Imported> {
         self.scanner.end();
         self.take_entries().await?;
+        self.join_a_run().await;
         self.deliverer.finish().await?;
         let status = self.courier.driver.with_engine(|engine, now| engine.status(now));
         self.tally.report(self.deliverer.delivered, status.objects.unreplicated)
+    }
+
+    /// If the disk fails, the gateway only adds a run.
+    async fn join_a_run(&mut self) {
+        let outbox = self.courier.store.outbox().filter(|_| !self.crowded_ends.is_empty()).cloned();
+        if let Some(outbox) = outbox
+            && let Ok(settled) = blocking(move || outbox.settle()).await
+        {
+            self.courier
+                .driver
+                .with_engine(|engine, now| engine.join_one_of(now, &self.crowded_ends, settled));
+        }
     }
 
     async fn take_entries(&mut self) -> Result<()> {
@@ -144,9 +161,12 @@ impl Import {
         if parsed.producer() == me.id() { Batch::verify(me.mesh(), batch).ok() } else { None }
     }
 
-    fn take_proof(&mut self, Proof { batch, receipts }: Proof) {
+    fn take_proof(&mut self, Proof { batch, receipts, crowd }: Proof) {
         let Some(batch) = self.if_own(batch) else { return };
         if receipts.is_empty() {
+            if crowd.is_some() && self.crowded_ends.len() < MAX_NEWS {
+                self.crowded_ends.push(batch.clone());
+            }
             return self.courier.driver.with_engine(|engine, now| engine.take_frontier(now, &batch));
         }
         match self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {

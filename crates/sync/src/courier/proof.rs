@@ -22,12 +22,15 @@ pub struct Proof {
     /// Each has its signer's heads.
     #[n(1)]
     pub receipts: Vec<Receipt>,
+    /// How many runs its producer has, if that is too many. Only one with no receipts says so.
+    #[n(2)]
+    pub crowd: Option<u32>,
 }
 
 impl Proof {
     pub(super) fn new(batch: &Batch, receipts: &[VerifiedReceipt]) -> Self {
         let receipts = receipts.iter().map(|receipt| receipt.to_wire(&Heads::default())).collect();
-        Self { batch: batch.bytes().clone(), receipts }
+        Self { batch: batch.bytes().clone(), receipts, crowd: None }
     }
 }
 

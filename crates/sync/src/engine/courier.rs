@@ -1,7 +1,7 @@
 //! The routes for a courier's files: out of the publisher, and into it or the holder.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchId, Capsule};
+use blindmesh_seal::{Batch, BatchId, Capsule, RecordId};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
@@ -11,12 +11,12 @@ use crate::limits::EARLY_ENVELOPE_BYTES;
 use crate::{Now, Receipt};
 
 impl Engine {
-    /// This machine's letter.
-    pub fn letter(&mut self) -> Letter {
+    /// This machine's letter, for a file whose receipts have these heads. They count only where those are known.
+    pub fn letter(&mut self, heads: &[RecordId]) -> Letter {
         // A gateway's clock is the likeliest to be wrong.
         let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
         let (waiting, roster) =
-            (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out());
+            (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out_with(heads));
         let mut letter = Letter::sign(&self.signer, waiting, &roster, time);
         let faults = self.faults_to_report().unwrap_or_default();
         letter.report =
@@ -65,6 +65,13 @@ impl Engine {
     pub fn take_frontier(&mut self, now: Now, batch: &Batch) {
         self.now = now;
         self.side.with_publisher(|it| it.take_frontier(cx!(self), batch));
+    }
+
+    /// Takes the last batches of this machine's runs, the greatest first, from a courier's file that says that it has too
+    /// many. The outbox durably begins at `settled`.
+    pub fn join_one_of(&mut self, now: Now, ends: &[Batch], settled: OutboxCursor) {
+        self.begin_activity(now);
+        self.side.with_publisher(|it| it.join_one_of(cx!(self), ends, settled.position));
     }
 
     /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.

@@ -1,7 +1,7 @@
 //! What the engine's driver may ask about the roster, and how a change of it reaches the other parts.
 
 use blindmesh_roster::{Error, Role, Roster};
-use blindmesh_seal::Heads;
+use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
 use super::Side;
@@ -29,9 +29,14 @@ impl Engine {
     /// A gateway passes a generation's record on without its envelopes, and the whole fleet then seals to it. So a laptop
     /// holds its latest generations back until the archives are known to have those. Gateways seal to each analyst meanwhile.
     pub fn roster_to_hand_out(&mut self) -> Roster {
+        self.roster_to_hand_out_with(&[])
+    }
+
+    /// The same, with records that archives have signed receipts under, and so hand out themselves.
+    pub(super) fn roster_to_hand_out_with(&mut self, heads: &[RecordId]) -> Roster {
         let enough = self.roster.archives().len().clamp(1, COPIES);
         if self.role == Role::Analyst && self.archives_with_our_keys() < enough {
-            self.roster.without_latest_generations()
+            self.roster.without_latest_generations(heads)
         } else {
             self.roster.clone()
         }

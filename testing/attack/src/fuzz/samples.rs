@@ -187,11 +187,11 @@ pub fn courier_files() -> Vec<Vec<u8>> {
     let parcel = minicbor::decode(&minicbor::to_vec((signed, [capsule], body)).unwrap()).unwrap();
     let receipt = Receipt { signer: 1, signature: Signature::from_bytes([1; 64]), heads: None };
     let entries = [
-        Entry::Letter(Ring::of([GATEWAY], |_| {}).engine(GATEWAY).letter()),
+        Entry::Letter(Ring::of([GATEWAY], |_| {}).engine(GATEWAY).letter(&[])),
         Entry::Piece { size: 9, offset: 0, bytes: batch.clone() },
         Entry::Parcel(parcel),
-        Entry::Proof(Proof { batch: batch.clone(), receipts: vec![receipt] }),
-        Entry::Proof(Proof { batch: batch.clone(), receipts: Vec::new() }),
+        Entry::Proof(Proof { batch: batch.clone(), receipts: vec![receipt], crowd: None }),
+        Entry::Proof(Proof { batch: batch.clone(), receipts: Vec::new(), crowd: Some(2048) }),
         Entry::End { objects: 1 },
     ];
     entries.iter().flat_map(|entry| [entry.to_bytes(), minicbor::to_vec(entry).unwrap()]).collect()

@@ -190,7 +190,7 @@ pub fn gateway(input: &[u8]) -> bool {
     ring.offline = Some(GATEWAY);
     ring.lines().into_iter().filter(|line| line.0 == GATEWAY).for_each(|line| ring.hang_up(line));
     (0..3).for_each(|_| _ = ring.save_quietly(GATEWAY));
-    let (which, waiting) = (input.byte(), ring.engine(GATEWAY).letter().waiting);
+    let (which, waiting) = (input.byte(), ring.engine(GATEWAY).letter(&[]).waiting);
     let [a, b, c, d] = [(); 4].map(|()| number(&mut input));
     let ([short, other], archive) = ([a, b].map(|n| n.min(u32::MAX.into())), CAST.signers[ARCHIVES[0]].id());
     let [near, next] = [a, b].map(|n| waiting.start.wrapping_add(n));
