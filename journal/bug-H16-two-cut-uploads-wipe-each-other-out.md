@@ -9,3 +9,5 @@
 **Test.** `of_two_uploads_that_were_cut_the_one_that_the_archive_has_the_start_of_goes_first` sees the other offered first without the fix.
 
 **Cost.** That lane may be idle for the round trip in which the archive is asked.
+
+**Attacked.** With spells of four to six seconds, and files of 70 to 210 kB among small ones, all 429 kB arrived in 13 spells.

@@ -12,3 +12,5 @@ carried 8 kbit/s.
 **Test.** `a_file_moves_and_is_read_however_long_its_bytes_take_to_cross_the_line` never got its bytes.
 
 **Cost.** Such a server holds up the moves for as long as 2.3 hours before the alert. `AWS_TIMEOUT` has no effect.
+
+**Attacked.** At 0.9 Mbit/s, a file of 9 MB crossed the line once, and moved with no alert.

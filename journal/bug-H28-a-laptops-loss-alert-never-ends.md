@@ -11,3 +11,5 @@ of its own, which it does not have, now checks in again. And if only another lap
 **Test.** `a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced`, and `a_laptop_says_again_that_its_alert_has_ended` in the simulator. Without the fixes the alert stays in both.
 
 **Cost.** One more visit in that case.
+
+**Attacked.** An archive that had the alert was killed before the laptop got its new disk, and came back after the others had restarted. The alert ended on all four.

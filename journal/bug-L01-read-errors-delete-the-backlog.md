@@ -36,9 +36,13 @@ A log with a sector that stays bad keeps the seal that its unread objects are un
 `trust-the-cursor`, and with the gate in place neither loses anything, though what L03 puts behind the cursor waits for the next start.
 That showed a gap in the gate: with L04 put back, a save could go into a log that had been released. Such a log is now closed first. It has no shifts, so L11 rests on the experiment above.
 
-**Still open.** A start that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. Nothing is lost, but the gap later counts as rot, until `write-off`.
-That note was in only one of the cursor's pages, and is now in both, for one more page written at each save: `a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap`. What is left takes lasting damage to both, or a kill between a save and its note,
-and then a start that cannot read that log. So do large bodies that were released count as rot, if neither copy of the cursor can be read. Beginning a new outbox would leave no gap, but readers would then forget a true loss at the old one's end.
+**A start that has to guess.** One that can read neither the end of its newest log nor a note of that end must leave a gap as large as that log could hold. That later counted as rot.
+The note is now in both of the cursor's pages, for one more page written at each save: `a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap`.
+And the gap is on record as a guess (`outbox/gaps.rs`). Once that log's end has been read, and is whole, what it does not have is *unused*. The alert ends, and the gateway's signed report closes the hole for readers and for `recover read`.
+If the end has rotted, nobody can know: the alert says "up to", and `sync` and `put` say "may have".
+`a_gap_that_a_start_had_to_leave_is_no_loss_once_the_log_reads_unless_its_end_has_rotted` covers the outbox. `a_gap_that_a_start_had_to_leave_stops_no_read_once_the_card_reads_again` fails its `sync` without the fix.
+Such a card signs a report of about 120 bytes at each later visit, whose signature an archive of an earlier build drops. KNOWN-LIMITS.md has the bounds.
+Large bodies that were released still count as rot if neither copy of the cursor can be read.
 
 **Attacked.** Six random runs on real processes and a card whose reads fail in spells, with kills, couriers and large bodies, from folders of the last two releases with backlogs. None lost an object. But a spell of seven seconds
 across a start made it give up its cursor, which was intact. Three runs ended with a false loss that stopped every read of the station, and one with a false conflict. Hence the wait above, with which those four runs, and three more, ended with nothing wrong. It is what

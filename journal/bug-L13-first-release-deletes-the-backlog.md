@@ -10,3 +10,5 @@ begun a second one, which a later upgrade would have to merge.
 **Test.** `going_back_with_the_old_profile_loses_nothing` runs the first release itself, and without the fix finds the object gone.
 
 **Cost.** No earlier build opens a producer's `data/` again. On a card that is too full for the folder, the next start makes it.
+
+**Attacked.** With a `data/` that this build had made from nothing, the first release and 313f794 each ran `status`, `verify` and `sync` under the old profile. Each failed, and the object arrived afterwards.

@@ -20,3 +20,5 @@ While a running clone has the later era, its original's backlog is called lost u
 
 `a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last` and `recover_read_tells_of_a_dead_cards_backlog_whose_positions_an_image_has_filled` both fail with the program of 30c94f91.
 It costs about 100 bytes at each visit, from a wipe until the next batch is replicated, and always on a gateway that shifts. An archive of an earlier build drops the signature of such a report, so a loss in it only warns.
+
+**Attacked again.** A loss at the end of a log, and then an image that fills its position, gave an older version in silence. That is W47.

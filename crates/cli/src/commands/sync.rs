@@ -41,7 +41,7 @@ impl Args {
         // A sync does not wait for what can no longer be sent.
         ensure!(
             !status.has_alert(Fault::SavedLost),
-            "an object rotted on this disk before it was sent, and the rest are replicated: check the disk, \
+            "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
              and then run `blindmesh write-off`"
         );
         Ok(())

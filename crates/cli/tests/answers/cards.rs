@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::{FileExt, symlink};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use crate::field::*;
@@ -557,6 +558,40 @@ fn a_start_gives_up_nothing_while_the_card_reads_nothing_at_all() -> Result<()> 
 }
 
 #[test]
+fn a_gap_that_a_start_had_to_leave_stops_no_read_once_the_card_reads_again() -> Result<()> {
+    for saves_beyond_it in [true, false] {
+        let fleet = mesh()?;
+        let (gateway, analyst, later) =
+            (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("later"));
+        gateway.put_replicated("level.csv", b"older")?;
+        gateway.put("level.csv", b"newer")?;
+        fs::write(&later, b"1.42")?;
+        fs::write(gateway.data_dir().join("outbox/cursor"), [0; 8192])?;
+        let args: &[&str] = if saves_beyond_it { &["put", later.to_str().unwrap()] } else { &["sync"] };
+        if with_bad_log(gateway, &outbox_log(gateway), args)?.stderr.starts_with(b"strace:") {
+            blindmesh_links::skip_test("strace cannot trace here");
+            return Ok(());
+        }
+        gateway.sync()?;
+        let read = || attempt(analyst, &["get", "gateway-0/level.csv"]);
+        wait_until("a plain answer", || {
+            read().map(|read| read.stdout == b"newer" && read.stderr.is_empty())
+        })?;
+        wait_until("a plain rescue", || Ok(!crate::whole::rescue(&fleet, &[])?.2.contains("lost")))?;
+    }
+    Ok(())
+}
+
+/// Runs a command for which every read of this log fails, under either of its names.
+fn with_bad_log(node: &Node, log: &Path, args: &[&str]) -> std::io::Result<std::process::Output> {
+    let aside = log.with_file_name(format!("aside-{}", log.file_name().unwrap().display()));
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO"]);
+    strace.arg("-P").arg(log).arg("-P").arg(aside);
+    strace.args([BINARY, "--dir"]).arg(node.dir()).args(args).output()
+}
+
+#[test]
 fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_gives_it_up() -> Result<()> {
     for is_given_up in [false, true] {
         let fleet = mesh()?;
@@ -564,14 +599,8 @@ fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_
         gateway.put_replicated("level.csv", b"older")?;
         gateway.put("level.csv", b"newer")?;
         let (log, later) = (outbox_log(gateway), fleet.root().join("later"));
-        let aside = log.with_file_name(format!("aside-{}", log.file_name().unwrap().display()));
         fs::write(&later, b"1.42")?;
-        let with_bad_log = |args: &[&str]| {
-            let mut strace = Command::new("strace");
-            strace.args(["-f", "-o", "/dev/null", "-e", "inject=read,pread64,preadv2:error=EIO"]);
-            strace.arg("-P").arg(&log).arg("-P").arg(&aside);
-            strace.args([BINARY, "--dir"]).arg(gateway.dir()).args(args).output()
-        };
+        let with_bad_log = |args: &[&str]| with_bad_log(gateway, &log, args);
         let is_said = |words: &str| -> Result<bool> {
             let read = attempt(analyst, &["get", "gateway-0/level.csv"])?;
             let said = String::from_utf8_lossy(&read.stderr);

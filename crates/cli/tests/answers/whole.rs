@@ -539,6 +539,29 @@ fn the_end_of_a_backlog_that_rots_after_it_was_overtaken_is_lost_and_not_on_its_
     Ok(())
 }
 
+#[test]
+fn a_loss_at_the_end_of_a_log_stays_lost_when_an_image_fills_its_position() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("rating", b"older")?;
+    let image = Image::of(gateway)?;
+    gateway.put("rating", &noise_bytes(0, 30_000))?;
+    let log = outbox_log(gateway);
+    spoil(&log, length(&log) - 10_000, 16)?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/rating"])? == UNHEALTHY))?;
+    analyst.start()?;
+
+    image.restore(gateway)?;
+    gateway.put_replicated("other", b"")?;
+    gateway.sync()?;
+    wait_for_no_alert(analyst, "gateway_saved_lost")?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "is lost")?;
+    gateway.put_replicated("rating", b"saved again")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "saved again");
+    Ok(())
+}
+
 /// The exit code of `recover read`, what it wrote, and what it said.
 pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
 use blindmesh_store::Run;
-use blindmesh_sync::wire::Span;
+use blindmesh_sync::Account;
 
 use super::shelf::Shelf;
-use crate::whole::{Fate, Hole, Log, doubts_about, holes_of_log, holes_short_of_trust};
+use crate::whole::{Fate, Hole, Log, close_unused, doubts_about, holes_of_log, holes_short_of_trust};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -19,8 +19,8 @@ pub(super) struct Chains {
     nameless: BTreeMap<BatchRef, Vec<u64>>,
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
-    /// Where each gateway last said that it has objects that it cannot read yet.
-    pub kept: BTreeMap<MachineId, Span>,
+    /// What each gateway last said of its holes.
+    pub accounts: BTreeMap<MachineId, Account>,
 }
 
 impl Chains {
@@ -75,9 +75,9 @@ impl Chains {
             self.runs.entry(machine.id).or_default();
         }
         for (producer, mut runs) in self.runs {
+            let account = self.accounts.get(&producer).copied().unwrap_or_default();
             // The folder may be older than the report of a loss, so here it takes the gateway's word to be anything else.
-            let is_kept =
-                |hole: &Hole| self.kept.get(&producer).is_some_and(|it| it.overlaps(&hole.positions));
+            let is_kept = |hole: &Hole| account.kept.is_some_and(|it| it.overlaps(&hole.positions));
             let why = |hole: &Hole| match hole.fate {
                 Fate::HeldUp if is_kept(hole) => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
@@ -85,6 +85,7 @@ impl Chains {
             };
             runs.sort_unstable();
             let mut holes = holes_of_log(&Shelved(shelf, &runs), &runs, roster.member(producer).is_none());
+            close_unused(&mut holes, account);
             holes.extend(holes_short_of_trust(roster, producer, &runs));
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);

@@ -149,6 +149,15 @@ fn take_over(log: &impl Log, holes: &mut Vec<Hole>, Takeover { era, waiting }: T
     holes.extend(still_to_come);
 }
 
+/// Takes out of the holes what their producer has said that it never used.
+pub(crate) fn close_unused(holes: &mut Vec<Hole>, account: Account) {
+    for hole in holes.iter_mut().filter(|hole| hole.fate == Fate::HeldUp) {
+        let gap = account.unused.into_iter().flatten().find(|gap| gap.end == hole.positions.end);
+        hole.positions.end = gap.map_or(hole.positions.end, |gap| gap.start.min(gap.end));
+    }
+    holes.retain(|hole| !hole.positions.is_empty());
+}
+
 /// The holes between runs. `last_era` gives the era of a run's last batch.
 fn holes_among_outboxes(runs: &[Run], is_out: bool, last_era: impl Fn(&Run) -> Option<EraId>) -> Vec<Hole> {
     let mut holes: Vec<_> = holes_in(runs).collect();
@@ -212,6 +221,26 @@ fn hole_at_the_end(
         (false, false) => reported_loss(latest),
     };
     Some(Hole { positions: end..end + 1, fate, next_outbox: None })
+}
+
+/// A loss that an earlier disk has signed for, and that no hole shows any more. An image of that disk has filled its positions.
+/// Only the batch that went past a loss can show that the image sent the lost objects themselves.
+fn hole_that_was_filled(log: &impl Log, runs: &[Run], holes: &[Hole], account: Account) -> Option<Hole> {
+    let done = account
+        .done_before
+        .filter(|_| account.is_overruled && account.is_signed && account.kept.is_none())?;
+    let explains = |hole: &Hole| {
+        hole.fate != Fate::Backlog && done.checked_sub(hole.positions.start).is_some_and(|it| it < ONE_OUTBOX)
+    };
+    let hole = Hole { positions: done.checked_sub(1)?..done, fate: Fate::Lost, next_outbox: None };
+    let is_mended = |run: &Run| {
+        let Some(before) = run.start.checked_sub(1).filter(|_| run.base.is_none()) else { return false };
+        let is_led_up_to = |first: &Batch| log.batches_at(before).iter().any(|it| may_follow(log, first, it));
+        run.start < done
+            && done - run.start < ONE_OUTBOX
+            && log.batches_at(run.start).iter().any(is_led_up_to)
+    };
+    (!holes.iter().any(explains) && !runs.iter().any(is_mended)).then_some(hole)
 }
 
 /// Where a record trusts more of a machine that is out than these runs reach.
@@ -316,12 +345,14 @@ impl Losses {
         let is_out = self.logs.roster().member(producer).is_none();
         let mut holes = holes_of_log(&log, &runs, is_out);
         if !is_out {
+            close_unused(&mut holes, latest);
             // A later word may leave out what it has replicated since the archives answered.
             let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
             takeover.into_iter().for_each(|takeover| take_over(&log, &mut holes, takeover));
             holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
         }
         holes.extend(hole_at_the_end(&runs, &holes, is_out, earlier, latest));
+        holes.extend(hole_that_was_filled(&log, &runs, &holes, latest).filter(|_| !is_out));
         holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
         (runs, holes)
     }

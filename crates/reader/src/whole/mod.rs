@@ -29,7 +29,9 @@ use tokio::time::timeout;
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::Losses;
-pub(crate) use self::holes::{Fate, Hole, Log, doubts_about, holes_of_log, holes_short_of_trust};
+pub(crate) use self::holes::{
+    Fate, Hole, Log, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
+};
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;

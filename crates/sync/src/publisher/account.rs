@@ -2,7 +2,7 @@
 
 use super::Publisher;
 use crate::cx::Cx;
-use crate::wire::{Report, Span, Takeover};
+use crate::wire::{Report, Span, Takeover, Unused};
 use crate::{Account, Fault, Faults};
 
 impl Publisher {
@@ -20,7 +20,14 @@ impl Publisher {
         let kept = self.outbox().kept().or(was_kept).map(|span| outbox.in_log(span).into());
         let waiting = || Span { start: self.unlanded().start, end: outbox.end() };
         let takeover = lineage.unshown_era().map(|era| Takeover { era, waiting: waiting() });
-        Report { done_before, kept, takeover, ..Report::default() }
+        Report { done_before, kept, takeover, unused: self.unused(), ..Report::default() }
+    }
+
+    /// After a shift, a gap's place in the log may be another boot's.
+    fn unused(&self) -> Option<Unused> {
+        let gaps = self.outbox().unused();
+        let span = |index: usize| gaps.get(index).cloned().unwrap_or_default().into();
+        (!gaps.is_empty() && self.flights.shift() == 0).then(|| std::array::from_fn(span))
     }
 
     /// The report for a courier's file.
@@ -49,7 +56,9 @@ impl Publisher {
         let word = self.word_on_holes();
         let era = |word: Report| word.takeover.map(|it| it.era);
         let has_taken_over = era(word) > era(self.told) && self.unreplicated() == 0;
-        has_taken_over || self.outbox().rotted() > 0 && word.kept.is_some() != self.told.kept.is_some()
+        has_taken_over
+            || word.unused != self.told.unused
+            || self.outbox().rotted() > 0 && word.kept.is_some() != self.told.kept.is_some()
     }
 
     /// The same, or that visit has yet to be welcomed.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use blindmesh_seal::{Domain, EraId, MachineId, MeshId, Signature, Signer};
+use blindmesh_store::outbox::MOST_UNUSED;
 use minicbor::{Decode, Encode};
 
 use crate::Faults;
@@ -26,13 +27,18 @@ pub struct Report {
     #[n(5)] pub budget_kb: Option<u32>,
     /// If its outbox has ever lost anything: the position before which it has nothing left to send.
     #[n(6)] pub done_before: Option<u64>,
-    /// Of its `faults` and `done_before`, and of the two fields below. Only a loss that is signed may stop a read.
+    /// Of its `faults` and `done_before`, and of the fields below. Only a loss that is signed may stop a read.
     #[n(7)] pub signature: Option<Signature>,
     /// Where it has objects that it has not sent in their turn, and has not given up.
     #[n(8)] pub kept: Option<Span>,
     /// If its disk has followed another, and its log may not show that.
     #[n(9)] pub takeover: Option<Takeover>,
+    /// If a start has left positions free that turned out to have no object.
+    #[n(10)] pub unused: Option<Unused>,
 }
+
+/// Gaps in a log that hide nothing. Those that are not needed are empty.
+pub type Unused = [Span; MOST_UNUSED];
 
 /// Positions in a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -75,11 +81,11 @@ impl Report {
 
     /// Whether it bears on the holes in its author's log.
     pub(crate) fn tells_of_holes(&self) -> bool {
-        self.of_holes() != (None, None, None)
+        self.of_holes() != (None, None, None, None)
     }
 
-    pub(crate) fn of_holes(&self) -> (Option<u64>, Option<Span>, Option<Takeover>) {
-        (self.done_before, self.kept, self.takeover)
+    pub(crate) fn of_holes(&self) -> (Option<u64>, Option<Span>, Option<Takeover>, Option<Unused>) {
+        (self.done_before, self.kept, self.takeover, self.unused)
     }
 
     /// The same, less any signature that is not this author's, and less what counts only with one.
@@ -87,15 +93,16 @@ impl Report {
         let is_good = |it: &Signature| it.verify(mesh, author, Domain::Loss, &self.troubles()).is_ok();
         match self.signature.filter(is_good) {
             Some(_) => self,
-            None => Self { signature: None, kept: None, takeover: None, ..self },
+            None => Self { signature: None, kept: None, takeover: None, unused: None, ..self },
         }
     }
 
     fn troubles(&self) -> Vec<u8> {
         // Earlier builds sign and check the shorter form.
         let bytes = match self.of_holes() {
-            (done_before, None, None) => minicbor::to_vec((self.faults, done_before)),
-            (done_before, kept, takeover) => minicbor::to_vec((self.faults, done_before, kept, takeover)),
+            (done_before, None, None, None) => minicbor::to_vec((self.faults, done_before)),
+            (done, kept, takeover, None) => minicbor::to_vec((self.faults, done, kept, takeover)),
+            (done, kept, takeover, unused) => minicbor::to_vec((self.faults, done, kept, takeover, unused)),
         };
         bytes.expect("a Vec takes any write")
     }

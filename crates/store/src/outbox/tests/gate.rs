@@ -440,3 +440,36 @@ fn a_bad_sector_in_the_cursor_and_a_spell_of_read_errors_leave_no_gap() {
     producer.disk.fail_reads(&path, None);
     assert_eq!((producer.ids(), producer.outbox.lost()), (ids, 0));
 }
+
+#[test]
+fn a_gap_that_a_start_had_to_leave_is_no_loss_once_the_log_reads_unless_its_end_has_rotted() {
+    for case in 0..16 {
+        let [saves, is_passed, restarts, rots] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut producer = Producer::new();
+        let mut ids = producer.save(&[10, 20_000]).unwrap();
+        let (path, end) = (producer.log_path(), producer.outbox.end());
+        producer.zero("outbox/cursor", 0..8192);
+        producer.disk.fail_reads(&path, Some((0, ErrorKind::InvalidData)));
+        let mut producer = producer.restart(1);
+        let gap = end..producer.outbox.end();
+        ids.extend(producer.save(&[10][..saves.into()]).unwrap());
+        if is_passed {
+            producer.release(producer.outbox.end()).unwrap();
+        }
+
+        let aside = path.replace('/', "/aside-");
+        let path = if producer.disk.open(&path).is_ok() { &path } else { &aside };
+        producer.disk.fail_reads(path, None);
+        if rots {
+            producer.zero(path, 10_000..producer.disk.open(path).unwrap().size().unwrap());
+        }
+        let producer = if restarts { producer.restart(2) } else { producer };
+        producer.release(producer.outbox.end()).unwrap();
+        producer.send_strays();
+        let producer = producer.restart(3);
+        producer.outbox.review();
+        assert_eq!(producer.outbox.lost() > 0, rots, "{case}");
+        assert_eq!(producer.outbox.unused(), Vec::from_iter((!rots).then_some(gap)), "{case}");
+        assert!(rots || ids.iter().all(|id| producer.landed.lock().contains(id)), "{case}");
+    }
+}

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::wire::{Backlog, Message, RelayedReport, Report, Span, Takeover};
+use crate::wire::{Backlog, Message, RelayedReport, Report, Span, Takeover, Unused};
 use crate::{ConnId, Now};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
@@ -57,18 +57,25 @@ pub struct Account {
     pub done_before: Option<u64>,
     /// Whether it has yet to write those off.
     pub has_alert: bool,
-    /// Whether those two are its own word, and not only an archive's. The two below always are.
+    /// Whether those two are its own word, and not only an archive's. Those below always are.
     pub is_signed: bool,
     /// As in its [`Report`].
     pub kept: Option<Span>,
     /// As in its [`Report`].
     pub takeover: Option<Takeover>,
+    /// As in its [`Report`].
+    pub unused: Option<Unused>,
+    /// Whether the loss is from a report that a later visit has overruled, as another disk's does.
+    pub is_overruled: bool,
 }
 
 impl Account {
     pub(crate) fn of(report: &Report, has_alert: bool, is_signed: bool) -> Self {
-        let (done_before, kept, takeover) = report.of_holes();
-        Self { done_before, has_alert, is_signed, kept, takeover }
+        let (done_before, kept, takeover, unused) = report.of_holes();
+        // A gap that nothing follows is no loss at the log's end.
+        let last_gap = unused.into_iter().flatten().find(|gap| Some(gap.end) == done_before);
+        let done_before = last_gap.map(|gap| gap.start).or(done_before);
+        Self { done_before, has_alert, is_signed, kept, takeover, unused, is_overruled: false }
     }
 }
 
@@ -399,13 +406,16 @@ impl Reports {
         let (has_alert, is_signed) = (visits.faults().contains(Fault::SavedLost), self.is_signed(gateway));
         let (latest, loss) = (visits.report(), visits.loss.and_then(|heard| heard.visit.report));
         match loss.filter(|loss| !is_signed || loss.done_before != latest.done_before) {
-            None => Account::of(&latest, has_alert, is_signed),
+            // A disk that has had a loss makes no silent visit.
+            None => {
+                let is_overruled = visits.latest().is_some_and(|heard| heard.visit.report.is_none());
+                Account { is_overruled, ..Account::of(&latest, has_alert, is_signed) }
+            }
             // What it only could not read may since have been read, or have gone with its disk, so that just warns.
-            Some(Report { done_before, kept, .. }) => Account::of(
-                &Report { done_before, kept: None, ..latest },
-                has_alert && is_signed,
-                kept.is_none(),
-            ),
+            Some(Report { done_before, kept, .. }) => {
+                let report = Report { done_before, kept: None, ..latest };
+                Account { is_overruled: true, ..Account::of(&report, has_alert && is_signed, kept.is_none()) }
+            }
         }
     }
 
@@ -429,11 +439,15 @@ impl Reports {
     }
 }
 
-/// Where each gateway has signed that it keeps objects, by the reports on a node's disk. Blocks.
-pub fn kept_by_gateways(disk: &dyn Disk, mesh: MeshId) -> BTreeMap<MachineId, Span> {
+/// What each gateway has signed of its holes, by the reports on a node's disk. Blocks.
+pub fn signed_accounts(disk: &dyn Disk, mesh: MeshId) -> BTreeMap<MachineId, Account> {
     let saved = files::load(disk, REPORTS_FILE).ok().flatten().unwrap_or_default();
     let visits: Vec<RelayedReport> = minicbor::decode(&saved).unwrap_or_default();
-    visits.iter().filter_map(|it| Some((it.gateway, it.report?.checked(mesh, it.gateway).kept?))).collect()
+    let reports = visits.iter().filter_map(|it| Some((it.gateway, it.report?.checked(mesh, it.gateway))));
+    let signed = reports.filter(|(_, report)| report.signature.is_some());
+    signed
+        .map(|(gateway, it)| (gateway, Account::of(&it, it.faults.contains(Fault::SavedLost), true)))
+        .collect()
 }
 
 /// The alerts that these reports leave standing for a machine.
