@@ -32,3 +32,5 @@ All 274 files read back, with no alert. Power cuts were not tried.
 (`a_laptop_keeps_its_place_however_many_admitters_a_thief_has`, which failed before). In that way he can still push out honest gateways, and archives beyond the first 64 addresses, until he is removed.
 
 To see whether giving way harms an honest storm, 240 gateways with a file each came up at once, on a link with a round trip of 0.3 s, at three archives that had 64 places each. All were replicated within 15 s, and none dialled again in the ten seconds after that.
+
+**Attacked again.** By reading only: no crash between the steps of `spent-NAME` was found to lose or blank a live log. But the new name hid deletions from the simulator's check, and three planted tests failed. It now counts that rename as one.
