@@ -201,6 +201,7 @@ class Machine:
             set(),
             False,
         )
+        self.as_enrolled = fleet.root / f"{name}.enrolled"
         self.shim.write_bytes(bytes(8 * len(SHIM_FIELDS)))
         self.home.mkdir()
         fleet.machines[name] = self
@@ -406,6 +407,8 @@ class Fleet:
         for machine in machines:
             machine.call("join", ticket, must=True)
             machine.configure()
+            if role == "archive":  # A liar needs its id even while its disk is away.
+                shutil.copytree(machine.dir / "identity", machine.as_enrolled / "identity")
 
     def close(self):
         for machine in list(self.machines.values()):

@@ -17,7 +17,7 @@ class Liar(Seized):
     def __init__(self, machine, archives, dice):
         self.dice, self.told = random.Random(dice.random()), dict.fromkeys(LIES, 0)
         self.claims_all = dice.random() < 0.6
-        others = [SimpleNamespace(dir=it.dir, address=True) for it in archives if it is not machine]
+        others = [SimpleNamespace(dir=it.as_enrolled, address=True) for it in archives if it is not machine]
         mesh = SimpleNamespace(nodes=others)
         super().__init__(SimpleNamespace(dir=machine.dir, address=machine.config["listen"], mesh=mesh, stop=machine.stop))
 
