@@ -99,7 +99,10 @@ class Name:
 
     def judge(self, answer):
         if answer.is_refused:
-            self._require(any(it.may_refuse for it in self.told(answer.word)), "refusal with no cause", answer)
+            told = self.told(answer.word)
+            # S3.md: a backlog also stops a read of a name that has yet to come.
+            is_awaited = SENDING in told and not self._sure and answer.way.startswith("S3")
+            self._require(is_awaited or any(it.may_refuse for it in told), "refusal with no cause", answer)
         elif answer.data is None:
             self._require(self.is_rightly_absent(answer.word), "replicated name not found", answer)
         else:
