@@ -6,12 +6,12 @@ use blindmesh_roster::Role;
 
 use crate::alerts::{Progress, Stall};
 use crate::follower::Arrears;
-use crate::limits::IDLE_HOUSEKEEPING;
+use crate::limits::{GATEWAY_BACKOFF, IDLE_HOUSEKEEPING};
 use crate::{Engine, Fault, Now};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A link counts as up for this long after an archive has answered, since a node that fails waits before it dials again.
-const LINK_LINGERS: Duration = Duration::from_secs(30);
+const LINK_LINGERS: Duration = GATEWAY_BACKOFF;
 
 #[derive(Default)]
 pub(super) struct Backstop {
@@ -64,6 +64,7 @@ impl Engine {
             return None;
         }
         let parts = self.backstop.arrears.count(cx!(self), &self.follower);
-        (parts > 0 || !self.is_caught_up()).then(|| Progress { parts, bytes: self.transfer.furthest_fetch() })
+        let bytes = self.backstop.arrears.spooled_bytes(cx!(self)).max(self.transfer.furthest_fetch());
+        (parts > 0 || !self.is_caught_up()).then_some(Progress { parts, bytes, unseen: Duration::ZERO })
     }
 }

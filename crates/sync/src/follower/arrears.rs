@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use rangemap::RangeSet;
 
@@ -13,6 +14,17 @@ use crate::cx::Cx;
 pub(crate) struct Arrears(BTreeMap<MachineId, RangeSet<u64>>);
 
 impl Arrears {
+    /// How much has come of the large objects that may be among them, by a fetch, a relay or an upload.
+    pub fn spooled_bytes(&self, cx: &Cx) -> u64 {
+        // A copy that cannot have its producer's spool is kept under its sender's name.
+        let is_archive = |id| cx.roster.member(id).is_some_and(|it| it.role == Role::Archive);
+        let spools = cx.store.spool_summaries();
+        spools
+            .filter(|it| self.0.contains_key(&it.producer) || is_archive(it.producer))
+            .map(|it| it.len)
+            .sum()
+    }
+
     /// How many of them are still lacking. After it has said that none is, it takes a new moment.
     pub fn count(&mut self, cx: &Cx, follower: &Follower) -> u64 {
         let lacking = follower.lacking(cx);

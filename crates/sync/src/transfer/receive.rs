@@ -82,10 +82,10 @@ impl Transfer {
         self.arriving(conn).next().is_some()
     }
 
-    /// The most that has come of any one parcel that is being fetched.
+    /// The most that has come of any one small parcel that is being fetched.
     pub fn furthest_fetch(&self) -> u64 {
         let fetched = self.inbound.keys().filter_map(|&conn| self.staged(conn, Lane::Bulk));
-        fetched.map(|staged| staged.offset).max().unwrap_or(0)
+        fetched.filter(|it| matches!(it.place, Place::Memory(_))).map(|it| it.offset).max().unwrap_or(0)
     }
 
     pub fn is_receiving_large(&self, conn: ConnId, lane: Lane) -> bool {
