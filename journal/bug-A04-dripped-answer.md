@@ -29,3 +29,7 @@ counts as silence, so after 45 s its archive is asked to show the signed batch. 
 
 **Cost.** On a line of under 8 kB/s, the second answer is broken off and resumed again and again until the first ends. Each liar can still put a repair off by one turn:
 15 s for a drip, and up to eight minutes if it claims a queue and sends a MiB first.
+
+**Attacked again.** The script finds all well. But the fix harmed an honest laptop that keeps everything, on a line of 64 kbit/s. Once its first answer had stumbled and become overdue, another always ran
+beside it, so it never kept up again: 16 MiB took 6,520 simulated seconds, and about 2,400 with the rule taken out. Now, when the second is withdrawn for crawling, a first that has kept up 1 kB/s is tried alone again.
+`a_laptop_that_stumbles_on_a_thin_line_does_not_fetch_an_object_twice_over` failed without that. A liar that keeps up 1 kB/s gains one more turn for each accomplice that crawls.

@@ -18,3 +18,7 @@ still waiting after 600 s. `an_archive_that_reads_slowly_gains_no_time_by_hangin
 
 **Cost.** A link of under 4 kB/s tries another archive once for each halving below that, and resumes there. One new alert, and one small file, `crawl`, which is written only while an archive is behind.
 An archive that really takes 4 kB/s cannot be told from a radio, and keeps its gateway. One that claims a queue is left, but not named, since an honest one does the same.
+
+**Attacked.** The script finds all well. In the simulator, honest radios of 8,000, 3,000, 1,000 and 300 bytes a second each ended an upload of 0.9 to 16 MB, and so did radios that were up for 5 to 120 s at a time.
+None raised `slow_archive`. On a steady link down to 1,000 bytes a second the gateway left at most four archives, and sent at most a sixth more than the object. At 300 bytes a second, and at 2,000 with spells of 15 or 30 s,
+it also left archives whose answers were late, and raised `not_replicating` on the way. `slow_meshes.rs` in the simulator keeps two of these runs.

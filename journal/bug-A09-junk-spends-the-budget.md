@@ -24,3 +24,5 @@ One small file, `tabs`. A shunned archive is still called in its turn as a witne
 
 **Attacked.** An honest gateway with eight archives sent 20,000 small files and one of 20 MiB, heard of 150 new members, was wiped, and then
 met eight wiped archives. After the wipes, neither its status nor its log showed a hang-up for too much talk.
+
+**Attacked again.** The script finds all well. Shunning only moves an archive to the back of the line, and cuts a long frame of its own as a witness, so reading the code showed no way in which it keeps a removal from a gateway. That was not tried on real processes.

@@ -20,6 +20,8 @@ mod network;
 #[cfg(test)]
 mod scenes;
 #[cfg(test)]
+mod slow_meshes;
+#[cfg(test)]
 mod speeds;
 mod theft;
 #[cfg(test)]

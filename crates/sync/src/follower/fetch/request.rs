@@ -29,6 +29,8 @@ const LEAST_REQUEST_BYTES: u64 = 1 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(90);
 /// How often the time allowed for a producer's answers can be doubled.
 const DOUBLINGS: u32 = 5;
+/// An answer that is slower than this would crawl even if it had our line to itself.
+const SHARED_BYTES_PER_S: f64 = LEAST_BYTES_PER_S / 4.0;
 
 pub(super) struct Request {
     pub conn: ConnId,
@@ -228,14 +230,26 @@ impl Fetcher {
         for key @ (producer, number) in due.map(|(&key, _)| key).collect::<Vec<_>>() {
             let Some(mut request) = self.open.remove(&key) else { continue };
             self.unserved.extend(request.doubt(cx, producer));
-            let (conn, is_crawling) = (request.conn, is_crawling(cx, view, &request));
+            let (conn, is_crawling) = (request.conn, is_slower_than(LEAST_BYTES_PER_S, cx, view, &request));
             let source = cx.conns.get(conn).map(|open| (open.peer, cx.now));
             self.pending(producer, cx.now).overdue_at.extend(source);
             if is_crawling && self.all_open_for(producer).any(|it| it.is_crawling && it.conn != conn) {
                 cx.send(conn, &Message::Withdraw(number));
+                self.try_the_first_alone(cx, view, producer);
             } else {
                 self.open.insert(key, Request { is_overdue: true, is_crawling, ..request });
             }
+        }
+    }
+
+    /// The first may crawl only because it shares our line, and one stumble would then keep it doing so to the end.
+    fn try_the_first_alone(&mut self, cx: &Cx, view: &View, producer: MachineId) {
+        let requests = self.open.range_mut((producer, 0)..=(producer, u64::MAX)).map(|(_, request)| request);
+        for request in
+            requests.filter(|it| it.is_crawling && !is_slower_than(SHARED_BYTES_PER_S, cx, view, it))
+        {
+            (request.is_overdue, request.is_crawling) = (false, false);
+            (request.asked_at, request.bulk_bytes_before) = (cx.now, view.arrivals.bulk_bytes(request.conn));
         }
     }
 
@@ -294,9 +308,9 @@ fn has_used_its_time(cx: &Cx, view: &View, request: &Request) -> bool {
         && cx.now > request.asked_at + excused_wait(view, conn, open.peer) + WANT_TIMEOUT + earned
 }
 
-fn is_crawling(cx: &Cx, view: &View, request: &Request) -> bool {
+fn is_slower_than(bytes_per_s: f64, cx: &Cx, view: &View, request: &Request) -> bool {
     let bytes = view.arrivals.bulk_bytes(request.conn) - request.bulk_bytes_before;
-    (bytes as f64) < LEAST_BYTES_PER_S * (cx.now - request.asked_at).as_secs_f64()
+    (bytes as f64) < bytes_per_s * (cx.now - request.asked_at).as_secs_f64()
 }
 
 fn has_prompt_source(cx: &Cx, view: &View, producer: MachineId, position: u64) -> bool {
