@@ -16,4 +16,9 @@ Whoever has the most is dropped. No list is cut short, since it would pass for a
 
 **Cost.** With more than 1,024 connections waiting at a local port, the newest of the busiest address is closed. While any wait, a slow client of a crowded address can lose
 its dashboard connection after a second. A stranger who shares the client's address, or has more addresses than there are places, is not told apart.
-These bounds are beside that on uploads, and an attack during a storm that fills that one too was not measured.
+
+**Attacked.** 1,600 signed reads by 400 S3 clients at one address all got their answers. With 27 hostile archives on the wire, lists, unfinished parcels and long frames took an archive to 155 MiB.
+But each that read no replies could also leave 512 queries waiting, of 14 kB each, and with those it took 370 MiB. Beyond 48 each, archives now share one queue's worth, and the rest are told to ask again.
+`archives_that_read_no_replies_share_one_bound_on_the_queries_that_wait` saw all of them queued. Long lists and such queries together took 299 MiB before, and 146 MiB after.
+
+**Still open.** The bounds add up. While uploads fill their own budget, which alone took 201 MiB, 27 hostile archives take an archive to about 310 MiB. One budget for both has not been tried. It would let liars make gateways queue.

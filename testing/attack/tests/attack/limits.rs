@@ -7,7 +7,7 @@ use blindmesh_attack::*;
 use blindmesh_seal::ObjectId;
 use blindmesh_sync::limits::{CONNS_PER_PEER, DATA_FRAME_BYTES, PASSED_ON_QUERIES, QUEUED_QUERIES, REREADS};
 use blindmesh_sync::wire::{self, Contents, Forward, Lane, Message, VERSION};
-use blindmesh_sync::{Nonce, Query};
+use blindmesh_sync::{Nonce, Query, Reply};
 
 use crate::{SECOND, archives, runs};
 
@@ -305,4 +305,22 @@ fn a_gateways_alert_for_another_version_ends_once_any_archive_serves_it() {
     ring.run_for(30 * SECOND);
     assert!(ring.replicated.contains(&object));
     assert!(!has_alert(&mut ring, GATEWAY, "other_version"));
+}
+
+#[test]
+fn archives_that_read_no_replies_share_one_bound_on_the_queries_that_wait() {
+    let mut ring = Ring::of([ARCHIVES[0]], |_| {});
+    let lines = [1, 2].map(|liar| ring.break_in(ARCHIVES[liar], ARCHIVES[0]));
+    ring.settle();
+    for line in lines {
+        let long = Query::Runs(vec![CAST.signers[GATEWAY].id(); 13_000], None);
+        (0..2).for_each(|number| ring.say(line, &Message::Query { number, query: long.clone() }));
+        for number in 0..QUEUED_QUERIES as u64 {
+            ring.say(line, &Message::Query { number, query: Query::Ranges(Vec::new()) });
+        }
+    }
+    ring.settle();
+    let is_put_off = |heard: &Message| matches!(heard, Message::Reply { reply: Reply::Behind, .. });
+    let put_off = lines.map(|line| ring.overhear(line).into_iter().filter(is_put_off).count());
+    assert_eq!(put_off, [0, QUEUED_QUERIES - PASSED_ON_QUERIES]);
 }
