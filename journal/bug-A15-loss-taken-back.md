@@ -10,5 +10,17 @@ been unable to read its objects, and a later report says nothing of them, a read
 
 **Test.** `no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed` found no loss on record after the lie.
 
-**Cost.** One more report between archives, for a gateway that has had a loss and then a new disk. A liar can still end the *alert* until the gateway's next visit,
-as a new disk would. It can also put a loss that an earlier disk of that gateway signed in the place of this disk's, until then.
+**Cost.** One more report between archives, for a gateway that has had a loss and then a new disk.
+
+**Attacked.** Three holes, each seen on real processes, by a test that failed before it was mended:
+
+- A loss that another disk had signed took the place of this disk's, and `get` gave the older version. A loss is now kept for each of a gateway's last eight disks, and reads go by them all:
+  `a_loss_that_an_earlier_disk_signed_does_not_take_the_place_of_this_disks`.
+- A new disk that had lost all it saved has no run, so only its alert stopped reads, and a liar ended that. Its signed report names its era, and now stops them until the log shows that era or a later one:
+  `an_archive_cannot_take_back_the_loss_of_all_that_a_new_disk_had_saved`.
+- The fix itself made a loss at the end of a wiped disk stop reads of all that the next disk saved: `a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves`.
+
+That costs one more report between archives for each such disk.
+
+**Still open.** A liar can end the *alert*, as it can any other of a gateway's, until the gateway's next visit. A visit at which all is well is not signed, which spares the radio. The cure would be for an archive that knows of an alert
+to ask its visitor to sign that it has ended, and that is not built.

@@ -1,14 +1,16 @@
 //! A hostile archive, at its own address. Gateways, analysts and other archives all come to it.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::{Output, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use blindmesh_attack::Thief;
-use blindmesh_lab::harness::{PATIENCE, wait_within};
+use blindmesh_lab::harness::{PATIENCE, files_under, noise_bytes, wait_within};
 use blindmesh_roster::{Role as Kind, Roster};
 use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
@@ -469,4 +471,68 @@ fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
     assert!(analyst.command(["remove", "archive-0", "--yes"]).output().unwrap().status.success());
     assert!(!analyst.status().unwrap().has_alert("gateway_saved_lost"));
     assert!(!String::from_utf8_lossy(&get().stderr).contains("lost"));
+}
+
+/// Has the gateway save a newer `level`, lose it to rot, and say so.
+fn lose_a_newer_level(fleet: &Fleet) {
+    let gateway = &fleet["gateway-0"];
+    gateway.stop();
+    gateway.put("level", &noise_bytes(0, 8_000)).unwrap();
+    let is_log = |path: &PathBuf| path.file_name().is_some_and(|name| name.as_encoded_bytes()[0] == b'0');
+    let log = files_under(&gateway.data_dir().join("outbox")).into_iter().filter(is_log).max().unwrap();
+    let mut bytes = fs::read(&log).unwrap();
+    bytes.iter_mut().rev().skip(1_500).take(16).for_each(|byte| *byte = !*byte);
+    fs::write(log, bytes).unwrap();
+    assert_eq!(gateway.command(["sync"]).output().unwrap().status.code(), Some(1));
+    fleet["analyst-0"].wait_for("the loss", |status| status.has_alert("gateway_saved_lost")).unwrap();
+}
+
+/// The gateway loses a version, and then an archive says that this is its latest report.
+fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report) {
+    let fleet = mesh_with_news(4);
+    let (analyst, gateway) = (&fleet["analyst-0"], &fleet["gateway-0"]);
+    analyst.start().unwrap();
+    if is_on_a_new_disk {
+        gateway.wipe().unwrap();
+    }
+    lose_a_newer_level(&fleet);
+    let lair = Lair::seize(&fleet);
+    let mut line = lair.catch(analyst);
+    let (report, gateway, stamp_ms) = (Some(lie(&signer_of(gateway))), key_of(gateway).id(), 1 << 43);
+    let lie = RelayedReport { gateway, report, age_ms: None, stamp_ms, heard_by: None, signature: None };
+    line.say(Message::Reports(vec![lie])).unwrap();
+    analyst.wait_for("the lie", |status| !status.has_alert("gateway_saved_lost")).unwrap();
+    drop((line, lair));
+    for _ in ["running", "stopped"] {
+        let get = analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
+        assert!(!get.status.success() && String::from_utf8_lossy(&get.stderr).contains("lost"), "{get:?}");
+        analyst.stop();
+    }
+}
+
+#[test]
+fn a_loss_that_an_earlier_disk_signed_does_not_take_the_place_of_this_disks() {
+    assert_a_loss_stands_after(false, |gateway| {
+        Report { done_before: Some(5), ..Report::default() }.signed(gateway)
+    });
+}
+
+#[test]
+fn an_archive_cannot_take_back_the_loss_of_all_that_a_new_disk_had_saved() {
+    assert_a_loss_stands_after(true, |_| Report::default());
+}
+
+#[test]
+fn a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves() {
+    let fleet = mesh_with_news(3);
+    let (analyst, gateway) = (&fleet["analyst-0"], &fleet["gateway-0"]);
+    analyst.start().unwrap();
+    lose_a_newer_level(&fleet);
+    gateway.wipe().unwrap();
+    gateway.put_replicated("rain", b"0.2").unwrap();
+    gateway.sync().unwrap();
+    analyst.wait_for("the new disk", |status| !status.has_alert("gateway_saved_lost")).unwrap();
+    let get = |name| analyst.plain_command(["get", name]).output().unwrap();
+    let (rain, level) = (get("gateway-0/rain"), get("gateway-0/level"));
+    assert!(rain.stdout == b"0.2" && !level.status.success(), "{rain:?} {level:?}");
 }

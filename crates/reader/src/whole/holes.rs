@@ -14,7 +14,7 @@ use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::Takeover;
-use blindmesh_sync::{Account, Vanished};
+use blindmesh_sync::{Account, SignedLoss, Vanished};
 
 use super::{Absence, Absent, Doubt, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
@@ -214,6 +214,26 @@ fn hole_at_the_end(
     Some(Hole { positions: end..end + 1, fate, next_outbox: None })
 }
 
+/// Adds what a disk has signed for, whatever has been reported since.
+fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss: SignedLoss) {
+    let word = Account { done_before: Some(loss.done_before), is_signed: loss.is_sure, ..Account::default() };
+    for hole in holes.iter_mut().filter(|hole| hole.positions.end.abs_diff(loss.done_before) < ONE_OUTBOX) {
+        hole.fate = fate_by_word(hole, word, word);
+    }
+    // A disk that lost all it had saved leaves no run, so only its alert tells, until it or a later one publishes.
+    let is_last =
+        |era: EraId| runs.iter().all(|run| log.last_era(run).is_none_or(|it| it.number < era.number));
+    let word = Account { has_alert: loss.unshown_era.is_some_and(is_last), ..word };
+    let Some(mut hole) = hole_at_the_end(runs, holes, false, word, word) else { return };
+    if !word.has_alert {
+        let present = present_outbox(runs, |run| log.last_era(run));
+        hole.next_outbox =
+            present.filter(|it| it.end.abs_diff(loss.done_before) >= ONE_OUTBOX).map(|it| it.start);
+    }
+    holes.retain(|it| it.positions != hole.positions);
+    holes.push(hole);
+}
+
 /// Where a record trusts more of a machine that is out than these runs reach.
 pub(crate) fn holes_short_of_trust(roster: &Roster, producer: MachineId, runs: &[Run]) -> Vec<Hole> {
     let mut missing = BTreeMap::new();
@@ -322,6 +342,9 @@ impl Losses {
             holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
         }
         holes.extend(hole_at_the_end(&runs, &holes, is_out, earlier, latest));
+        for loss in earlier.overruled.into_iter().flatten().filter(|_| !is_out) {
+            add_overruled_loss(&log, &runs, &mut holes, loss);
+        }
         holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
         (runs, holes)
     }

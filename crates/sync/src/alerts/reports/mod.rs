@@ -5,13 +5,13 @@
 //!
 //! Reports are hearsay, with two safeguards. Trouble is passed on only with the signature of the machine that heard of it,
 //! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it,
-//! and is then kept whatever is said later, but for a later loss.
+//! and is then kept whatever is said later, but for a later loss on the same disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{MachineId, MeshId, ONE_OUTBOX};
+use blindmesh_seal::{EraId, MachineId, MeshId, ONE_OUTBOX};
 use blindmesh_store::{Disk, Run, Shelf, Store, files};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ const GATHER_FOR: Duration = Duration::from_secs(2);
 const PER_MESSAGE: usize = 1024;
 /// More than any clock can show.
 const CLOCK_LIMIT_MS: u64 = 1 << 43;
+/// Of how many of a gateway's disks a loss is kept.
+const DISKS: usize = 8;
 const REPORTS_FILE: &str = "gateway-reports";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
@@ -63,12 +65,25 @@ pub struct Account {
     pub kept: Option<Span>,
     /// As in its [`Report`].
     pub takeover: Option<Takeover>,
+    /// The losses that it has signed for, and that its latest report leaves out: one for each disk.
+    pub overruled: [Option<SignedLoss>; DISKS],
+}
+
+/// One disk's last word on what it had lost.
+#[derive(Clone, Copy, Debug)]
+pub struct SignedLoss {
+    /// As in its [`Report`].
+    pub done_before: u64,
+    /// If not, it was only unable to read some, and may have read them since.
+    pub is_sure: bool,
+    /// Its era, if it had yet to write the loss off, and to publish anything that shows that era.
+    pub unshown_era: Option<EraId>,
 }
 
 impl Account {
     pub(crate) fn of(report: &Report, has_alert: bool, is_signed: bool) -> Self {
         let (done_before, kept, takeover) = report.of_holes();
-        Self { done_before, has_alert, is_signed, kept, takeover }
+        Self { done_before, has_alert, is_signed, kept, takeover, ..Self::default() }
     }
 }
 
@@ -82,12 +97,13 @@ pub(crate) struct Reports {
 }
 
 /// A gateway's latest visit of each kind. A silent one has no figures, so it must not take the place of one that had.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Visits {
     reported: Option<Heard>,
     silent: Option<Heard>,
-    /// The furthest loss that it has signed for. Any archive could make up a later report that has none.
-    loss: Option<Heard>,
+    /// The furthest loss that each of its disks has signed for, with the one last reported at the end. Any archive could
+    /// make up a later report that has none, or repeat another disk's.
+    losses: Vec<Heard>,
 }
 
 #[derive(Clone, Copy)]
@@ -105,8 +121,14 @@ impl Heard {
         (self.faults(), self.visit.report.unwrap_or_default().of_holes())
     }
 
-    fn signed_loss(&self) -> Option<u64> {
-        self.visit.word_on_holes()?.done_before
+    fn signed_loss(&self) -> Option<SignedLoss> {
+        let Report { faults, done_before, kept, takeover, .. } = self.visit.word_on_holes()?;
+        let unshown_era = takeover.filter(|_| faults.contains(Fault::SavedLost)).map(|it| it.era);
+        Some(SignedLoss { done_before: done_before?, is_sure: kept.is_none(), unshown_era })
+    }
+
+    fn signed_end(&self) -> Option<u64> {
+        Some(self.signed_loss()?.done_before)
     }
 
     /// Of two with one stamp, the one with more alerts wins, and then the one whose age is known.
@@ -133,22 +155,25 @@ impl Visits {
         self.reported.iter().chain(&self.silent)
     }
 
-    /// The same, behind a signed loss that has since been overruled.
+    /// The same, behind the signed losses that have since been overruled.
     fn all(&self) -> impl Iterator<Item = &Heard> {
         let is_overruled = |loss: &&Heard| self.reported.is_none_or(|it| it.rank() != loss.rank());
-        self.loss.iter().filter(is_overruled).chain(self.iter())
+        self.losses.iter().filter(is_overruled).chain(self.iter())
     }
 
-    /// Keeps a signed loss if it goes further than ours, or `is_latest` and does not fall short. Says whether it is another.
+    /// Keeps a signed loss if it goes further than ours of that disk, or `is_latest` and does not fall short. Says whether
+    /// it is another.
     fn note_loss(&mut self, heard: Heard, is_latest: bool) -> bool {
-        let (Some(theirs), ours) = (heard.signed_loss(), self.loss.and_then(|it| it.signed_loss())) else {
-            return false;
-        };
-        let is_beyond = |a: u64, b: u64| b < a && a - b < ONE_OUTBOX;
-        let is_kept =
-            ours.is_none_or(|ours| is_beyond(theirs, ours) || is_latest && !is_beyond(ours, theirs));
+        let Some(theirs) = heard.signed_end() else { return false };
+        let is_same_disk =
+            |it: &Heard| it.signed_end().is_some_and(|ours| ours.abs_diff(theirs) < ONE_OUTBOX);
+        let ours = self.losses.iter().filter(|it| is_same_disk(it)).filter_map(Heard::signed_end).max();
+        let is_full = ours.is_none() && self.losses.len() == DISKS;
+        let is_kept = ours < Some(theirs) && !is_full || is_latest && ours <= Some(theirs);
         if is_kept {
-            self.loss = Some(heard);
+            self.losses.retain(|it| !is_same_disk(it));
+            self.losses.drain(..usize::from(is_full));
+            self.losses.insert(if is_latest || ours.is_some() { self.losses.len() } else { 0 }, heard);
         }
         is_kept && ours != Some(theirs)
     }
@@ -235,7 +260,7 @@ impl Reports {
     /// for a loss or the end of one, and not if we know of a later loss.
     pub fn on_carried(&mut self, cx: &mut Cx, gateway: MachineId, report: Report, front: u64) {
         let report = report.checked(cx.roster.mesh(), gateway);
-        let known = self.gateways.get(&gateway).copied().unwrap_or_default();
+        let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         let is_stale = known.outdates(&report, front);
         let is_of_loss = report.tells_of_holes() || known.faults().contains(Fault::SavedLost);
         if report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale {
@@ -267,7 +292,7 @@ impl Reports {
     }
 
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
-        let known = self.gateways.get(&gateway).copied().unwrap_or_default();
+        let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
@@ -395,10 +420,12 @@ impl Reports {
     }
 
     pub fn account(&self, gateway: MachineId) -> Account {
-        let visits = self.gateways.get(&gateway).copied().unwrap_or_default();
+        let visits = self.gateways.get(&gateway).cloned().unwrap_or_default();
         let (has_alert, is_signed) = (visits.faults().contains(Fault::SavedLost), self.is_signed(gateway));
-        let (latest, loss) = (visits.report(), visits.loss.and_then(|heard| heard.visit.report));
-        match loss.filter(|loss| !is_signed || loss.done_before != latest.done_before) {
+        let (latest, loss) = (visits.report(), visits.losses.last().and_then(|heard| heard.visit.report));
+        let is_overruled = |it: &SignedLoss| !is_signed || Some(it.done_before) != latest.done_before;
+        let mut overruled = visits.losses.iter().filter_map(Heard::signed_loss).filter(is_overruled);
+        let account = match loss.filter(|loss| !is_signed || loss.done_before != latest.done_before) {
             None => Account::of(&latest, has_alert, is_signed),
             // What it only could not read may since have been read, or have gone with its disk, so that just warns.
             Some(Report { done_before, kept, .. }) => Account::of(
@@ -406,7 +433,8 @@ impl Reports {
                 has_alert && is_signed,
                 kept.is_none(),
             ),
-        }
+        };
+        Account { overruled: std::array::from_fn(|_| overruled.next()), ..account }
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
