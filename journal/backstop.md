@@ -7,10 +7,39 @@ So `no_progress` looks only at the outcome: work waits, a link is up, and the wo
 so that newer objects cannot hide an old one that never comes. A node that has not caught up waits too.
 
 **What is progress.** A batch that is replicated, or one of those objects that arrives. Bytes count only when a transfer gets further than it has been before, since in H16 the same bytes went in every spell.
-A transfer may begin again three times, because a large object does that after a failover, and on a thin line may take an hour to get back to where it was.
+A transfer may be set back three times, because a large object is after a failover, and on a thin line may take an hour to get back to where it was. A small setback that is made good within five minutes is not counted.
+So one that only repeats itself can take half an hour or more to be noticed. A gateway cannot see archives copy its upload, so one that has left whole has a further second for each 2 kB. The archives watch that copy themselves.
 
-**What is a link.** A connection to an archive, or a dial whose host has answered, and 30 s after either. In H15 no handshake ever ended. Only that time is counted, so a station that is offline for days raises nothing.
+**What is a link.** A connection to an archive, or a dial whose host has answered, and two minutes after either, which is the longest that a gateway waits to dial again. In H15 no handshake ever ended. Only that time is counted, so a station that is offline for days raises nothing.
 
 **Who is told.** A gateway reports it like its other alerts, and an archive passes it on, so that it reaches a machine that has `--notify`. The count is in memory. A gateway that never runs for ten minutes fails its `sync` instead, and is named by `no_data`.
 
-The tests are in `testing/attack/tests/attack/backstop.rs`.
+The tests are in `testing/attack/tests/attack/backstop.rs`, and `testing/sim/src/slow_meshes.rs`.
+
+## Attacked
+
+**False alarms, now mended.** In the simulator, the first version raised the alert in three healthy meshes: on an archive at 64 kbit/s that was being sent 16 MiB by a relay or an upload, since only fetches counted;
+on the gateway that waited for that third copy; and on a radio of 1 kB/s that was up for two minutes at a time. The same runs are now tests.
+
+**Misses, now mended.** With H02's cure out, nothing was raised in twelve minutes. An archive counted bytes that it threw away, and a gateway did not count most of its wait between dials.
+Each new reading that went out also passed for progress, whether or not it was replicated.
+
+**With each cure taken out,** by a temporary edit, it was the only alert on that machine:
+
+| Bug | Where | Raised after |
+|---|---|---|
+| H02, one archive short of room | Real processes | 614 s |
+| H02, all of them | Real processes, with the backstop's clock five times as fast | 132 s, which stands for 660 s. At its true speed, a second run had raised nothing when it was ended after 13 minutes. |
+| H15 | Real processes | 611 s |
+| H16 | The simulator, with 5 s of link in every 20. On real processes the fault did not land. | 2,785 s from the start of the backlog |
+| L04 | Real processes, with the outbox's scan made to loop for ever. Taking out the cure alone did not bring the loop back. | 641 s |
+
+H15 and H16 were run before the last changes, which were to what counts as a link and as a setback.
+
+**Slow meshes.** There were 26 simulated runs of up to four hours: radios of 300 to 2,000 bytes a second, or up to 8,000 with short spells; one archive or laptop at 64 kbit/s; that machine or the radio given more than it can carry; and a failover among archives at 48 kbit/s.
+Only the radio of 300 bytes a second raised it, beside `not_replicating`. That gateway left archives 720 times, and took 8,835 s over 900 kB, so the alert was true. One of the failovers had not reached every machine after four hours.
+
+**The simulator's modes,** 100 seeds of each, were also run before the last changes. No work stood for 100 s in the plain mode, `--cards`, `--erasure` or `--mishaps`, nor for more than 205 s in `--tricks`.
+Some seeds of `--siege` and `--eclipse` do raise it. Those meshes are split for good by a thief, and it was not looked into which machine does. The lab's `rough-storm`, `overload` and `bad-links` were not run for this.
+
+**What it does not see.** On a gateway, any batch that is replicated is progress, so newer readings can hide one object that never goes. `not_replicating` covers the known cause of that.
