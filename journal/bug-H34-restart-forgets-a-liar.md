@@ -27,3 +27,5 @@ The second is in `data/files/forks-refused`, until that producer's next batch is
 `the_end_of_a_gateways_alert_outlives_the_archive_that_was_told_of_it` failed without that.
 
 **Attacked again,** by reading only. The handbook's cure for `cloned` still ended with a restart, which no longer ends the alert. It now says `write-off`, as the alert itself does.
+
+A laptop was also killed after its verdict, on real processes. It then ran forty short commands with the liar away, and forty with it back and still lying. `audit_failed` still stood.
