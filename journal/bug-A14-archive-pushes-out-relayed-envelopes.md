@@ -11,3 +11,6 @@ asking its gateways for the real ones. So did one real envelope that was for the
 **Test.** `an_archive_with_a_removed_laptops_key_cannot_push_out_the_envelopes_that_a_gateway_relays` and `nor_can_it_make_an_archive_stop_asking_for_them`. Both failed with the two old rules switched back in.
 
 **Cost.** A gateway's small file of envelopes has a new layout. The old one is still read.
+
+**Attacked.** An honest archive gave a gateway its first 64 envelopes of the generation, whoever had signed them. With the keys of 60 laptops that had been removed, such as a stolen admin
+could admit, forgeries took the real ones' places. It now gives only members' (`nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries`, which failed without that).

@@ -30,3 +30,6 @@ That path has been run only on Linux.
 All three tests failed on the program without these. Exit codes and texts were those of 313f794 with a full or read-only disk, a long path, no `/proc`, strace, closed
 descriptors, pipes as files, and four signals to the process or its group. 200 saves at once succeeded, and 150 with 128 descriptors. The fork's keys are locked in RAM.
 Pausing a command does not pause its node, which others may be using.
+
+**Attacked again.** For 25 s, two loops of `put` shared a folder with two loops of commands that were killed at random moments, 586 in all, and with a `run` that was killed as it began. All 261 saves succeeded and were listed.
+With core dumps forbidden, a user who is not root could still use `/dev/stdout` and `/dev/fd`. Nothing broke.

@@ -21,3 +21,6 @@ capsule off as garbage, since its id commits to its seals, and an analyst that i
 destroys nothing, for the seal is resealed. So an analyst now signs one whenever the generation's minter is out and no member is known to have it, whoever
 the producer is. An honest gateway's data is thereby closed to the thief too, and `recover keys` still opens it: a blank no longer takes the place of its
 author's real rewrap. The test is `nor_does_one_for_a_generation_that_a_thief_granted_to_nobody`, which timed out on the program without the fix.
+
+**Attacked again,** by reading only. A capsule that names records which nobody has would get no blank, but archives and couriers refuse it. A generation that only removed laptops granted counts as lost, and one
+that this analyst holds does not. Nothing broke.

@@ -89,10 +89,13 @@ impl Relayed {
 /// must not end our asking with a removed laptop's forgeries, nor with the one envelope whose laptop is lost.
 pub(super) fn are_any_lacking(roster: &Roster, envelopes: &[Note]) -> bool {
     let Some(current) = roster.current_generation() else { return false };
-    let is_trusted = |author| roster.member(author).is_some() || author == roster.recovery_id();
-    let real = envelopes.iter().filter(|note| note.generation() == current && is_trusted(note.author()));
+    let real = envelopes.iter().filter(|note| note.generation() == current && is_by_a_member(roster, note));
     let granted = BTreeSet::from_iter(real.map(Note::subject));
     roster.analysts_before(current).any(|recipient| !granted.contains(&Subject::Envelope { recipient }))
+}
+
+fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
+    roster.member(note.author()).is_some() || note.author() == roster.recovery_id()
 }
 
 /// Its generation's record may still be on its way. But an archive must not push out new envelopes with old ones, or its own.
@@ -120,7 +123,8 @@ impl Keys {
             return Vec::new();
         }
         let envelopes = cx.store.envelopes().unwrap_or_default();
-        let shared = envelopes.iter().filter(|envelope| is_shared(envelope.generation()));
+        let shared =
+            envelopes.iter().filter(|it| is_shared(it.generation()) && is_by_a_member(cx.roster, it));
         shared.map(|envelope| envelope.bytes().clone()).take(RELAYED_ENVELOPES).collect()
     }
 

@@ -172,3 +172,35 @@ fn nor_can_it_make_an_archive_stop_asking_for_them() {
         assert_eq!(keys.lacks_envelopes, is_lacking);
     }
 }
+
+#[test]
+fn nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let names = Vec::from_iter((0..60).map(|number| format!("stolen-{number}")));
+    let requests = Vec::from_iter(names.iter().map(|name| request(name, Role::Analyst)));
+    kit.roster.admit(&signer(ADMIN), &requests, false).unwrap();
+    let before_removal = kit.roster.heads().clone();
+    let trust = |name: &String| blindmesh_roster::Trust { machine: id(name), tips: Vec::new() };
+    kit.roster.remove(&signer(ADMIN), names.iter().map(trust).collect()).unwrap();
+    kit.roster.mint(&signer(ADMIN), sealing_key("third generation")).unwrap();
+    let recipients = [id(ADMIN), kit.roster.recovery_id()];
+    let real = recipients.map(|recipient| envelope(&kit, ADMIN, recipient, 0));
+    let generation = kit.roster.current_generation().unwrap();
+    keys.take_live_notes(&mut kit.cx(), real.to_vec()).unwrap();
+    for author in &names {
+        let forge = |recipient| {
+            let subject = Subject::Envelope { recipient };
+            let payload = vec![0; subject.payload_len()];
+            Note::sign(&signer(author), &before_removal, generation, subject, &payload)
+                .unwrap()
+                .bytes()
+                .clone()
+        };
+        keys.take_live_notes(&mut kit.cx(), recipients.map(forge).into()).unwrap();
+    }
+    let record = kit.roster.record(&generation).unwrap().clone();
+    let gateway = kit.peer(GATEWAYS[0]);
+    kit.conns.get_mut(gateway.conn).unwrap().can_pull = true;
+    let given = keys.envelopes_to_relay(&mut kit.cx(), gateway.conn, &[record]);
+    assert!(real.iter().all(|envelope| given.contains(envelope)), "{} were given", given.len());
+}
