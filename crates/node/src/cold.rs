@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::driver::Driver;
 use crate::{Alerts, Error, Fault, Folder, Options, Result};
 
-/// How long a recovery waits for one read from the bucket.
+/// How long a recovery waits for a bucket that is failing.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How soon an outage is passed on to the other archives.
@@ -69,6 +69,10 @@ impl Bucket {
 
     pub fn is_some(&self) -> bool {
         self.0.is_some()
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.0.as_ref().is_some_and(|tier| tier.is_fetching())
     }
 
     /// Lets the engine go on with what was waiting for the bucket, as soon as that answers.

@@ -27,6 +27,10 @@ impl Bucket {
         false
     }
 
+    pub fn is_fetching(&self) -> bool {
+        false
+    }
+
     pub async fn follow(self, _: Arc<Driver>) {}
 
     pub fn track_outage(&self, _: &Alerts) {}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use blindmesh_store::{Disk, Error, Holdings, Outbox, QueuedIo, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cold::Bucket;
 use crate::driver::Driver;
 use crate::threads::block_here;
 use crate::walk::OutboxWalk;
@@ -20,7 +21,7 @@ pub(crate) struct LocalStore {
     disk: Arc<dyn Disk>,
     queued_io: QueuedIo,
     outbox: Option<Arc<Outbox>>,
-    has_bucket: bool,
+    bucket: Bucket,
     driver: Arc<Driver>,
 }
 
@@ -29,10 +30,10 @@ impl LocalStore {
         disk: Arc<dyn Disk>,
         queued_io: QueuedIo,
         outbox: Option<Arc<Outbox>>,
-        has_bucket: bool,
+        bucket: Bucket,
         driver: Arc<Driver>,
     ) -> Self {
-        Self { disk, queued_io, outbox, has_bucket, driver }
+        Self { disk, queued_io, outbox, bucket, driver }
     }
 
     /// The data folder, with its bucket if it has one. Any use of it may block.
@@ -70,7 +71,8 @@ impl LocalStore {
             if unread_bytes != last_unread_bytes {
                 (deadline, last_unread_bytes) = (Instant::now() + COLD_TIMEOUT, unread_bytes);
             }
-            if !matches!(outcome, Err(Error::Cold | Error::Index)) || Instant::now() >= deadline {
+            let has_waited_enough = Instant::now() >= deadline && !self.bucket.is_fetching();
+            if !matches!(outcome, Err(Error::Cold | Error::Index)) || has_waited_enough {
                 return outcome;
             }
             self.commit_unless_started();
@@ -83,7 +85,7 @@ impl LocalStore {
     pub fn read_here<T>(&self, mut read: impl FnMut(&mut Holdings) -> Result<T>) -> Result<T> {
         loop {
             match self.look(&mut read) {
-                Err(Error::Cold) if !self.has_bucket && !self.driver.cx().tasks.is_stopped() => {
+                Err(Error::Cold) if !self.bucket.is_some() && !self.driver.cx().tasks.is_stopped() => {
                     block_here(|| self.queued_io.run());
                     // That answered the engine's own questions too.
                     self.driver.with_engine(|engine, now| engine.warmed(now));

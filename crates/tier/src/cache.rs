@@ -34,6 +34,10 @@ impl Cache {
         self.fetched.contains_key(block)
     }
 
+    pub fn is_fetching(&self) -> bool {
+        !self.fetching.is_empty()
+    }
+
     /// Says whether the caller should fetch a block, and then call [`Cache::end_fetch`].
     pub fn begin_fetch(&mut self, block: &Block) -> bool {
         let begins =

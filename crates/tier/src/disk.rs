@@ -30,7 +30,7 @@ pub struct Options {
     /// Finished files move, oldest first, until no more than this much of them is local. With `None`
     /// nothing moves.
     pub local_bytes: Option<u64>,
-    /// How long a read may wait for the bucket. A running node must leave this at zero.
+    /// How long a read may wait for a bucket that is failing. One that is only slow is waited for. A running node must leave this at zero.
     pub read_timeout: Duration,
     /// Settings of `object_store`'s S3 client, such as `endpoint`, that override the `AWS_*` variables.
     pub settings: Vec<(String, String)>,
@@ -111,6 +111,12 @@ impl TieredDisk {
         let outage = self.tier.outage.lock().clone();
         let queue = self.tier.queue.lock();
         Status { local_bytes: queue.bytes(), outage: outage.or_else(|| queue.trouble()) }
+    }
+
+    /// Whether bytes are on their way from a bucket that is not failing.
+    pub fn is_fetching(&self) -> bool {
+        let is_awaited = self.tier.cache.lock().is_fetching();
+        is_awaited && self.tier.outage.lock().is_none()
     }
 
     /// Waits until cold bytes have been fetched since the last call, so that reads are worth trying again.
@@ -265,8 +271,9 @@ impl MovedFile {
             if self.tier.options.read_timeout.is_zero() {
                 return Err(ErrorKind::WouldBlock.into());
             }
-            if self.tier.fetch_ended.wait_until(&mut cache, deadline).timed_out() {
-                let why = self.tier.outage.lock().clone().unwrap_or_else(|| "it is too slow".into());
+            // Every fetch ends once its bytes have stopped arriving.
+            self.tier.fetch_ended.wait(&mut cache);
+            if let Some(why) = self.tier.outage.lock().as_ref().filter(|_| Instant::now() >= deadline) {
                 return Err(io::Error::new(
                     ErrorKind::TimedOut,
                     format!("cannot read from the bucket: {why}"),

@@ -275,6 +275,23 @@ fn recovery_waits_for_the_bucket_and_says_so_if_it_is_down() {
 }
 
 #[test]
+fn recovery_waits_for_as_long_as_the_buckets_bytes_are_arriving() {
+    let archive = Archive::with(&[&[LARGE_BYTES]]);
+    drop(archive.open_cold());
+    let settings = vec![("aws_endpoint".to_owned(), archive.server.thin_line(LARGE_BYTES / 4))];
+    let disk =
+        archive.disk(Options { read_timeout: Duration::from_millis(100), settings, local_bytes: None });
+    let mut bodies = Vec::new();
+    let scanned: Result<_> = scan::batches(&*disk, MESH, |found| {
+        let FoundBodies::Large(file) = found.bodies else { panic!("nothing was lost") };
+        bodies.push(file.read(0, usize::MAX)?);
+        Ok(())
+    });
+    scanned.unwrap();
+    assert!(bodies.iter().eq(archive.log.iter().map(|parcel| &parcel.bodies)));
+}
+
+#[test]
 fn an_older_copy_of_the_disk_never_cuts_the_buckets_segment_short() {
     let mut archive = Archive::with(&[]);
     archive.log = archive.producer.log(&[&[100], &[200]]);
