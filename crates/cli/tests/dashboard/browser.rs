@@ -68,6 +68,13 @@ impl Browser {
         self.call("Emulation.setDeviceMetricsOverride", screen);
     }
 
+    /// Puts a line that carries this much between the browser and the page.
+    pub fn throttle(&mut self, bytes_per_s: usize) {
+        let line = json!({"offline": false, "latency": 0, "downloadThroughput": bytes_per_s, "uploadThroughput": -1});
+        self.call("Network.enable", json!({}));
+        self.call("Network.emulateNetworkConditions", line);
+    }
+
     /// Types into the search box, and presses Enter.
     pub fn search(&mut self, text: &str) {
         self.eval("document.querySelector('input').select(); document.querySelector('input').focus()");

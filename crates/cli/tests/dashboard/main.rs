@@ -77,6 +77,21 @@ fn an_open_page_follows_the_mesh_into_trouble() {
 }
 
 #[test]
+fn a_page_is_kept_current_however_long_it_takes_to_arrive() {
+    let mut fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    fleet.enrol(Role::Gateway, 40).unwrap();
+    let address = serve(&fleet["analyst-0"]);
+    let mut page = Browser::open(&format!("http://{address}/"));
+    page.wait_for("#verdict", "Nothing has been published yet");
+    page.throttle(get(&address, "/").1.len() / 12);
+    // A refresh that began at full speed must not bring the news.
+    let refreshes = "performance.getEntriesByType('resource').some(it => it.duration > 7000)";
+    wait_until("a slow refresh", || Ok(page.eval(refreshes) == true)).unwrap();
+    fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
+    page.wait_for("#copies", "Three 1");
+}
+
+#[test]
 fn a_thousand_machines_fit_on_two_screens() {
     let mut fleet = Fleet::found(BINARY).unwrap();
     fleet.enrol(Role::Archive, 30).unwrap();
