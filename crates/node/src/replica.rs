@@ -52,6 +52,10 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, now| engine.reach(now))
     }
 
+    fn is_connecting(&self) -> bool {
+        self.driver.with_engine(|engine, now| engine.is_connecting(now))
+    }
+
     fn dial_if_alone(&self) {
         self.driver.with_engine(|engine, now| engine.dial_if_alone(now));
     }

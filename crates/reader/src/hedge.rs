@@ -34,6 +34,8 @@ const SLOWEST_SHARE: f64 = 32.0;
 
 /// Once two archives have both been slow, our link is held to be so for this many times as long.
 const SLOW_LINK_FACTOR: u32 = 16;
+/// More than a dial and a question take on a line that is far but not full.
+const SLOW_ROLL_CALL: Duration = Duration::from_secs(4);
 /// How often a wait that has been lengthened is weighed again.
 const REWEIGH: Duration = Duration::from_secs(1);
 
@@ -209,6 +211,19 @@ impl Hedger {
         earned(if is_link_slow { sent.first() } else { sent.get(1) }, *self.rate.lock())
     }
 
+    /// Takes in how long each archive took to answer a roll call. If most were slow, it is our link that is full, and the
+    /// first bytes of the next answer will be as long in coming.
+    pub fn note_roll_call(&self, mut took: Vec<Duration>) {
+        took.sort_unstable();
+        if took.len() >= COPIES
+            && let median = took[(took.len() - 1) / 2]
+            && median > SLOW_ROLL_CALL
+        {
+            self.usual.lock().note(median);
+            *self.slow_until.lock() = Some(Instant::now() + median * SLOW_LINK_FACTOR);
+        }
+    }
+
     fn note_answer(&self, bytes: u64, took: Duration) {
         // The time of a long answer is mostly its bytes', and the next has its own to earn it that.
         self.usual.lock().note(
@@ -365,5 +380,14 @@ mod tests {
             assert!(hedger.ask(0, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         }
         assert_eq!(queries, 1);
+    }
+
+    #[test]
+    fn a_second_archive_is_not_asked_sooner_than_most_answered_the_roll_call() {
+        for (took_s, is_patient) in [([0, 9, 9], true), ([0, 0, 9], false)] {
+            let hedger = Hedger::default();
+            hedger.note_roll_call(took_s.map(Duration::from_secs).into());
+            assert_eq!(hedger.timeout(1) > SOLE_TIMEOUT, is_patient);
+        }
     }
 }

@@ -34,6 +34,11 @@ pub trait Network: Member {
     fn reach(&self) -> Vec<(MachineId, Reach)>;
     /// Dials every archive at once, unless one is connected already.
     fn dial_if_alone(&self);
+
+    /// Whether dials are slow, but are getting through.
+    fn is_connecting(&self) -> bool {
+        false
+    }
     /// The archives to ask about a batch, or about anything, best first.
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId>;
     /// The runs of a producer that an archive itself last told us of.

@@ -133,6 +133,11 @@ impl Engine {
         }
     }
 
+    /// Whether dials are slow, but are getting through.
+    pub fn is_connecting(&self, now: Now) -> bool {
+        self.dialler.is_getting_through(now)
+    }
+
     /// Dials every archive at once, unless one is connected already. The link may just have come back.
     pub fn dial_if_alone(&mut self, now: Now) {
         self.now = now;

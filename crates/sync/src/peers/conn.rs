@@ -220,6 +220,17 @@ impl Conns {
         self.get(id).is_some_and(|conn| conn.has_first_version)
     }
 
+    /// The round trip that a laptop allows any archive. All share its line, so one that was quick before that filled up
+    /// is now as slow as most, and may have lost a packet too. Archives tune their lines otherwise.
+    pub fn shared_rtt(&self, role: Role) -> Duration {
+        if role != Role::Analyst {
+            return Duration::ZERO;
+        }
+        let mut all = Vec::from_iter(self.archives().map(|(_, conn)| conn.rtt));
+        all.sort_unstable();
+        all.get(all.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |&median| 2 * median)
+    }
+
     /// Takes in how long a heartbeat took.
     pub fn note_rtt(&mut self, id: ConnId, sample: Duration) {
         let Some(conn) = self.open.get_mut(&id) else { return };

@@ -14,6 +14,10 @@ use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
 use crate::{Action, DialId, Now};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
+/// No dial is made beside one that is younger than this, whoever asks.
+const FRESH_DIAL: Duration = Duration::from_millis(500);
+/// When a dial takes a step, those that began with it are left alone for this many times as long as it has taken.
+const PATIENCE: u32 = 3;
 /// How many of an archive's latest addresses are tried. A thief can sign thousands for its own.
 const ADDRESSES_PER_ARCHIVE: usize = 4;
 
@@ -31,6 +35,8 @@ struct Dial {
     peer: MachineId,
     began: Now,
     answered_after: Option<Duration>,
+    /// Until then it may only be waiting its turn on a slow line, which a second dial would make slower.
+    alone_until: Now,
     /// The peer's other addresses, to be tried if this one fails or is slow.
     untried: Vec<String>,
 }
@@ -45,9 +51,23 @@ struct Redial {
 impl Dialler {
     /// A host has answered. Says whom the dial is to, unless it has been called off.
     pub fn on_answered(&mut self, now: Now, dial: DialId) -> Option<MachineId> {
+        self.note_step(now, dial);
         let dial = self.dials.get_mut(&dial)?;
         dial.answered_after = Some(now - dial.began);
         Some(dial.peer)
+    }
+
+    /// The time that one dial has taken shows what the line can do for the others.
+    fn note_step(&mut self, now: Now, dial: DialId) {
+        let Some(began) = self.dials.get(&dial).map(|dial| dial.began) else { return };
+        for other in self.dials.values_mut().filter(|other| other.began < began + DIAL_STAGGER) {
+            other.alone_until = other.alone_until.max(now + PATIENCE * (now - began));
+        }
+    }
+
+    /// Whether some dials are only waiting their turn on a slow line.
+    pub fn is_getting_through(&self, now: Now) -> bool {
+        self.dials.values().any(|dial| now < dial.alone_until && dial.alone_until > dial.began + FRESH_DIAL)
     }
 
     /// Whether a dial to this archive has failed outright since `since`.
@@ -72,7 +92,8 @@ impl Dialler {
             cx.wake_by(cx.now + DIAL_STAGGER);
         }
         let dial = DialId(cx.next_number());
-        self.dials.insert(dial, Dial { peer, began: cx.now, answered_after: None, untried });
+        let alone_until = cx.now + FRESH_DIAL;
+        self.dials.insert(dial, Dial { peer, began: cx.now, answered_after: None, alone_until, untried });
         cx.act(Action::Dial { dial, peer, address, fast_open });
     }
 
@@ -93,6 +114,7 @@ impl Dialler {
 
     /// Calls off the dials that this one makes needless, and says what round trip it showed.
     pub fn on_succeeded(&mut self, cx: &mut Cx, dial: DialId, peer: MachineId) -> Duration {
+        self.note_step(cx.now, dial);
         let dial = self.dials.remove(&dial);
         self.cancel(cx, |to, _| to == peer);
         let Some(Dial { began, answered_after, .. }) = dial else { return Duration::ZERO };
@@ -155,10 +177,13 @@ impl Dialler {
         }
         slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried, false));
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
+        // The latest dial to an archive comes last, and counts.
+        let alone_until: BTreeMap<_, _> = self.dials.values().map(|it| (it.peer, it.alone_until)).collect();
         let mut due = Vec::new();
         for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
             let at = self.schedule.entry(archive).or_default().at;
-            due.extend(cx.is_due(at).then_some((at, archive)));
+            let is_due = cx.is_due(at.max(alone_until.get(&archive).copied().unwrap_or(at)));
+            due.extend(is_due.then_some((at, archive)));
         }
         due.sort_unstable();
         for archive in self.those_with_room(cx, due.into_iter().map(|(_, archive)| archive).collect()) {
@@ -222,6 +247,25 @@ mod tests {
             assert!(dials(&mut kit, &mut dialler).is_empty());
             kit.advance(wait / 2);
         }
+    }
+
+    #[test]
+    fn no_dial_is_made_twice_while_those_that_share_its_line_are_getting_through() {
+        let (mut kit, mut dialler) = started(ARCHIVES[0]);
+        let [(first, peer), (second, _), ..] = dials(&mut kit, &mut dialler)[..] else { panic!("too few") };
+        for dial in [first, second] {
+            kit.advance(DIAL_STAGGER * 3 / 4);
+            dialler.on_answered(kit.now, dial);
+            assert!(dials(&mut kit, &mut dialler).is_empty());
+        }
+        kit.advance(2 * DIAL_STAGGER);
+        assert!(dials(&mut kit, &mut dialler).is_empty());
+        dialler.on_succeeded(&mut kit.cx(), first, peer);
+        kit.connect(kit.roster.name_of(peer).to_string().as_str());
+        kit.advance(2 * DIAL_STAGGER);
+        assert!(dials(&mut kit, &mut dialler).is_empty());
+        kit.advance(DIAL_TIMEOUT);
+        assert_eq!(dials(&mut kit, &mut dialler).len(), ARCHIVES.len() - 2);
     }
 
     #[test]

@@ -200,9 +200,11 @@ impl Queries {
     pub fn expire(&mut self, cx: &mut Cx) {
         self.replies.values_mut().for_each(|replies| *replies = *replies * 3 / 4);
         self.replies.retain(|_, replies| *replies > 0);
+        let shared_rtt = cx.conns.shared_rtt(cx.role);
         let is_late = |open: &Open| {
             let Some(conn) = cx.conns.get(open.conn) else { return true };
-            let is_silent = cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt;
+            let is_silent =
+                cx.now > open.at.max(conn.heard_at) + QUERY_SILENCE + 3 * conn.rtt.max(shared_rtt);
             let received_bytes = (conn.received_bytes - open.received_before).min(FRAME_BYTES as u64);
             let deadline = open.at + QUERY_TIMEOUT + Duration::from_secs(received_bytes) / SLOWEST_REPLY_RATE;
             !matches!(open.asker, Asker::Audit(_)) && (is_silent || cx.now > deadline)
@@ -300,6 +302,21 @@ mod tests {
                 matches!(it, Action::Reply { reply: Some(Reply::Runs { is_whole: true, .. }), .. })
             });
             assert_eq!(whole.len(), usize::from(is_believed));
+        }
+    }
+
+    #[test]
+    fn a_laptop_gives_an_archive_that_was_quick_as_long_as_most_take_on_its_line() {
+        for (slow_archives, is_given_up) in [(ARCHIVES.len() - 1, false), (1, true)] {
+            let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
+            let conns = ARCHIVES.map(|archive| kit.connect(archive));
+            for (place, &conn) in conns.iter().rev().enumerate() {
+                kit.conns.note_rtt(conn, if place < slow_archives { QUERY_SILENCE } else { Duration::ZERO });
+            }
+            queries.put(&mut kit.cx(), conns[0], Asker::Driver, Query::Due(None));
+            kit.advance(3 * QUERY_SILENCE);
+            queries.expire(&mut kit.cx());
+            assert_eq!(queries.open.is_empty(), is_given_up);
         }
     }
 
