@@ -14,3 +14,8 @@ while dials are getting through to archives that could hide something. If most a
 `slow_dials_are_waited_for_if_their_archives_could_hide_something` and `a_second_archive_is_not_asked_sooner_than_most_answered_the_roll_call`.
 
 **Cost.** A laptop notices a frozen archive three round trips later. If a slow line is cut in the midst of its dials, the next may wait up to 30 s. An archive that drips a roster can hold up a read as one that drips an answer can.
+
+**Played again.** With the queue of 200 ms every command succeeded: five bytes took 18 to 54 s, and 600 kB took 101 s through S3, 139 s to pin and 169 s to `get`. With the queue of 4 s, S3 took 43 s and 96 s, and the pin 206 s.
+
+**Still open.** With the queue of 4 s and no node running, a `get` of 600 kB had not ended after four minutes, in which the line carried 1.9 MB. On that line, 2 of 9 small reads exited 3 after 10 s with "no archive in reach", each
+straight after a `sync` whose packets still filled the queue. On both lines a read may still call some archives dark. Neither cause is proved.
