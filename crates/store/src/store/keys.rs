@@ -213,8 +213,16 @@ impl Store {
 
     /// Reads the envelopes that the index names. Blocks.
     pub(super) fn load_envelopes(&mut self) -> Result<()> {
-        let envelopes = self.notes_under(Tag::Envelope.key(&[]))?;
-        self.envelopes = envelopes.into_iter().map(|note| (note.id(), note)).collect();
+        let ids: Vec<NoteId> = self.ledger.index.values(Tag::Envelope.key(&[])).collect::<Result<_>>()?;
+        self.envelopes.clear();
+        for id in ids {
+            let Some(row) = self.ledger.index.get(&Kind::Envelope(id).key())? else { continue };
+            match self.read_row(row)? {
+                Found::Intact(KeyRecord::Note(note)) => _ = self.envelopes.insert(id, note),
+                Found::Intact(_) | Found::Erased => {}
+                Found::Damaged => self.rotten_envelopes += 1,
+            }
+        }
         Ok(())
     }
 

@@ -110,6 +110,8 @@ pub struct Store {
     epoch: arrivals::Epoch,
     /// How often the index has proved wrong since a scrub last said so.
     rotten_indexes: u64,
+    /// Those that a start has found damaged, and forgotten, since a scrub last said so.
+    rotten_envelopes: u64,
     /// How many have been given up since the start, because the disk did not answer.
     hung_indexes: u32,
     batches_lost: u64,

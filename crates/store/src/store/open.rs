@@ -84,6 +84,7 @@ impl Store {
             progress: Progress::default(),
             epoch: Epoch::default(),
             rotten_indexes: 0,
+            rotten_envelopes: 0,
             hung_indexes: 0,
             batches_lost: 0,
             has_found_again: false,

@@ -70,8 +70,11 @@ impl Store {
     /// Checks about `max_bytes` more. What has rotted comes off the shelves, and what the index had
     /// missed goes on them. After an error, the pass goes on beyond what caused that.
     pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {
-        let mut step =
-            ScrubStep { rotten_indexes: std::mem::take(&mut self.rotten_indexes), ..ScrubStep::default() };
+        let mut step = ScrubStep {
+            damaged: std::mem::take(&mut self.rotten_envelopes),
+            rotten_indexes: std::mem::take(&mut self.rotten_indexes),
+            ..ScrubStep::default()
+        };
         while !step.done && step.bytes < max_bytes.max(1) {
             let left = max_bytes.saturating_sub(step.bytes);
             let (before, scrubbed) = (step.damaged + step.torn, self.scrub_something(scrub, left, &mut step));

@@ -164,3 +164,19 @@ fn capsules_and_notes_page_in_order_of_id() {
     assert_eq!(store.note_ids(Some(notes[4]), 100).unwrap(), notes[5..]);
     assert_eq!(store.envelopes().unwrap().len(), 7);
 }
+
+#[test]
+fn an_envelope_that_a_start_finds_rotten_counts_in_the_next_scrub() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = options_with_index(dir.path());
+    let (envelope, mut store) =
+        (producer.note(Subject::Envelope { recipient: producer.id() }, 0), open(&disk, &options));
+    store.put_note(&envelope).unwrap();
+    store.commit().unwrap();
+    drop(store);
+    // A start brings the index up to date.
+    drop(open(&disk, &options));
+    assert!(rot(&disk, envelope.bytes()));
+    let mut store = open(&disk, &options);
+    assert_eq!([scrub(&mut store), scrub(&mut store)], [(0, 1), (0, 0)]);
+}
