@@ -22,3 +22,5 @@ On a disk that is merely slow, each new index would have been given up in its tu
 (`a_disk_that_is_merely_slow_is_waited_for_once_earlier_indexes_have_been_given_up`). So a second hang pauses the node for sixteen seconds.
 
 **Still open.** If all three of those threads are busy or hung just then, the gateway asks in place, and a hang silences it. To do better, the index would have to answer "cold".
+
+**Attacked again.** A gateway with `--keep all`, a watched folder and S3 had four clients save, list and verify at once for 25 s. It never ran more than four threads, and all that they saved was replicated.

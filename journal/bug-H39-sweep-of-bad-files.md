@@ -64,3 +64,14 @@ A start that fails for `data`, `outbox` or `identity` now names the folder and t
 still save new readings somewhere, if only `outbox` or `data` is bad.
 
 **Cost of that.** No earlier build opens a folder that this one has. With a bad inode for a key, the passphrase cannot be changed until `fsck` has been run.
+
+**Attacked a fourth time.** Three holes, each with a test in `answers/stand_ins.rs` that failed before its fix.
+
+- While `pins` could not be read, `unpin` said "erased from this disk". It now warns that it could not erase all. The next `sync` that can read the folder does
+  (`unpin_does_not_claim_to_have_erased_a_folder_that_it_cannot_read`).
+- If `pins` came back to a full disk, its merge failed, and it was erased all the same. It now waits for a start with room (`pins_that_come_back_to_a_full_disk_wait_for_room`).
+- When `files` came back with a `NAME.2` in it, that hid a later `NAME` in the stand-in, and pins that had been dropped came back
+  (`a_small_files_stand_in_that_comes_back_does_not_hide_a_later_save`).
+
+The upgrade to version 4 held, for each role's folder of bdbcb7d, 313f794 and 30c94f91: with a kill at each of the first fsyncs, with a power cut at twelve of them on a real ext4,
+and on a full disk. A laptop on a full disk cannot make its catalog again, and refuses to read until it has room.

@@ -15,3 +15,6 @@ began, it starts again, and so fetches that. It fails if that happens four times
 
 **Attacked.** `sync` exited 0 over the same rot, and the pinned file then failed with no link. It now reads back what is pinned, as `pin` does.
 `a_sync_fetches_again_what_has_rotted_under_a_pin` failed without that. So each `sync` of a laptop reads all that is pinned once. Waiting for a write does not.
+
+**Attacked again.** A laptop's pins, segments, catalog, keys, list of pins and index were each zeroed in two places, cut in half, and deleted. Whenever `sync` then exited 0, the pinned file read with no link.
+With the list of pins cut or deleted, it failed and said why. An `unpin --all` in the midst of a `sync` left nothing on the disk.

@@ -9,6 +9,9 @@ use crate::local::{Call, Caller};
 use crate::output::{self, COMMAND, count, paint, printable, remark, say, size};
 use crate::selection::has_wildcards;
 
+const NOT_ERASED: &str = "Unpinned, but perhaps not erased: some of it may lie in a folder that the disk could not read. \
+    Once that has passed, restart the node if it is running, and run `blindmesh sync`.";
+
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Pin {
     /// Keep the names that start with this, and all that come later [default: only list the pins]
@@ -48,8 +51,8 @@ impl Pin {
 
 impl Unpin {
     pub fn run(self, context: &Context) -> Result<()> {
-        context.client()?.call(&self)?.next()?;
-        if !context.json {
+        let is_erased = context.client()?.call(&self)?.next()? != Some(false);
+        if is_erased && !context.json {
             say!("Unpinned, and erased from this disk.")?;
         }
         Ok(())
@@ -97,12 +100,17 @@ async fn pin(reader: &Reader, prefix: &str) -> Result<Answer<()>> {
 
 impl Call for Unpin {
     const NAME: &str = "unpin";
-    type Reply = ();
+    /// Whether all of it is erased.
+    type Reply = bool;
 
-    async fn serve(self, node: &Node, _: &mut Caller) -> Result<()> {
-        match self.prefix {
-            Some(prefix) => Ok(node.reader()?.unpin(&prefix).await?),
-            None => Ok(node.reader()?.unpin_all().await?),
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+        let is_erased = match self.prefix {
+            Some(prefix) => node.reader()?.unpin(&prefix).await?,
+            None => node.reader()?.unpin_all().await?,
+        };
+        if !is_erased {
+            output.warn(NOT_ERASED).await?;
         }
+        Ok(output.message(&is_erased).await?)
     }
 }

@@ -68,6 +68,53 @@ fn what_is_pinned_outlasts_an_error_that_passes_and_what_is_unpinned_meanwhile_d
     Ok(())
 }
 
+/// A mesh whose laptop has pinned a file, and whose archives are dark.
+fn pinned_with_no_link() -> Result<Fleet> {
+    let fleet = mesh()?;
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    succeed(&fleet["analyst-0"], &["pin", "gateway-0/"])?;
+    fleet.of(Role::Archive).for_each(|archive| archive.kill());
+    Ok(fleet)
+}
+
+#[test]
+fn unpin_does_not_claim_to_have_erased_a_folder_that_it_cannot_read() -> Result<()> {
+    for which in ["gateway-0/", "--all"] {
+        let fleet = pinned_with_no_link()?;
+        let Some(unpin) = with_bad_folder(&fleet["analyst-0"], "pins", &["unpin", which])? else {
+            return Ok(());
+        };
+        assert!(!String::from_utf8_lossy(&unpin.stdout).contains("erased"), "{unpin:?}");
+        assert!(String::from_utf8_lossy(&unpin.stderr).contains("not erased"), "{unpin:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn pins_that_come_back_to_a_full_disk_wait_for_room() -> Result<()> {
+    let fleet = pinned_with_no_link()?;
+    let laptop = &fleet["analyst-0"];
+    let Some(_card) = move_to_card(laptop, 64 * MIB, 4096)? else { return Ok(()) };
+    let Some(_) = with_bad_folder(laptop, "pins", &["pin"])? else { return Ok(()) };
+    let filler = laptop.dir().join("filler");
+    fs::create_dir(&filler)?;
+    fill_to_the_last_block(&filler.join("other"))?;
+    attempt(laptop, &["sync", "--timeout", "2s"])?;
+    fs::remove_dir_all(filler)?;
+    assert_eq!(with_no_link(&fleet, laptop, "gateway-0/level"), Some(b"1.42".to_vec()));
+    Ok(())
+}
+
+#[test]
+fn a_small_files_stand_in_that_comes_back_does_not_hide_a_later_save() -> Result<()> {
+    let fleet = pinned_with_no_link()?;
+    let (laptop, list) = (&fleet["analyst-0"], fleet["analyst-0"].data_dir().join("files/pins"));
+    fs::rename(&list, list.with_added_extension("2"))?;
+    let Some(_) = with_bad_folder(laptop, "files", &["unpin", "--all"])? else { return Ok(()) };
+    assert_eq!(String::from_utf8_lossy(&laptop.output(laptop.plain_command(["pin"]))?), "");
+    Ok(())
+}
+
 #[test]
 fn a_removal_that_only_an_unreadable_roster_had_is_known_again_once_that_can_be_read() -> Result<()> {
     let mut fleet = mesh()?;

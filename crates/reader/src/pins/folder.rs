@@ -51,12 +51,16 @@ impl Folder {
                 Ok(true) => self.adopt(&old),
                 Err(_) => continue,
             };
-            if let Err(error) = taken {
-                tracing::warn!(%error, "some of what was pinned has to be fetched again");
+            // It stays unmarked until then, as on a full disk, and the next start tries again.
+            if let Err(error) = taken.and_then(|()| mark_unwanted(other)) {
+                tracing::warn!(%error, "some of what was pinned cannot be used for now");
             }
-            // If it stays unmarked, the next start tries again.
-            mark_unwanted(other).ok();
         }
+    }
+
+    /// Whether a folder is left that could not be erased, or taken in.
+    pub fn has_leftovers(&self) -> bool {
+        self.others.iter().chain(&self.spoilt).any(|folder| stand_in::is_there(folder))
     }
 
     fn adopt(&self, database: &Path) -> Result<()> {

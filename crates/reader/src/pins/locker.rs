@@ -131,12 +131,12 @@ impl Locker {
         .await
     }
 
-    /// Goes on with an erasure that a crash interrupted.
-    pub(super) async fn finish_erasing(self: &Arc<Self>) -> Result<()> {
+    /// Goes on with an erasure that a crash interrupted. False if the disk does not let it reach all.
+    pub(super) async fn finish_erasing(self: &Arc<Self>) -> Result<bool> {
         let this = self.clone();
         blocking(move || {
             let _db = this.db.lock();
-            this.folder.finish_erasing()
+            this.folder.finish_erasing().map(|()| !this.folder.has_leftovers())
         })
         .await
     }

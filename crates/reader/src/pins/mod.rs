@@ -169,8 +169,8 @@ impl Reader {
         }
     }
 
-    /// Drops a pin, and erases what only it had kept.
-    pub async fn unpin(&self, prefix: &str) -> Result<()> {
+    /// Drops a pin, and erases what only it had kept. False if some of that may lie where the disk cannot read.
+    pub async fn unpin(&self, prefix: &str) -> Result<bool> {
         let pins = &self.parts.pins;
         if !pins.prefixes()?.iter().any(|pinned| pinned == prefix) {
             return Err(Error::NotPinned(prefix.to_owned()));
@@ -178,16 +178,18 @@ impl Reader {
         pins.change_prefixes(|prefixes| prefixes.retain(|pinned| pinned != prefix))?;
         let scope = pins.scope()?;
         pins.locker.run(move |shelves| shelves.restart(&scope)).await?;
-        pins.locker.make_durable().await
+        pins.locker.make_durable().await?;
+        pins.locker.finish_erasing().await
     }
 
-    /// Drops every pin, and erases all that was kept, the seals of `--keep all` too.
-    pub async fn unpin_all(&self) -> Result<()> {
+    /// Drops every pin, and erases all that was kept, the seals of `--keep all` too. False as for one pin.
+    pub async fn unpin_all(&self) -> Result<bool> {
         let pins = &self.parts.pins;
         // Before, so that no crash leaves what `pin` no longer lists; and after, for what was fetched in between.
         pins.locker.erase().await?;
         pins.change_prefixes(Vec::clear)?;
-        pins.locker.erase().await
+        pins.locker.erase().await?;
+        pins.locker.finish_erasing().await
     }
 
     /// The pins, in order.
