@@ -111,6 +111,6 @@ impl Call for Unpin {
         if !is_erased {
             output.warn(NOT_ERASED).await?;
         }
-        Ok(output.message(&is_erased).await?)
+        output.message(&is_erased).await
     }
 }
