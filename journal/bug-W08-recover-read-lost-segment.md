@@ -15,4 +15,4 @@ has noted as lost. `recover_read_says_that_the_newest_segment_is_gone_after_its_
 
 Later, the newest segment was cut short or deleted, and the archive run, killed and run again with no peer. Both gave exit 3.
 
-**No fix is possible** for a newest segment that is gone together with the index, or before the index knew of it. What is left is, byte for byte, the folder of an archive that was stopped just before that segment began.
+**No fix is possible** for a newest segment that is gone together with the index, or before the index knew of it. What is left is, byte for byte, the folder of an archive that was stopped just before that segment began. Since W29, `data/held` shows such a loss, so this holds only if that is gone too.
