@@ -438,6 +438,23 @@ fn each_role_starts_for_the_first_time_on_a_disk_that_is_full_to_its_last_block(
 }
 
 #[test]
+fn a_gateway_that_serves_s3_starts_with_no_room_for_the_folder_of_its_uploads() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.set_flags(["--s3", "127.0.0.1:0"]);
+    gateway.start()?;
+    gateway.stop();
+    gateway.put("level.csv", b"1.42")?;
+    fs::remove_dir(gateway.data_dir().join("multipart")).ok();
+    let Some(_card) = move_to_card(gateway, 24 * MIB, 4096)? else { return Ok(()) };
+    fill_to_the_last_block(&gateway.dir().join("other"))?;
+    gateway.start()?;
+    gateway.wait_for("an empty outbox", |status| status.objects.unreplicated == 0)?;
+    gateway.kill();
+    Ok(())
+}
+
+#[test]
 fn a_gateway_whose_card_is_full_starts_and_sends_its_backlog() -> Result<()> {
     let fleet = mesh()?;
     let gateway = &fleet["gateway-0"];

@@ -63,8 +63,15 @@ impl Uploads {
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        fs::create_dir_all(&folder)?;
         Ok(Self { folder, open: Mutex::default(), completed: Mutex::default() })
+    }
+
+    /// The folder is made only now, so that a full disk stops no start.
+    fn new_file(&self) -> io::Result<NamedTempFile> {
+        match fs::create_dir(&self.folder) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => NamedTempFile::new_in(&self.folder),
+        }
     }
 
     fn with<R>(&self, id: &str, key: &str, work: impl FnOnce(&mut Unfinished) -> R) -> S3Result<R> {
@@ -141,7 +148,7 @@ impl Bucket {
         let wanted = self.uploads.with(id, key, |upload| upload.checksum)?;
         body.digests.keep(wanted.map(|wanted| wanted.algorithm));
         body.turn = self.turns.take().await;
-        let file = NamedTempFile::new_in(&self.uploads.folder).map_err(to_s3)?;
+        let file = self.uploads.new_file().map_err(to_s3)?;
         let part = Arc::new(Part::write(&self.node, file, body).await?);
         self.uploads.with(id, key, |upload| upload.parts.insert(number, part.clone()))?;
         Ok(part)
