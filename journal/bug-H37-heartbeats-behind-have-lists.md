@@ -37,3 +37,15 @@ not the cause: it must then bring ten times that, and is excused for 80 s at mos
 
 The tests are `bytes_that_are_still_arriving_do_not_keep_live_an_archive_that_the_others_have_lost` and `an_archive_that_answers_no_ping_does_not_put_off_being_dark_by_connecting_again`, and both failed without this.
 A ping that waits behind a node's own uploads is another bug, H50.
+
+## The excuse was silent
+
+**How it showed.** An archive that kept sending, and answered no ping, counted as a copy for 80 s or more, and `status --check` passed.
+
+**Cause.** Such an archive looks the same as an honest one on a thin line, and the node took it for that without saying so.
+
+**Fix.** Once a heartbeat is 20 s old, the node says that it cannot tell (`unsure`), and names the archive. It raises no `below_three` for that.
+
+**Test.** `an_archive_that_keeps_sending_and_answers_no_ping_is_named_within_30_s` found nothing said after 30 s without the fix.
+
+**Cost.** On a line that is so full, `status --check` and `/healthz` do not pass until the heartbeats are fresh again. `--notify` sends nothing for `unsure`.

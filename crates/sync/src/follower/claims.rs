@@ -102,6 +102,11 @@ impl Claimant {
         self.heard_at.unwrap_or(self.known_since)
     }
 
+    /// Its heartbeat has expired, and it is live only because its bytes keep arriving. Those prove no copy.
+    pub fn is_late(&self, now: Now) -> bool {
+        self.is_live && self.heard_at.is_some_and(|at| now >= at + LIVE_FOR)
+    }
+
     /// Not live, and not merely because we have only just started.
     pub fn is_dark(&self, now: Now) -> bool {
         !self.is_live && now >= self.awaited_until

@@ -705,6 +705,20 @@ fn a_twin_that_is_slow_to_fetch_raises_no_alarm_and_a_fork_does() {
 }
 
 #[test]
+fn a_twin_that_was_shown_no_longer_counts_once_its_archive_returns_with_another_batch_there() {
+    let twin = Sample::new(GATEWAYS[0], 1, 100).moved(GATEWAYS[0], 1, Some(BatchId::from_bytes([7; 32])));
+    let fork = Sample::new(GATEWAYS[0], 1, 101).batch;
+    let (_, mut scene) = is_alarmed_beside([&twin; 3]);
+    for &conn in &scene.peers[..2] {
+        let runs = vec![Run { start: 1, end: 2, base: fork.prev(), tip: fork.id() }];
+        let changes = vec![ProducerRuns { producer: id(GATEWAYS[0]), runs }];
+        scene.follower.on_have(&mut scene.kit.cx(), conn, changes, true, None).unwrap();
+    }
+    scene.run_for(2 * LIVE_FOR);
+    assert!(scene.follower.take_census(&mut scene.kit.cx()).1);
+}
+
+#[test]
 fn objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants() {
     let mut scene = Scene::new();
     let at_risk = |scene: &Scene| {

@@ -299,3 +299,49 @@ fn hearsay_is_passed_on_and_outlasts_a_restart_and_ends_everywhere_with_its_tell
         assert_eq!(invented(&mut ring), [0, 0]);
     }
 }
+
+#[test]
+fn the_archive_that_completes_the_quorum_is_fetched_from_before_a_start_is_over() {
+    let (mut ring, starting) = (with_one_object(), [EMPTIED, ARCHIVES[1], ADMIN]);
+    ARCHIVES[..2].iter().for_each(|&archive| ring.stop(archive));
+    ring.tap = Box::new(move |from, sent| Vec::from_iter(starting.contains(&from).then_some(sent)));
+    starting.into_iter().for_each(|who| ring.start(who, |_| {}));
+    ring.run_for(10 * SECOND);
+
+    // The others say `Hello`, and their heartbeats are slow to follow.
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Hello { .. }) => vec![sent],
+        _ => Vec::from_iter(starting.contains(&from).then_some(sent)),
+    });
+    ring.lines().into_iter().for_each(|line| ring.hang_up(line));
+    ring.run_for(20 * SECOND);
+    assert!(starting.into_iter().all(|who| ring.engine(who).has_quorum()));
+    assert_eq!(starting.map(|who| state(&mut ring, who)), [State::CatchingUp; 3]);
+
+    mend_links(&mut ring);
+    assert_eq!(starting.map(|who| state(&mut ring, who)), [State::Ready; 3]);
+}
+
+#[test]
+fn an_archive_that_keeps_sending_and_answers_no_ping_is_named_within_30_s() {
+    let (mut ring, [watcher, liar, ..]) = (with_one_object(), ARCHIVES);
+    let filler = Message::Unreachable(vec![CAST.signers[GATEWAY].id(); 100]);
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Pong(..)) if from == liar => Vec::new(),
+        _ => vec![sent],
+    });
+    for second in 1..=100 {
+        for line in ring.lines() {
+            if ring.far_end(line).is_some_and(|(far, _)| far == liar) {
+                ring.engine(line.0).count_received(line.1, frame(&filler).len());
+                ring.say(line, &filler);
+            }
+        }
+        ring.run_for(SECOND);
+        let now = ring.now;
+        let status = ring.engine(watcher).status(now);
+        assert!(status.alerts.iter().all(|alert| alert.code != "below_three"));
+        let mut said = status.alerts.into_iter().map(|alert| alert.message).chain(status.unsure);
+        assert!(second < 30 || said.any(|it| it.contains(CAST.requests[liar].name())), "after {second} s");
+    }
+}

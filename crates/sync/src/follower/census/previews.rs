@@ -14,11 +14,12 @@ use super::twins::{BATCHES, objects_at};
 use super::{Census, Stretch};
 use crate::cx::Cx;
 use crate::follower::Claims;
+use crate::follower::have::lacks_any;
 use crate::follower::need::depths;
 use crate::limits::COPIES;
 use crate::news::News;
 use crate::query::Asker;
-use crate::wire::{Query, Reply};
+use crate::wire::{ProducerRuns, Query, Reply};
 
 /// Two of those that are asked may be slow, or lie.
 const ASKED: usize = COPIES + 2;
@@ -56,6 +57,18 @@ impl Previews {
                     let query = Query::Batches { producer, run, positions };
                     cx.tell(News::Ask { conn, asker: Asker::Preview(archive), query });
                 }
+            }
+        }
+    }
+
+    /// An archive's list is about to change. Unless it only grows, what it has shown may be gone from those positions.
+    pub fn on_have(&mut self, claims: &Claims, archive: MachineId, changes: &[ProducerRuns], fresh: bool) {
+        for (&producer, shown) in &mut self.contests {
+            let before = claims.runs(archive, producer);
+            let change = changes.iter().rfind(|change| change.producer == producer);
+            let after = change.map_or(if fresh { &[] } else { before }, |change| &change.runs[..]);
+            if after != before && (fresh || lacks_any(after, before)) {
+                shown.remove(&archive);
             }
         }
     }
