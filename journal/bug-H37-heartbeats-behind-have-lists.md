@@ -49,3 +49,5 @@ A ping that waits behind a node's own uploads is another bug, H50.
 **Test.** `an_archive_that_keeps_sending_and_answers_no_ping_is_named_within_30_s` found nothing said after 30 s without the fix.
 
 **Cost.** On a line that is so full, `status --check` and `/healthz` do not pass until the heartbeats are fresh again. `--notify` sends nothing for `unsure`.
+
+An archive that fetched through a proxy at 6 kB a second was `unsure` in this way for the last 50 s of a run of 70. Before that, one look in fourteen found a false `holders_dark` and `below_three`. That was not traced, and is kept under H50.

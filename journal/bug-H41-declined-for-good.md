@@ -11,3 +11,5 @@ The gateway was removed, and the digests went on differing.
 The seed failed two runs of two before, and passed three of three after.
 
 **Cost.** None.
+
+**Attacked.** On real processes, with a 3 MB object among those declined, and a restart before the removal. All four archives came to hold everything.

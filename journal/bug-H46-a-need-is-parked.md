@@ -12,3 +12,5 @@
 **Test.** `a_large_object_that_is_coming_slowly_by_another_way_keeps_nothing_behind_it_waiting` and `a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked`. Without the fix, the rest was never asked for in either.
 
 **Cost.** None.
+
+**Attacked.** Two archives were killed and wiped in turn while a gateway sent 3 MB at 4.4 kB a second. Each had the 40 other objects, and was `ready`, within two seconds.

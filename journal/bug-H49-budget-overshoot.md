@@ -9,3 +9,5 @@
 **Test.** `an_upload_stops_within_a_hundredth_of_the_budget_on_a_fast_link` fails with the earlier program. The older test is unchanged.
 
 **Cost.** Smaller steps under a budget of less than 26 MB.
+
+**Attacked.** Budgets of 2, 5 and 11 MB ran out inside objects of 9 MB, with three calls of `sync` after each. The most spent beyond one was 14 kB, and the uploads ended once it was raised.

@@ -22,6 +22,6 @@ A read of a laptop's own unsent version, which may also have come back from an i
 **Test.** `a_founder_that_has_admitted_nobody_cannot_tell_that_it_was_not_put_back` got exit 1 without the fix, and
 `a_version_left_unsent_by_an_earlier_process_is_not_sure_while_three_archives_are_dark` got no warning.
 
-**Cost.** Until a new mesh has its first archive, its founder's reads warn, and its S3 refuses reads by name.
+**Cost.** Until a new mesh has its first archive, its founder's reads warn, and its S3 refuses listings, and names that it has not saved, with 503. It still takes uploads and gives them back, and lists with `--s3-despite behind`.
 
 **Attacked again.** Straight after `init`, `put`, `get`, `get -r`, `ls` and `pin` still exit 0 and give what they gave before, with the one warning. A missing name exits 3, or 1 with `--stale`.

@@ -6,6 +6,6 @@
 
 **Fix.** After a start, an archive or a laptop settles what it has to fetch only once as many archives as make a quorum have sent a list and a heartbeat.
 
-**Test.** `the_archive_that_completes_the_quorum_is_fetched_from_before_a_start_is_over` found both archives and a laptop `ready` without the fix.
+**Test.** `the_archive_that_completes_the_quorum_is_fetched_from_before_a_start_is_over` found both archives and a laptop `ready` without the fix. The script that showed it found all well in three runs of three.
 
 **Cost.** An archive that says `Hello` and no more does not help another machine to finish its start.
