@@ -24,7 +24,8 @@ passed once with every cursor allowed to rest. The full roster's tests now count
 
 **Attacked.** It had caused four new bugs, and each now has a test that failed.
 - Trusted runs had been made to weigh more, so a roster that the release before allowed could be full, and take no removal. That is undone (`as_many_trusted_runs_as_the_release_before_allowed...`).
-  A start no longer holds the roster's file beside its records. The full roster's tests now count 18 MiB for code, which is all of a release at rest: with 20, trusted runs were 60 KiB over, where a release had taken 28 MiB.
+  A start no longer holds the roster's file beside its records. That left trusted runs 60 KiB over, and the test was made to count only 18 MiB for code. It counts 20 again. A record's runs now share its bytes,
+  and are decoded when they are read (`roster/list.rs`), so that roster comes to 27.6 MiB.
 - Two stalled uploads kept all others waiting, and a gateway served only 32 connections. It serves 128 again. A turn now ends after a second's wait for its client, or 8 MiB, and that upload goes on in less memory.
   None waits more than 20 s for one (`slow_uploads_and_idle_connections_keep_no_upload...`). A test build took 9 MiB of its own under 100 uploads at once.
 - Of 4,000 logs that were rotated at once, most were sent again. A cursor now waits a scan for a file that was left (`a_crowd_of_logs_that_are_rotated_at_once...`).
@@ -36,5 +37,8 @@ So none of those runs is among the tests.
 **Second fix.** A name's versions are found a thousand at a time (`reader/version_pages.rs`), for `ls --versions` and for S3. `listing_a_names_versions_takes_no_memory_for_each_and_misses_none` is the script that showed 23 MiB, and allows 8.
 
 **Its cost.** Each later page of S3's listing goes twice through the versions before it. A version that only repeats a later one is listed if over a thousand others lie between them.
+
+**Attacked again.** Of a station's 2,250 versions from three lives, none was skipped or repeated by `ls --versions`, or by S3 at four sizes of page, even while more arrived. Twenty-five uploads of up to 9 MiB that each paused five times
+read back whole, but for two that were cut off, which left nothing. Of 1,500 logs that were rotated at once, and again with a kill, every file read right.
 
 **Still open.** Each large upload that is slow keeps about 300 kB, so some dozens at once take a gateway past its 32 MiB. Making them wait is what hung real clients.

@@ -45,7 +45,7 @@ fn load(signer: &Signer, file: &str) -> Result {
     let mut roster = Roster::from_bytes(signer.mesh(), &bytes)?;
     let loaded = start.elapsed();
     let machine = roster.find("gauge-0").ok_or("no members")?.id;
-    roster.remove(signer, vec![Trust { machine, tips: Vec::new() }])?;
+    roster.remove(signer, vec![Trust { machine, tips: [].into() }])?;
     println!("{} bytes; loaded in {loaded:.1?}; a removal in {:.1?}", bytes.len(), start.elapsed() - loaded);
     let status = fs::read_to_string("/proc/self/status")?;
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));

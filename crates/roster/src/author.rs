@@ -12,7 +12,8 @@ use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MA
 use crate::record::NOTHING;
 use crate::trust::Decisions;
 use crate::{
-    Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Trust, first_release, merge,
+    Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Tip, Tips, Trust, first_release,
+    merge,
 };
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
@@ -152,8 +153,8 @@ impl Roster {
     /// Names these runs, unless a record does already, so that a replacement is proved to come after them.
     pub fn date(&mut self, signer: &Signer, mut runs: Trust) -> Result<Vec<Record>, Error> {
         let dated = self.dated_runs(&[runs.machine].into());
-        let named: BTreeSet<_> = dated.iter().flat_map(|(_, it)| &it.tips).collect();
-        runs.tips.retain(|tip| !named.contains(tip));
+        let named: BTreeSet<_> = dated.iter().flat_map(|(_, it)| it.tips.iter()).collect();
+        runs.tips = runs.tips.iter().filter(|tip| !named.contains(tip)).collect();
         self.sign_all(signer, in_parts(&[runs]).map(|part| Deed::Date { runs: vec![part] }).collect())
     }
 
@@ -190,12 +191,12 @@ impl Roster {
         let decisions =
             Decisions::heeding(&view, |admin| stay.contains(&admin) || admin == self.recovery_id());
         let carried =
-            left_out.map(|machine| Trust { machine, tips: decisions.carried(&view, machine, &stay) });
-        let wanted = merged(carried.chain(trusted).filter(|trust| !trust.tips.is_empty()).collect());
+            left_out.map(|machine| Trust { machine, tips: decisions.carried(&view, machine, &stay).into() });
+        let wanted = merged(carried.chain(trusted).filter(|trust| trust.tips != Tips::NONE).collect());
 
         let mut next = self.clone();
         let (mut trusted, share) = (tidy(wanted.clone()), MAX_TIPS_OF_ALL / wanted.len().max(1));
-        trusted.iter_mut().for_each(|trust| trust.tips.truncate(share.max(1)));
+        trusted.iter_mut().for_each(|trust| trust.tips = trust.tips.iter().take(share.max(1)).collect());
         let mut records = vec![next.sign(recovery, Deed::Restate { seats, trusted })?];
         records.extend(next.vouch(recovery, next.still_untrusted(wanted))?);
         let mut lapsed = decisions.retracted(&view);
@@ -210,9 +211,9 @@ impl Roster {
         let mut room = MAX_EXTRA_TIPS;
         for Trust { machine, tips } in &mut wanted {
             let trusted = self.trusted(*machine);
-            tips.retain(|tip| trusted.as_ref().is_some_and(|trusted| trusted.binary_search(tip).is_err()));
-            tips.truncate(room);
-            room -= tips.len();
+            let is_untrusted = |tip: &Tip| trusted.as_ref().is_some_and(|it| it.binary_search(tip).is_err());
+            *tips = tips.iter().filter(is_untrusted).take(room).collect();
+            room -= tips.iter().count();
         }
         wanted
     }
@@ -264,7 +265,7 @@ impl Roster {
 /// Each of these fits a record.
 fn in_parts(runs: &[Trust]) -> impl Iterator<Item = Trust> {
     runs.iter().flat_map(|&Trust { machine, ref tips }| {
-        tips.chunks(MAX_TIPS).map(move |tips| Trust { machine, tips: tips.to_vec() })
+        Vec::from_iter(tips.to_vec().chunks(MAX_TIPS).map(|tips| Trust { machine, tips: tips.into() }))
     })
 }
 
@@ -280,7 +281,7 @@ fn admissions(machines: Vec<Profile>, admin: bool) -> Vec<Deed> {
 /// One entry for each machine, in order of id, with its longest runs.
 fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
     let mut trusted = merged(trusted);
-    trusted.iter_mut().for_each(|trust| trust.tips.truncate(MAX_TIPS));
+    trusted.iter_mut().for_each(|trust| trust.tips = trust.tips.iter().take(MAX_TIPS).collect());
     trusted
 }
 
@@ -288,11 +289,11 @@ fn tidy(trusted: Vec<Trust>) -> Vec<Trust> {
 fn merged(trusted: Vec<Trust>) -> Vec<Trust> {
     let mut merged: BTreeMap<MachineId, Vec<_>> = BTreeMap::new();
     for trust in trusted {
-        merged.entry(trust.machine).or_default().extend(trust.tips);
+        merged.entry(trust.machine).or_default().extend(trust.tips.iter());
     }
     for tips in merged.values_mut() {
         tips.sort_unstable_by_key(|tip| (Reverse(tip.end.saturating_sub(tip.start)), *tip));
         tips.dedup();
     }
-    merged.into_iter().map(|(machine, tips)| Trust { machine, tips }).collect()
+    merged.into_iter().map(|(machine, tips)| Trust { machine, tips: tips.into() }).collect()
 }

@@ -165,7 +165,7 @@ impl Roster {
         let undecided = Vec::from_iter(unchanged.iter().copied().filter(|object| next.is_undecided(object)));
         next.confirm(signer, &undecided)?;
         for (&machine, TrustChange { with, .. }) in trust {
-            let wanted = vec![Trust { machine, tips: with.clone() }];
+            let wanted = vec![Trust { machine, tips: with.into() }];
             // Only a removal can take trust away.
             if next.trusted(machine).is_some_and(|now| now.iter().any(|tip| !with.contains(tip))) {
                 next.remove(signer, wanted.clone())?;

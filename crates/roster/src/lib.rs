@@ -30,7 +30,7 @@
 //! roster.mint(&ada, generation)?;
 //! assert!(roster.current_generation().is_some());
 //!
-//! roster.remove(&ada, vec![Trust { machine: weir.id(), tips: Vec::new() }])?;
+//! roster.remove(&ada, vec![Trust { machine: weir.id(), tips: [].into() }])?;
 //! assert!(roster.member(weir.id()).is_none());
 //! assert!(roster.current_generation().is_none());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
@@ -53,12 +53,12 @@ mod generations;
 mod graph;
 mod lapsed;
 pub mod limits;
+mod list;
 mod member;
 mod membership;
 mod merge;
 mod name;
 mod names;
-mod objects;
 mod past;
 mod record;
 mod request;
@@ -75,9 +75,9 @@ pub use appointments::Appointments;
 pub use arrivals::Arrivals;
 pub use deeds::{Deeds, TrustChange};
 pub use error::Error;
+pub use list::{List, Objects, Tips};
 pub use member::{Member, Role, Standing};
 pub use name::{MachineName, Station, StationName};
-pub use objects::Objects;
 pub use record::{Deed, Profile, Record, Seat, Tip, Trust};
 pub use request::{Request, is_name};
 pub use roster::Roster;

@@ -4,7 +4,7 @@ use blindmesh_seal::{MachineId, MeshId, RecordId};
 use bytes::Bytes;
 
 use crate::graph::Graph;
-use crate::objects::Source;
+use crate::list::Source;
 use crate::past::{Index, Past};
 use crate::view::View;
 use crate::{Error, Record, Roster, Standing, rights};

@@ -10,8 +10,8 @@ use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::MAX_RECORD_BYTES;
-use crate::objects::Source;
-use crate::{Error, Objects, Role};
+use crate::list::Source;
+use crate::{Error, Objects, Role, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -184,13 +184,14 @@ pub struct Seat {
 
 /// The batches of one producer that an admin trusts.
 #[derive(Debug, Clone, PartialEq, Eq, Encode, Decode)]
+#[cbor(context_bound = "Source")]
 pub struct Trust {
     /// The producer.
     #[n(0)]
     pub machine: MachineId,
     /// Its trusted runs.
     #[n(1)]
-    pub tips: Vec<Tip>,
+    pub tips: Tips,
 }
 
 /// A trusted run of batches. Each batch names the one before it, so the last hash commits to all.
@@ -249,8 +250,7 @@ impl Body {
             Deed::Admit { machines, .. } => machines.shrink_to_fit(),
             Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => machines.shrink_to_fit(),
             Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } => {
-                runs.shrink_to_fit();
-                runs.iter_mut().for_each(|trust| trust.tips.shrink_to_fit());
+                runs.shrink_to_fit()
             }
             _ => {}
         }

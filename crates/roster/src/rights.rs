@@ -122,7 +122,7 @@ fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> 
 fn check_trust(view: &View<'_>, trusted: &[Trust]) -> Result<(), Error> {
     check_known(view, trusted.iter().map(|trust| trust.machine))?;
     for Trust { tips, .. } in trusted {
-        if tips.len() > MAX_TIPS || tips.iter().any(|tip| tip.start >= tip.end) {
+        if tips.iter().count() > MAX_TIPS || tips.iter().any(|tip| tip.start >= tip.end) {
             return Err(Error::Malformed("bad trusted runs"));
         }
     }

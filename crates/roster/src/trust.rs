@@ -81,8 +81,8 @@ impl Decisions {
     fn said<'a>(&'a self, graph: &'a Graph, producer: MachineId) -> impl Iterator<Item = (Index, Tip)> {
         let records = self.trusting.get(&producer).into_iter().flatten();
         let whole = records.map(move |&record| (record, tips_in(graph.record(record), producer)));
-        let agreed = self.agreed.get(&producer).map(|(record, tips)| (*record, tips.as_slice()));
-        whole.chain(agreed).flat_map(|(record, tips)| tips.iter().map(move |&tip| (record, tip)))
+        let agreed = self.agreed.get(&producer).map(|(record, tips)| (*record, tips.clone()));
+        whole.chain(agreed).flat_map(|(record, tips)| tips.into_iter().map(move |tip| (record, tip)))
     }
 
     /// The trusted runs of a machine that is out, in order.
@@ -173,9 +173,9 @@ impl Decisions {
         let mut removals =
             view.standing_removals(machine).filter(|&it| is_suspended || view.is_authorised(it));
         let Some(first) = removals.next() else { return };
-        let mut tips = tips_in(graph.record(first), machine).to_vec();
-        for other in removals {
-            tips.retain(|tip| tips_in(graph.record(other), machine).contains(tip));
+        let mut tips = tips_in(graph.record(first), machine);
+        for theirs in removals.map(|other| tips_in(graph.record(other), machine)) {
+            tips.retain(|tip| theirs.contains(tip));
         }
         self.agreed.insert(machine, (first, tips));
     }
@@ -197,9 +197,9 @@ pub(crate) fn allowed(producers: &[MachineId]) -> impl Iterator<Item = Option<Ma
 }
 
 /// The runs of one machine that a record names.
-fn tips_in(record: &Record, machine: MachineId) -> &[Tip] {
+fn tips_in(record: &Record, machine: MachineId) -> Vec<Tip> {
     let runs = record.deed().runs();
-    runs.binary_search_by_key(&machine, |trust| trust.machine).map_or(&[], |at| &runs[at].tips)
+    runs.binary_search_by_key(&machine, |trust| trust.machine).map_or(Vec::new(), |at| runs[at].tips.to_vec())
 }
 
 /// The first release's removals left their target's statements standing, and an upgrade must change no read.
@@ -248,7 +248,7 @@ impl Roster {
                 let trusted = trusted
                     .entry(runs.machine)
                     .or_insert_with(|| decisions.trusted(self.graph(), runs.machine));
-                if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(tip).is_ok()) {
+                if is_in_force || runs.tips.iter().all(|tip| trusted.binary_search(&tip).is_ok()) {
                     dated.push((index, runs));
                 }
             }

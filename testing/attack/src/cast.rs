@@ -83,5 +83,5 @@ pub(crate) fn encrypt_as(producer: &Signer, size: usize, entropy: &mut dyn Entro
 
 /// For a removal that trusts none of a machine's batches.
 pub fn distrust(who: Who) -> Trust {
-    Trust { machine: CAST.signers[who].id(), tips: Vec::new() }
+    Trust { machine: CAST.signers[who].id(), tips: [].into() }
 }

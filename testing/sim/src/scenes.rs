@@ -66,7 +66,7 @@ fn a_capsule_that_only_a_home_server_has_is_rewrapped_and_its_old_seal_erased() 
 
     world.ledger.removed.insert(id);
     world.mint_after(world.process(ANALYST).unwrap(), |engine, roster| {
-        roster.remove(engine.signer(), vec![Trust { machine: id, tips: Vec::new() }]).unwrap();
+        roster.remove(engine.signer(), vec![Trust { machine: id, tips: [].into() }]).unwrap();
     })?;
     world.run_for(Duration::from_secs(5))?;
     assert_eq!(world.call(world.process(home_server).unwrap(), Engine::status).access.to_rewrap, 1);

@@ -459,7 +459,7 @@ fn nor_does_one_for_a_generation_that_a_thief_granted_to_nobody() -> Result<()> 
     let mut thief = Forger::stealing(&mesh["analyst-1"]);
     // A removal retires every earlier generation, so the thief's is the only one.
     let puppet = made_up(Role::Gateway, "puppet");
-    let trust = blindmesh_roster::Trust { machine: puppet.id, tips: Vec::new() };
+    let trust = blindmesh_roster::Trust { machine: puppet.id, tips: [].into() };
     let past = thief.roster.heads().clone();
     let past = thief.sign(&past, Deed::Admit { admin: false, machines: vec![puppet] });
     let past = thief.sign(&past, Deed::Remove { targets: vec![trust] });

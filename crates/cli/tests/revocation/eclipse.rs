@@ -77,7 +77,7 @@ fn recast_honest_archives(mesh: &Mesh) -> Roster {
     let sealing_key = Some(SealingKey::from_seed(&[7; 32]));
     let second = Request::new(&second_key, Role::Analyst, "second", None, None, sealing_key).unwrap();
     let past = forger.sign(&first_day, Deed::Admit { admin: true, machines: vec![second.profile()] });
-    let founder = Trust { machine: forger.signer.id(), tips: Vec::new() };
+    let founder = Trust { machine: forger.signer.id(), tips: [].into() };
     let past = forger.sign(&past, Deed::Remove { targets: vec![founder] });
 
     let mut machines = Vec::new();

@@ -11,8 +11,8 @@ use crate::field::{MIB, wait_for_alert, wait_for_no_alert};
 use crate::forger::{Forger, junk, made_up};
 use crate::mesh::*;
 
-/// All of a release at rest. With a full roster it was measured to map less code than this.
-const RELEASE_CODE_BYTES: u64 = 18 * MIB as u64;
+/// More than a release was measured to map of its code.
+const RELEASE_CODE_BYTES: u64 = 20 * MIB as u64;
 
 /// Lets the thief forge, and hands its records to the archives. `analyst-0` is shut meanwhile.
 fn flooded(forge: impl FnOnce(&mut Forger, Heads)) -> Result<Mesh> {
@@ -37,7 +37,7 @@ fn removal_of(machine: MachineId, number: usize) -> Deed {
         end: 1 + number as u64,
         id: blindmesh_seal::BatchId::from_bytes([0; 32]),
     };
-    Deed::Remove { targets: vec![Trust { machine, tips: vec![tip] }] }
+    Deed::Remove { targets: vec![Trust { machine, tips: [tip].into() }] }
 }
 
 /// Concurrent removals of a machine that the thief made up.

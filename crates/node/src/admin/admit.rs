@@ -50,7 +50,10 @@ impl Admin {
                     let old = roster.identify(old)?;
                     let mates: Vec<_> = roster.station_mates(old).iter().map(|mate| mate.id).collect();
                     for machine in mates.into_iter().filter(|&mate| mate != request.id()) {
-                        roster.date(&this.cx.signer, Trust { machine, tips: this.listed_tips(machine) })?;
+                        roster.date(
+                            &this.cx.signer,
+                            Trust { machine, tips: this.listed_tips(machine).into() },
+                        )?;
                     }
                     roster.replace(&this.cx.signer, request, old)?
                 }

@@ -25,7 +25,8 @@ impl Admin {
     /// Adds as many as one record has room for.
     pub(super) fn add_landmarks(&self, trusted: &mut [Trust]) {
         let share = (MAX_TIPS_OF_ALL / trusted.len().max(1)).min(MAX_TIPS);
-        for Trust { machine, tips } in trusted {
+        for Trust { machine, tips: listed } in trusted {
+            let mut tips = listed.to_vec();
             let room = share.saturating_sub(tips.len()) / tips.len().max(1);
             for tip in tips.clone().into_iter().filter(|_| room > 0) {
                 let mut named = BTreeSet::from([tip.id]);
@@ -36,6 +37,7 @@ impl Admin {
                     id: batch.id,
                 }));
             }
+            *listed = tips.into();
         }
     }
 

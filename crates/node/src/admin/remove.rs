@@ -103,7 +103,7 @@ impl Admin {
                 tips => tips?,
             };
             tallies.push(self.tally(machine, &tips).await);
-            trusted.push(Trust { machine, tips });
+            trusted.push(Trust { machine, tips: tips.into() });
         }
         self.add_landmarks(&mut trusted);
         let dependants = tallies.split_off(targets.len());

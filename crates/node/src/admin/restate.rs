@@ -92,7 +92,7 @@ impl Admin {
         let mut trusted = Vec::new();
         for machine in leaving {
             let tips = self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine), &[]).await?;
-            trusted.push(Trust { machine, tips });
+            trusted.push(Trust { machine, tips: tips.into() });
         }
         let mut after = roster.clone();
         after.restate(&recovery.signer(), stay, trusted.clone())?;
@@ -143,12 +143,13 @@ fn outline(roster: &Roster, stay: &[MachineId]) -> RestatementOutline {
 fn losing_trust(before: &Roster, after: &Roster, meant: &[Trust], deeds: &Deeds) -> Vec<(Role, String)> {
     let is_losing = |machine: &&Member| {
         let Some(kept) = after.trusted(machine.id) else { return false };
-        let meant = meant.iter().filter(|trust| trust.machine == machine.id).flat_map(|trust| &trust.tips);
+        let meant =
+            meant.iter().filter(|trust| trust.machine == machine.id).flat_map(|trust| trust.tips.iter());
         let earlier = match deeds.trust.get(&machine.id) {
             Some(change) => change.without.clone(),
             None => before.trusted(machine.id).unwrap_or_default(),
         };
-        earlier.iter().chain(meant).any(|tip| kept.binary_search(tip).is_err())
+        earlier.into_iter().chain(meant).any(|tip| kept.binary_search(&tip).is_err())
     };
     before.machines().filter(is_losing).map(|machine| (machine.role, machine.name.to_string())).collect()
 }

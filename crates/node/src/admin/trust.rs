@@ -61,7 +61,7 @@ impl Admin {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await? }];
+        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await?.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
         self.add_landmarks(&mut trusted);
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;

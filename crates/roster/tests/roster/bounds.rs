@@ -23,7 +23,9 @@ fn a_record_names_a_bounded_number_of_objects_and_runs() {
     assert_eq!(offer(&roster, junk(MAX_RETRACTED)), Ok(1));
     assert!(matches!(offer(&roster, junk(MAX_RETRACTED + 1)), Err(Error::Malformed(_))));
 
-    let remove = |tips| offer(&roster, Deed::Remove { targets: vec![Trust { machine: id("c"), tips }] });
+    let remove = |tips: Vec<Tip>| {
+        offer(&roster, Deed::Remove { targets: vec![Trust { machine: id("c"), tips: tips.into() }] })
+    };
     assert_eq!(remove(vec![tip(1); MAX_TIPS]), Ok(1));
     for tips in [vec![tip(1); MAX_TIPS + 1], vec![Tip { start: 1, ..tip(1) }]] {
         assert!(matches!(remove(tips), Err(Error::Malformed(_))));

@@ -90,7 +90,7 @@ pub trait History {
         self.then(|roster| {
             let plan = roster.plan_removal(id(admin), &[id(stolen)], &[]);
             let leaving = plan.targets.iter().chain(&plan.dependants);
-            let trusted = leaving.map(|&machine| Trust { machine, tips: Vec::new() }).collect();
+            let trusted = leaving.map(|&machine| Trust { machine, tips: [].into() }).collect();
             roster.remove_as_planned(&signer(admin), &plan, trusted)
         })
     }

@@ -127,7 +127,7 @@ fn a_replacement_learns_of_its_predecessors_runs_and_of_which_were_named_after_i
     let late = roster.vouch(&signer("a"), trust("old", &[7])).unwrap()[0].id();
     let named = roster.runs_of_predecessors(id("new"));
     assert_eq!(
-        Vec::from_iter(named.iter().map(|it| (it.runs.tips[0].end, it.late_record))),
+        Vec::from_iter(named.iter().map(|it| (it.runs.tips.to_vec()[0].end, it.late_record))),
         [(5, None), (7, Some(late))]
     );
     assert!(
@@ -145,7 +145,7 @@ fn a_run_that_a_thief_made_up_dates_nothing_once_it_is_removed() {
     let mut roster = roster.removes("a", "b");
     roster.replace(&signer("a"), &request("new", Role::Gateway), id("old")).unwrap();
     let named = roster.runs_of_predecessors(id("new"));
-    assert_eq!(Vec::from_iter(named.iter().map(|it| it.runs.tips[0].end)), [5]);
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.runs.tips.to_vec()[0].end)), [5]);
 }
 
 #[test]

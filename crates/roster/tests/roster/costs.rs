@@ -52,7 +52,7 @@ fn gateway(key: &str, name: &str, replaces: Option<MachineId>) -> Profile {
 
 fn removal(names: &[impl AsRef<str>]) -> Deed {
     let mut targets =
-        Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: Vec::new() }));
+        Vec::from_iter(names.iter().map(|name| Trust { machine: id(name.as_ref()), tips: [].into() }));
     targets.sort_by_key(|target| target.machine);
     Deed::Remove { targets }
 }

@@ -726,7 +726,11 @@ fn after_endless_forks(rivals: std::ops::Range<usize>) -> (Scene, [Sample; 2]) {
         (0..2).for_each(|at| Sample::new(GATEWAYS[0], at, 100 + size).put(&mut scene.kit.store));
     }
     let tips = vec![Tip { start: 0, end: 2, id: second.batch.id() }];
-    scene.kit.roster.remove(&signer(ADMIN), vec![Trust { machine: id(GATEWAYS[0]), tips }]).unwrap();
+    scene
+        .kit
+        .roster
+        .remove(&signer(ADMIN), vec![Trust { machine: id(GATEWAYS[0]), tips: tips.into() }])
+        .unwrap();
     (scene, [first, second])
 }
 

@@ -12,7 +12,7 @@ fn after_a_removal() -> (Kit, Keys, CapsuleId) {
         (Kit::new(ARCHIVES[0]), Keys::default(), Sample::new(GATEWAYS[0], 0, 10));
     sample.put(&mut kit.store);
     kit.roster.admit(&signer(ADMIN), &[request("stolen", Role::Analyst)], false).unwrap();
-    let trust = blindmesh_roster::Trust { machine: id("stolen"), tips: Vec::new() };
+    let trust = blindmesh_roster::Trust { machine: id("stolen"), tips: [].into() };
     kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
     kit.roster.mint(&signer(ADMIN), sealing_key("second generation")).unwrap();
     keys.start(&mut kit.cx());
@@ -127,7 +127,7 @@ fn a_reseal_is_sealed_again_when_a_laptop_is_removed_and_does_not_grow_when_a_ga
     kit.roster.admit(&signer(ADMIN), &[request("ben", Role::Analyst)], false).unwrap();
     let first = retire_on(&mut kit, &mut keys, ADMIN, capsule);
     for (machine, is_same) in [(GATEWAYS[1], true), ("ben", false)] {
-        let trust = blindmesh_roster::Trust { machine: id(machine), tips: Vec::new() };
+        let trust = blindmesh_roster::Trust { machine: id(machine), tips: [].into() };
         kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
         kit.roster.mint(&signer(ADMIN), sealing_key(machine)).unwrap();
         let reseals = retire_on(&mut kit, &mut keys, ADMIN, capsule);

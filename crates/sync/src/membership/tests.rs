@@ -29,7 +29,7 @@ fn greet(kit: &mut Kit, membership: &mut Membership, peer: &str, heads: Heads) -
 
 fn without(roster: &Roster, name: &str) -> Roster {
     let mut roster = roster.clone();
-    roster.remove(&signer(ADMIN), vec![Trust { machine: id(name), tips: Vec::new() }]).unwrap();
+    roster.remove(&signer(ADMIN), vec![Trust { machine: id(name), tips: [].into() }]).unwrap();
     roster
 }
 
@@ -258,7 +258,7 @@ fn a_restatement_from_before_a_newcomers_appointment_does_not_end_the_wait_for_i
     restated.restate(&signer("recovery"), &[id(ADMIN), id(GATEWAYS[0])], Vec::new()).unwrap();
     let mut latest = restated.clone();
     let line = [appoint(&mut latest, ADMIN, "ben")];
-    latest.remove(&signer("ben"), vec![Trust { machine: id(ADMIN), tips: Vec::new() }]).unwrap();
+    latest.remove(&signer("ben"), vec![Trust { machine: id(ADMIN), tips: [].into() }]).unwrap();
     membership.on_removal(&mut kit.cx(), latest.records().last().unwrap().bytes(), &line).unwrap();
     for (roster, embargo) in [(restated, Some(Embargo::Awaited)), (latest, None)] {
         grow(&mut kit, &mut membership, roster);

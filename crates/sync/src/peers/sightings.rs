@@ -139,7 +139,7 @@ mod tests {
         let heads = kit.roster.heads().clone();
         sightings.sight(&kit.cx(), gateway, heads);
         let (before, late) = (kit.roster.clone(), kit.now + 2 * HEARS_WITHIN);
-        let target = blindmesh_roster::Trust { machine: id(GATEWAYS[1]), tips: Vec::new() };
+        let target = blindmesh_roster::Trust { machine: id(GATEWAYS[1]), tips: [].into() };
         kit.roster.remove(&crate::kit::signer(ADMIN), vec![target]).unwrap();
         assert_eq!(sightings.unaware_gateways(&before, late).next(), None);
         assert_eq!(sightings.unaware_gateways(&kit.roster, kit.now).next(), None);

@@ -283,7 +283,7 @@ mod tests {
     fn an_archive_that_has_not_heard_of_anothers_removal_is_not_taken_for_whole() {
         let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
         let behind = kit.connect(ARCHIVES[0]);
-        let trust = blindmesh_roster::Trust { machine: id(ARCHIVES[4]), tips: Vec::new() };
+        let trust = blindmesh_roster::Trust { machine: id(ARCHIVES[4]), tips: [].into() };
         kit.roster.remove(&crate::kit::signer(ADMIN), vec![trust]).unwrap();
         for (conn, is_believed) in [(behind, false), (kit.connect(ARCHIVES[1]), true)] {
             let QueryId(number) =

@@ -361,7 +361,7 @@ fn what_an_archive_leaves_unfinished_ends_with_its_removal() {
     scene.forward_zeros(liar, (ObjectId::of(b"rubbish"), LARGE), 0, 5_000);
     scene.transfer.keep_house(&mut scene.kit.cx());
     assert_eq!(scene.kit.store.spools().len(), 1);
-    let trust = blindmesh_roster::Trust { machine: liar.id, tips: Vec::new() };
+    let trust = blindmesh_roster::Trust { machine: liar.id, tips: [].into() };
     scene.kit.roster.remove(&crate::kit::signer(crate::kit::ADMIN), vec![trust]).unwrap();
     scene.transfer.keep_house(&mut scene.kit.cx());
     assert!(scene.kit.store.spools().is_empty());

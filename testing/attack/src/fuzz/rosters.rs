@@ -55,7 +55,7 @@ pub fn deed_seeds() -> Vec<Vec<u8>> {
 
 fn sample_deeds() -> Vec<Deed> {
     let tips = vec![Tip { start: 0, end: 1, id: FORGED.batch.id() }];
-    let trusted = vec![Trust { machine: CAST.signers[GATEWAY].id(), tips }];
+    let trusted = vec![Trust { machine: CAST.signers[GATEWAY].id(), tips: tips.into() }];
     let seats = vec![Seat { id: CAST.signers[ADMIN].id(), role: Role::Analyst, admin: true }];
     let objects = Objects::from([ObjectId::of(&FORGED.body)]);
     vec![

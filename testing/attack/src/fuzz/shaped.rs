@@ -72,7 +72,7 @@ pub fn sequels(input: &[u8]) -> bool {
 fn deed(kind: u8, whom: u8, other: u8) -> Deed {
     let (machine, second) = (pick(&CAST.signers, whom).id(), pick(&CAST.signers, other).id());
     let tips = vec![Tip { start: 0, end: 1 + u64::from(other % 2), id: FORGED.batch.id() }];
-    let (trusted, objects) = (vec![Trust { machine, tips }], vec![ObjectId::of(&[other % 2])]);
+    let (trusted, objects) = (vec![Trust { machine, tips: tips.into() }], vec![ObjectId::of(&[other % 2])]);
     let admit = |admin, profile| Deed::Admit { admin, machines: vec![profile] };
     let as_gateway =
         Profile { id: machine, consent: None, ..pick(&CAST.requests[GATEWAY..], other).profile() };

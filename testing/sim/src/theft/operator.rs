@@ -140,7 +140,7 @@ fn remove(mesh: &mut Mesh, admin: usize, targets: &[MachineId], is_response: boo
             .extend(roster.heads().iter().take(1).filter(|_| is_response && roster.heads().len() == 1));
         return Ok(());
     }
-    let trusted = leaving.into_iter().map(|machine| Trust { machine, tips: Vec::new() }).collect();
+    let trusted = leaving.into_iter().map(|machine| Trust { machine, tips: [].into() }).collect();
     roster.remove_as_planned(signer(admin), &plan, trusted).map_err(refused)?;
     enact(mesh, admin, roster, is_response);
     Ok(())

@@ -82,7 +82,7 @@ impl Plotter {
 
     fn remove(&mut self, mesh: &mut Mesh, machines: &[usize]) {
         let mut targets =
-            Vec::from_iter(machines.iter().map(|&who| Trust { machine: id(who), tips: Vec::new() }));
+            Vec::from_iter(machines.iter().map(|&who| Trust { machine: id(who), tips: [].into() }));
         targets.sort_by_key(|target| target.machine);
         let names = Vec::from_iter(machines.iter().map(|&who| name(who)));
         self.sign(mesh, &format!("removes {names:?}"), Deed::Remove { targets });

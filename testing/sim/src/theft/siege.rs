@@ -313,7 +313,7 @@ impl Play {
 
 fn removing(roster: &Roster, admin: usize, machines: &[usize]) -> Roster {
     let (mut roster, targets) =
-        (roster.clone(), machines.iter().map(|&who| Trust { machine: id(who), tips: Vec::new() }));
+        (roster.clone(), machines.iter().map(|&who| Trust { machine: id(who), tips: [].into() }));
     roster.remove(signer(admin), targets.collect()).expect("a removal");
     roster
 }

@@ -95,7 +95,7 @@ impl Thief {
                 false,
             ),
             8 => admit(request(anyone).profile(), MACHINES[anyone].1 == Role::Analyst),
-            9..13 => Deed::Remove { targets: vec![Trust { machine: target, tips: Vec::new() }] },
+            9..13 => Deed::Remove { targets: vec![Trust { machine: target, tips: [].into() }] },
             13 => Deed::Settle { machines: vec![target] },
             _ => Deed::Generation { key: CAST.sealing_key.clone() },
         }

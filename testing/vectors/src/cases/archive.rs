@@ -43,7 +43,7 @@ pub fn write_archive(data: &Path) -> Result<Value> {
     let mut cover = archive.mesh.chain_in(&roster);
     let (last, _) = archive.publish(&[whole("covered.txt", 8, "covered\n")], Some(&mut cover))?;
     let tips = vec![Tip { start: FIRST_POSITION, end: last.end(), id: last.id() }];
-    roster.remove(&ada, vec![Trust { machine: last.producer(), tips }])?;
+    roster.remove(&ada, vec![Trust { machine: last.producer(), tips: tips.into() }])?;
     archive.publish(&[whole("notes.txt", 9, "suspect\n")], None)?;
 
     let phrase = archive.close(&roster)?;

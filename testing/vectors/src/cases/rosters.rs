@@ -73,7 +73,7 @@ pub(super) fn admit(machine: &Signer, role: Role, name: &str) -> Deed {
 }
 
 pub(super) fn remove(machine: &Signer) -> Deed {
-    Deed::Remove { targets: vec![Trust { machine: machine.id(), tips: vec![TIP] }] }
+    Deed::Remove { targets: vec![Trust { machine: machine.id(), tips: [TIP].into() }] }
 }
 
 pub(super) fn rosters() -> Cases {
@@ -101,8 +101,11 @@ fn add_histories(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Case
     let restated =
         sign(&mesh.recovery.signer(), [&bob_out, &ada_out], Deed::Restate { seats, trusted: vec![] });
     let later = Tip { start: 200, end: 300, id: BatchId::from_bytes([0x44; 32]) };
-    let vouch =
-        sign(ada, [&bob_out], Deed::Vouch { trusted: vec![Trust { machine: bob.id(), tips: vec![later] }] });
+    let vouch = sign(
+        ada,
+        [&bob_out],
+        Deed::Vouch { trusted: vec![Trust { machine: bob.id(), tips: [later].into() }] },
+    );
     let objects = [0x55, 0x66].map(|byte| ObjectId::from_bytes([byte; 32]));
     let retract = founded.next(ada, Deed::Retract { objects: objects.into() });
     let restore = sign(bob, [&retract], Deed::Restore { objects: objects[..1].into() });

@@ -190,7 +190,7 @@ fn what_a_liar_told_only_one_archive_hides_no_loss_that_is_reported_again() {
 }
 
 fn remove(node: &mut Node, archive: &str) {
-    let trust = Trust { machine: id(archive), tips: Vec::new() };
+    let trust = Trust { machine: id(archive), tips: [].into() };
     node.kit.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
     node.reports.on_roster_changed(&node.kit.cx());
 }

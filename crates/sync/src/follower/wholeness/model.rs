@@ -118,7 +118,7 @@ impl<'a> Model<'a> {
             }
             1 | 2 if who != KEEPER => self.archives[who] = Archive::start(who, None),
             3 if who != KEEPER && self.members().contains(&who) => {
-                let trust = Trust { machine: id(ARCHIVES[who]), tips: Vec::new() };
+                let trust = Trust { machine: id(ARCHIVES[who]), tips: [].into() };
                 self.roster.remove(&signer(ADMIN), vec![trust]).unwrap();
             }
             4..8 => self.archives[who].learn(&self.roster),

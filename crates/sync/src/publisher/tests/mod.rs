@@ -217,7 +217,7 @@ impl Gateway {
     }
 
     fn remove_an_archive(&mut self) {
-        let trust = Trust { machine: kit::id(ARCHIVES[4]), tips: Vec::new() };
+        let trust = Trust { machine: kit::id(ARCHIVES[4]), tips: [].into() };
         self.kit.roster.remove(&kit::signer(ADMIN), vec![trust]).unwrap();
         self.publisher.on_roster_changed(&mut self.kit.cx());
     }

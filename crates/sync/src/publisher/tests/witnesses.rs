@@ -168,7 +168,7 @@ fn an_archive_that_came_after_many_that_are_retired_is_asked_after_a_start() {
     admit_archives(&mut gateway.kit, 100);
     let last = gateway.kit.roster.addresses().last().unwrap().archive;
     let retired = gateway.kit.roster.addresses()[ARCHIVES.len()..].iter().filter(|it| it.archive != last);
-    let retired = Vec::from_iter(retired.map(|it| Trust { machine: it.archive, tips: Vec::new() }));
+    let retired = Vec::from_iter(retired.map(|it| Trust { machine: it.archive, tips: [].into() }));
     gateway.kit.roster.remove(&kit::signer(ADMIN), retired).unwrap();
     gateway.save(100);
     assert!(gateway.challenge(ARCHIVES[0]).1.witnesses.contains(&crate::statement::key_prefix(last)));
@@ -255,7 +255,7 @@ fn with_half_the_archives_gone_no_number_of_starts_lets_a_page_out_but_removing_
         gateway.publisher.flush(&mut gateway.kit.cx());
         conn = start_hearing_half(&mut gateway);
     }
-    let gone = Trust { machine: kit::id(ARCHIVES[4]), tips: Vec::new() };
+    let gone = Trust { machine: kit::id(ARCHIVES[4]), tips: [].into() };
     gateway.kit.roster.remove(&kit::signer(ADMIN), vec![gone]).unwrap();
     gateway.kit.conns.get_mut(conn).unwrap().their_heads = Some(gateway.kit.roster.heads().clone());
     assert!(is_cleared(&mut gateway, conn));

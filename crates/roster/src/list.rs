@@ -1,55 +1,80 @@
-//! The objects that a record retracts or restores.
+//! The long lists of a record: the objects that it retracts or restores, and the runs that it trusts.
 
 use std::fmt;
+use std::marker::PhantomData;
 
 use blindmesh_seal::ObjectId;
 use bytes::Bytes;
 use minicbor::encode::Write;
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 
-/// A list of objects, held as the items of a CBOR array.
+use crate::Tip;
+
+/// A list that is held as the items of a CBOR array.
 ///
-/// Such lists can be nearly all of a roster, and a gateway never looks at them. So one that came in a record
+/// Such lists can be nearly all of a roster, and a gateway seldom looks at them. So one that came in a record
 /// shares that record's bytes, and is decoded each time that it is read.
 #[derive(Clone)]
-pub struct Objects(Bytes);
+pub struct List<T>(Bytes, PhantomData<T>);
 
-impl Objects {
+/// A list of objects.
+pub type Objects = List<ObjectId>;
+/// A list of trusted runs.
+pub type Tips = List<Tip>;
+
+impl<T: for<'b> Decode<'b, ()>> List<T> {
     /// The empty list.
-    pub const NONE: Self = Self(Bytes::new());
+    pub const NONE: Self = Self(Bytes::new(), PhantomData);
 
-    /// The objects, in the record's order.
-    pub fn iter(&self) -> impl Iterator<Item = ObjectId> {
+    /// The items, in the record's order.
+    pub fn iter(&self) -> impl Iterator<Item = T> {
         let mut items = Decoder::new(&self.0);
         // Every item has been checked, so the only error is the end of the array.
         std::iter::from_fn(move || items.decode().ok())
     }
+
+    /// The same, all at once.
+    pub fn to_vec(&self) -> Vec<T> {
+        self.iter().collect()
+    }
 }
 
-impl<T: AsRef<[ObjectId]>> From<T> for Objects {
-    fn from(objects: T) -> Self {
-        Self(objects.as_ref().iter().flat_map(crate::record::encode).collect())
+impl<T: Encode<()>> FromIterator<T> for List<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        Self(items.into_iter().flat_map(|item| crate::record::encode(&item)).collect(), PhantomData)
+    }
+}
+
+impl<L: AsRef<[ObjectId]>> From<L> for Objects {
+    fn from(objects: L) -> Self {
+        objects.as_ref().iter().copied().collect()
+    }
+}
+
+impl<L: AsRef<[Tip]>> From<L> for Tips {
+    fn from(tips: L) -> Self {
+        tips.as_ref().iter().copied().collect()
     }
 }
 
 /// One list has several encodings, so this does not compare the bytes.
-impl PartialEq for Objects {
+impl<T: for<'b> Decode<'b, ()> + PartialEq> PartialEq for List<T> {
     fn eq(&self, other: &Self) -> bool {
         self.iter().eq(other.iter())
     }
 }
 
-impl Eq for Objects {}
+impl<T: for<'b> Decode<'b, ()> + Eq> Eq for List<T> {}
 
-impl fmt::Debug for Objects {
+impl<T: for<'b> Decode<'b, ()> + fmt::Debug> fmt::Debug for List<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.iter()).finish()
     }
 }
 
-impl<C> Encode<C> for Objects {
+impl<C, T: for<'b> Decode<'b, ()> + Encode<C>> Encode<C> for List<T> {
     fn encode<W: Write>(&self, e: &mut Encoder<W>, context: &mut C) -> Result<(), encode::Error<W::Error>> {
-        Vec::from_iter(self.iter()).encode(e, context)
+        self.to_vec().encode(e, context)
     }
 }
 
@@ -71,12 +96,12 @@ impl Source for () {
     }
 }
 
-impl<'b, C: Source> Decode<'b, C> for Objects {
+impl<'b, C: Source, T: Decode<'b, ()>> Decode<'b, C> for List<T> {
     fn decode(d: &mut Decoder<'b>, source: &mut C) -> Result<Self, decode::Error> {
         let mut first_item = d.clone();
         first_item.array()?;
-        d.array_iter::<ObjectId>()?.try_for_each(|object| object.map(drop))?;
-        Ok(Self(source.keep(&d.input()[first_item.position()..d.position()])))
+        d.array_iter::<T>()?.try_for_each(|item| item.map(drop))?;
+        Ok(Self(source.keep(&d.input()[first_item.position()..d.position()]), PhantomData))
     }
 }
 
