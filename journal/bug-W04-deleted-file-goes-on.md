@@ -43,3 +43,11 @@ file that is not there. So does one that replaces a day's long file with a few l
 and S3 served them. Rows that began again, or were earlier, still warned. `rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt` fails without it. The histories again check exactly which parts tell of a doubt, given what the tracker held of the join.
 
 **The cost of that.** A thief reads that one time or row number from the card, beside the file's own time. A logger that replaces a deleted file with later rows reads as both files, with no warning, until it is seen to overwrite one.
+
+**Attacked again.** Three holes, each with a test that failed.
+- A file that holds only the last hour was replaced after its deletion. It read as both hours, with no warning, until the next replacement. Rows that go on in time now end the doubt only if the new file is less than half as long
+  (`rows_that_go_on_in_time...`). So a logger that appends one long batch after another warns until its next row.
+- A meter's rising total was taken for a time, and its last reading stayed on the card in the clear. So did the whole of a row that is only a time. No key can help, since whatever lets the gateway compare a number with it
+  lets a thief search for it. It is now kept only if it is a clock's or a count of rows, and its row has another number (`a_deleted_files_cursor_has_no_reading_and_no_whole_row`). Other such joins are in doubt.
+- The histories now check, apart from the tracker's own verdict, that only a file which has grown is joined in silence. That failed at seeds 65 and 260. A file of state that had been joined, in doubt, passed for a log, and passed that on to one that
+  replaced it during a restart. The next join was then silent. Only a row that was seen to be added now counts (`a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends`).

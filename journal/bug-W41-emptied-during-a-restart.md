@@ -22,3 +22,5 @@ was emptied by its logger. A card may lie about a sync, so `watch/boot` is there
 
 **No fix is possible.** That is for a gateway that was killed. A logger on its own supply whose file is cut to nothing, and which goes on, leaves the same file, bytes and times as one that empties it. The first must warn, and the second must not.
 Silence would lose rows, so both warn, until the logger next replaces the file in view, or `settle`.
+
+**Attacked again.** Seven ways of rewriting a file in place were played after a clean stop, after a kill, and after a kill and then a clean run that watched nothing. Only a new first row after a clean stop read with no warning.

@@ -76,6 +76,7 @@ impl Logger {
 
     fn copy_and_truncate(&mut self, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get("a.csv") else { return Ok(()) };
+        record.note_passed_on("a.csv", "a.csv.1");
         self.rewrite("a.csv.1", file.bytes.clone(), record)?;
         self.rewrite("a.csv", HEADER.to_vec(), record)
     }
@@ -83,6 +84,7 @@ impl Logger {
     fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get(from).filter(|_| from != to).cloned() else { return Ok(()) };
         self.files.remove(from);
+        record.note_passed_on(from, to);
         record.note_contents(to, &file.bytes, file.written_at);
         self.files.insert(to, LoggedFile { changed_at: record.next_moment(), ..file });
         record.tell(format_args!("{from} is renamed to {to}"));

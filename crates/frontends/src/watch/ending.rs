@@ -1,10 +1,12 @@
 //! Telling whether the rows of a new file go on in time from those of a deleted one.
 //!
-//! A row's time is its first number, be that a date, a count of seconds or a count of rows. It is believed to be one only
-//! if it rises from row to row, so no measurement is kept.
+//! A row's time is its first number, be that a date, a count of seconds or a count of rows. The last one stays on the card in
+//! the clear, since whatever lets the gateway compare a number with it would let a thief find it. So it is kept only if
+//! it is a clock's or a count of rows, which a file's own time and length give away too, and is not all that its row says.
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 
 use blindmesh_platform::files::FileExt;
 use blindmesh_seal::saturating_usize;
@@ -19,6 +21,8 @@ const LEAST_ROWS: usize = 8;
 const MOST_DIGITS: usize = 19;
 /// A number this large is a clock's, which may give several rows one time.
 const LEAST_CLOCK: u64 = 100_000_000;
+/// What a count of seconds since 1970 can be, from 2017 to 2039.
+const UNIX_SECONDS: Range<u64> = 1_500_000_000..2_200_000_000;
 
 /// How a file's rows ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -36,10 +40,14 @@ impl Ending {
         let mut tail = vec![0; saturating_usize(len - from)];
         file.read_exact_at(&mut tail, from).ok()?;
         let rows = || lines(&tail).skip(usize::from(from > 0));
-        let shape = shape_of(rows().last()?);
+        let last = rows().last()?;
+        let shape = shape_of(last);
         let times = rising_times(rows(), shape).filter(|times| times.len() >= LEAST_ROWS)?;
         let (&first, &time) = times.first().zip(times.last())?;
-        (first < time).then_some(Self { shape, time })
+        let counts_rows = times.is_sorted_by(|time, next| time + 1 == *next);
+        let (word, of_day) = time_words(last)?;
+        let says_more = numbers(last).count() > 1 + usize::from(of_day.is_some());
+        (first < time && says_more && (counts_rows || is_clocks(word, time))).then_some(Self { shape, time })
     }
 
     /// Whether this file begins with later rows of the same kind, after any header.
@@ -55,13 +63,28 @@ fn rising_times<'a>(rows: impl Iterator<Item = &'a [u8]>, shape: u16) -> Option<
     times.is_sorted_by(|&time, &next| time < next || time == next && time >= LEAST_CLOCK).then_some(times)
 }
 
-/// The digits of its first number, with the time of day if that follows a date.
-fn time_of(row: &[u8]) -> Option<u64> {
-    // A name such as G1 or "TOA5" is no number.
+/// Whether a number is written as a date or a time of day, or is the seconds or milliseconds since 1970.
+fn is_clocks(word: &[u8], time: u64) -> bool {
+    word.iter().any(|byte| b"-/:".contains(byte))
+        || [time, time / 1000].iter().any(|it| UNIX_SECONDS.contains(it))
+}
+
+/// A name such as G1 or "TOA5" is no number.
+fn numbers(row: &[u8]) -> impl Iterator<Item = &[u8]> {
     let words = row.split(|byte| !byte.is_ascii_alphanumeric() && !b"-/:._+".contains(byte));
-    let mut numbers = words.filter(|word| word.first().is_some_and(u8::is_ascii_digit));
+    words.filter(|word| word.first().is_some_and(u8::is_ascii_digit))
+}
+
+/// Its first number, and the time of day if that follows a date.
+fn time_words(row: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
+    let mut numbers = numbers(row);
     let first = numbers.next()?;
-    let of_day = numbers.next().filter(|next| next.contains(&b':') && !first.contains(&b':'));
+    Some((first, numbers.next().filter(|next| next.contains(&b':') && !first.contains(&b':'))))
+}
+
+/// The digits of those.
+fn time_of(row: &[u8]) -> Option<u64> {
+    let (first, of_day) = time_words(row)?;
     let mut digits = Vec::from_iter(whole_digits(first).chain(of_day.into_iter().flat_map(whole_digits)));
     let is_measurement = first.contains(&b'.') && digits.len() < DATE_DIGITS;
     digits.truncate(MOST_DIGITS);

@@ -39,14 +39,13 @@ impl Cursor {
         if self.has_overwritten || !goes_on && self.may_begin(file, len)? {
             return Ok(Join::Doubted(self.mark));
         }
-        let has_appended = match self.earlier.join {
-            _ if self.pauses == Pauses::Resumes => true,
-            _ if self.earlier.len == 0 => self.habit == Habit::Appends,
-            join => join == Join::Sure,
-        };
+        // Its habit is no evidence, for that is assumed of a joined file, and passed on to one that may be cut from it.
+        let has_appended = self.pauses == Pauses::Resumes || self.earlier.join == Join::Sure;
+        // A file that holds only the last hour goes on in time too, but is as long as the one that it replaces.
+        let is_few_rows = len < self.saved.len / 2;
         Ok(match self.earlier.join {
             Join::Doubted(mark) => Join::Doubted(if has_appended { mark } else { self.mark }),
-            _ if has_appended || goes_on || self.is_a_days_log_of(name, file, len)? => Join::Sure,
+            _ if has_appended || is_few_rows && (goes_on || self.is_a_days_log_of(name, file)?) => Join::Sure,
             _ => Join::Unproved,
         })
     }
@@ -60,18 +59,18 @@ impl Cursor {
         }
     }
 
-    /// Whether a few more rows like its own, with no header, have come under a name that has a date.
-    fn is_a_days_log_of(&self, name: &str, file: &File, len: u64) -> io::Result<bool> {
+    /// Whether more rows like its own, with no header, have come under a name that has a date.
+    fn is_a_days_log_of(&self, name: &str, file: &File) -> io::Result<bool> {
         let is_dated = name.bytes().filter(u8::is_ascii_digit).count() >= DATE_DIGITS;
         let start = start_of(file)?;
         let shape = lines(&start).next().map(shape_of);
-        Ok(is_dated && len < self.saved.len / 2 && shape.is_some() && shape == self.row_shape)
+        Ok(is_dated && shape.is_some() && shape == self.row_shape)
     }
 
     /// Notes that the logger has added a row to this very file.
     pub fn note_appended(&mut self) {
         self.habit = Habit::Appends;
-        if self.earlier.len > 0 && self.earlier.join == Join::Unproved {
+        if self.earlier.join == Join::Unproved {
             self.earlier.join = Join::Sure;
         }
     }

@@ -386,8 +386,9 @@ fn a_file_that_is_wanted_at_the_last_moment_stays_and_so_does_one_whose_deletion
 #[test]
 fn a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it() {
     let long = rows("old", 1000);
-    for (is_watched, next, is_unvouched) in
-        [(true, "new\n", false), (false, "new\n", true), (true, &long[..8000], true)]
+    let cases = [(true, "new\n", false), (false, "new\n", true), (true, &long[..8000], true)];
+    for ((is_watched, next, is_unvouched), written) in
+        cases.into_iter().flat_map(|it| [(it, "a.csv"), (it, "a.tmp")])
     {
         let mut logger = Logger::new();
         for text in [&long, "more\n"] {
@@ -397,8 +398,8 @@ fn a_log_is_unvouched_unless_the_logger_was_seen_to_replace_it() {
         if !is_watched {
             logger.restart();
         }
-        fs::write(logger.path("a.tmp"), next).unwrap();
-        logger.rename("a.tmp", "a.csv");
+        fs::write(logger.path(written), next).unwrap();
+        logger.rename(written, "a.csv");
         logger.round();
         assert_eq!(logger.is_unvouched("a.csv"), is_unvouched);
     }
@@ -865,10 +866,12 @@ fn rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt() {
         |row| format!("G1,04/01/2027,{:02}:{:02},1.5\n", row / 60, row % 60),
         |row| format!("{{\"t\": {}.5, \"level\": 1.5}}\n", 1_790_000_000 + row / 2),
     ];
-    let cases = [("", 502..512, false), ("time,level\n", 502..503, false), ("", 502..1200, false)];
+    let cases = [("", 502..512, false), ("time,level\n", 502..503, false)];
+    let as_long_again = [("time,level\n", 500..900, true), ("", 502..1200, true)];
     let doubted = [("time,level\n", 100..110, true), ("", 0..10, true), ("", 499..510, true)];
+    let cases = [&cases[..], &as_long_again, &doubted].concat();
     for (style, (header, later, is_in_doubt)) in
-        styles.into_iter().flat_map(|style| cases.iter().chain(&doubted).map(move |it| (style, it.clone())))
+        styles.into_iter().flat_map(|style| cases.iter().map(move |it| (style, it.clone())))
     {
         let mut logger = Logger::with(|options| options.delete = true);
         let first = format!("time,level\n{}", String::from_iter((100..500).map(style)));
@@ -879,6 +882,37 @@ fn rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt() {
         logger.round();
         assert!(logger.read("level.csv") == first + &second);
         assert_eq!(logger.is_in_doubt("level.csv"), is_in_doubt, "{second}");
+    }
+}
+
+#[test]
+fn a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    let write = |logger: &Logger, text, second| {
+        logger.write_at("state.txt", text, UNIX_EPOCH + Duration::from_secs(second))
+    };
+    write(&logger, "good\n", 1);
+    logger.pause_until_deleted("state.txt");
+    write(&logger, "fail\n", 2);
+    logger.round();
+    write(&logger, "idle\n", 3);
+    logger.restart();
+    logger.pause_until_deleted("state.txt");
+    write(&logger, "busy\n", 4);
+    logger.round();
+    assert_eq!((&*logger.read("state.txt"), logger.is_in_doubt("state.txt")), ("idle\nbusy\n", true));
+}
+
+#[test]
+fn a_deleted_files_cursor_has_no_reading_and_no_whole_row() {
+    // A meter's total only rises, and a rain gauge may write nothing but the time of each tip.
+    for (first, step, rest) in [(7_654_321_u32, 7, ",1.5"), (1_790_000_000, 60, "")] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        let rows = (0..=400).map(|row| format!("{}{rest}\n", first + step * row));
+        logger.write_at("level.csv", &String::from_iter(rows), UNIX_EPOCH);
+        logger.pause_until_deleted("level.csv");
+        let cursors = fs::read(logger.dir.path().join("state/cursors")).unwrap();
+        assert!(!cursors.windows(4).any(|it| it == (first + step * 400).to_be_bytes()), "{first}");
     }
 }
 
