@@ -26,6 +26,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(20);
 const SAVE_EVERY: Duration = Duration::from_secs(3600);
 /// It is also saved this many times in the course of a budget, so a crash forgets 1% of it at most.
 const SAVES_PER_BUDGET: u64 = 100;
+/// How often a spent budget that waits for the archives' next month asks another of them.
+const DOUBT_EVERY: Duration = Duration::from_secs(24 * 3600);
 const FILE: &str = "spending.json";
 /// A clock before this has not been set. A board that boots into 1970 has not been given a new budget.
 const FIRST_MONTH: &str = "2025-01";
@@ -54,6 +56,11 @@ impl Spending {
     /// Whether only roster news is now exchanged.
     pub fn is_exhausted(&self) -> bool {
         self.budget.is_some_and(|budget| self.spent >= budget)
+    }
+
+    /// Whether only the word of an archive, or of one more, can renew the budget.
+    fn waits_for_archives(&self) -> bool {
+        self.is_exhausted() && (self.by_archives || self.disputed.is_some())
     }
 
     /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
@@ -103,6 +110,22 @@ struct Account {
     spending: Spending,
     /// The meter's total when it was last read.
     counted_bytes: u64,
+    /// When another archive was last asked for the month though there was no news, since the start.
+    asked_at: Option<Instant>,
+}
+
+impl Account {
+    /// Takes an archive's month, and says whether to ask another. A gateway stays with one, whose clock may be stuck.
+    fn hear(&mut self, archive: MachineId, month: String) -> bool {
+        let is_disputed = self.spending.hear(archive, month);
+        let is_due = self.asked_at.is_none_or(|at| at.elapsed() >= DOUBT_EVERY);
+        let asks = is_disputed || is_due && self.spending.waits_for_archives();
+        // An archive that is asked to settle a dispute may be the stuck one.
+        if asks && !is_disputed {
+            self.asked_at = Some(Instant::now());
+        }
+        asks
+    }
 }
 
 impl Budget {
@@ -110,7 +133,7 @@ impl Budget {
         // A count that cannot be read starts again, which must not stop a gateway.
         let json = std::fs::read(cx.folder.data_dir().join(FILE)).unwrap_or_default();
         let spending: Spending = serde_json::from_slice(&json).unwrap_or_default();
-        let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0 });
+        let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0, asked_at: None });
         Self {
             meter: OnceLock::new(),
             account,
@@ -133,7 +156,7 @@ impl Budget {
 
     /// The spending, and the meter's total that it takes in.
     fn count(&self) -> (Spending, u64) {
-        let Account { spending, counted_bytes } = &mut *self.account.lock();
+        let Account { spending, counted_bytes, .. } = &mut *self.account.lock();
         let total = self.meter.get().map_or(0, |meter| meter.total());
         spending.add(month_of(SystemTime::now()), total - *counted_bytes);
         *counted_bytes = total;
@@ -187,7 +210,7 @@ impl Budget {
         if before.budget.is_none() {
             return false;
         }
-        if self.account.lock().spending.hear(archive, month_of(SystemTime::UNIX_EPOCH + since_1970)) {
+        if self.account.lock().hear(archive, month_of(SystemTime::UNIX_EPOCH + since_1970)) {
             driver.with_engine(|engine, now| engine.seek_second_opinion(now, archive));
         }
         let after = self.spending();

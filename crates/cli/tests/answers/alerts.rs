@@ -306,3 +306,27 @@ fn a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends() -
     gateway.start()?;
     gateway.wait_for("its backlog to leave", |status| status.objects.unreplicated == 0).map(drop)
 }
+
+#[test]
+fn no_one_archive_whose_clock_is_stuck_keeps_a_budget_from_renewing() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    set_clock(gateway, "@1970-01-02 00:00:00");
+    gateway.set_flags(["--monthly-budget", "300kB"]);
+    let spent = r#"{"month": "2031-01", "spent": 300000, "budget": 300000, "by_archives": true}"#;
+    // One of them is the archive that the gateway goes to first.
+    for stuck in mesh.of(Role::Archive) {
+        for archive in mesh.of(Role::Archive) {
+            archive.stop();
+            let month = if archive.name() == stuck.name() { 1 } else { 2 };
+            set_clock(archive, &format!("@2031-0{month}-15 00:00:00"));
+            archive.start()?;
+        }
+        gateway.put(stuck.name(), b"1.42")?;
+        std::fs::write(gateway.data_dir().join("spending.json"), spent)?;
+        gateway.start()?;
+        gateway.wait_for("its backlog to leave", |status| status.objects.unreplicated == 0)?;
+        gateway.stop();
+    }
+    Ok(())
+}
