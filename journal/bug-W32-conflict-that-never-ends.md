@@ -20,3 +20,6 @@ had left that unproved, so one command for each copy is enough. The test above n
 
 **Attacked again.** In two of some thousands of histories with resting cursors (`--many-cursors=1`, seed 1209, and 1623 with `--live`), a clone saved again rows from which its original had gone on. Since marks now prove that order, the read gave the longer file with
 no warning, where the model wants the last write or a warning. It had every row of both.
+
+Those two, and seed 2936 with no resting cursors, were then read through. Two copies of a gateway ran at once, and one saved again bytes that its logger had written earlier. The read gave the file that a logger had written last,
+which begins with all of the other. That is right: the model counts saving again as a write, and has been left as it is.

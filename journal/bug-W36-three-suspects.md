@@ -13,3 +13,6 @@ are never declined (T10), and has a doubt about what it then lacks. `vouch` coun
 **Test.** `a_fork_at_positions_that_were_written_off_is_not_written_off` failed without the fix. The other two have no test of their own.
 
 **Cost.** None.
+
+**Attacked.** The third suspect is real. A removed gateway's export was imported at an archive, and a laptop vouched at once. The release before said "0 still suspect", and left the object out. It now says 1, and the read warns.
+After an import at the laptop itself, the object is trusted. The other two were not played.
