@@ -211,6 +211,12 @@ impl<'a> Choice<'a> {
         for &end in ends {
             let mut next = snapshot.batches_from(producer, end)?;
             next.retain(|(batch, _)| !visibility.are_all_suspect(producer, [batch].into_iter()));
+            // Another copy of the disk may have saved its own way to that position, which says nothing of the hole.
+            let mut after_gap = Vec::new();
+            for (batch, dot) in &next {
+                after_gap.extend((!snapshot.has_batch_before(batch)?).then_some((*batch, *dot)));
+            }
+            let next = if after_gap.is_empty() { next } else { after_gap };
             let is_proved = |(_, dot): &(_, Option<Dot>)| dot.is_some_and(|dot| history.covers(&past, dot));
             if next.is_empty() || !next.iter().all(is_proved) {
                 return Ok(false);

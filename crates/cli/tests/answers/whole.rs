@@ -456,6 +456,26 @@ fn overtake_a_backlog(mesh: &Fleet) -> Result<()> {
 }
 
 #[test]
+fn what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_that() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    let image = Image::of(gateway)?;
+    overtake_a_backlog(&mesh)?;
+    image.restore(gateway)?;
+    gateway.start()?;
+    gateway.sync()?;
+    gateway.put_replicated("later", b"1.57")?;
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+
+    // Each is a batch, so one begins just where the dead card's newest did.
+    (0..101).try_for_each(|number| gateway.put_replicated(&format!("more-{number}"), b"").map(drop))?;
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("is lost"));
+    Ok(())
+}
+
+#[test]
 fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Result<()> {
     for how in ["wiped", "put back", "wiped, with no link"] {
         let mesh = mesh()?;
