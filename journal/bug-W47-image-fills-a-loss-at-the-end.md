@@ -10,5 +10,12 @@
 
 **Cost.** An image that sends the lost object ends the loss only if the first card had sent something after it, since a new save would otherwise look the same. `write-off` does.
 
-**Still open.** A report does not say where its losses are, or which disk made it. So an earlier hole passes for this loss, and a courier's report from the image passes for an old one, and overrules nothing.
-A signed field for the last lost position would end both. There was no time to build it.
+**The rest of it.** A report did not say where its losses were, or which disk made it. So an earlier hole passed for this loss, and a courier's report from the image passed for an old one.
+
+The outbox now notes its last lost object: the position, the life, and the least link that it can have had (`outbox/last_loss.rs`). Each report carries that under a signature of its own, so earlier builds still find the rest signed.
+It stays true, so no later report overrules it, and up to eight are kept for each gateway. If other objects have that position, and none is that one, it is lost (`add_replaced_losses`). `recover read` goes by the same.
+An image that sends the object itself now ends the loss. The first fix stays for the reports of earlier builds.
+
+`a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position` and `a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object` both got the older version, with no word, without it.
+
+It costs about 90 bytes at each visit of a gateway that has ever lost an object, and one more read of a log in which a loss is found. If a capsule has rotted too, the life may be noted wrongly. The loss then stays though the object comes.

@@ -225,6 +225,7 @@ impl World {
                     (Some(Report { faults, done_before, ..Report::default() }), self.dice.u64(..1 << 43));
                 let (age_ms, heard_by, signature) = Default::default();
                 Message::Reports(vec![RelayedReport {
+                    lost: None,
                     gateway: producer,
                     report,
                     age_ms,

@@ -582,6 +582,71 @@ fn a_loss_at_the_end_of_a_log_stays_lost_when_an_image_fills_its_position() -> R
     Ok(())
 }
 
+/// Saves an object that rots before it is sent.
+fn save_and_rot(gateway: &Node, name: &str) -> Result<()> {
+    gateway.put(name, &noise_bytes(0, 30_000))?;
+    let log = outbox_log(gateway);
+    spoil(&log, length(&log) - 10_000, 16)
+}
+
+#[test]
+fn a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"1.21")?;
+    save_and_rot(gateway, "photo")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    answer(gateway, &["write-off"])?;
+    gateway.put_replicated("rating", b"older")?;
+    let image = Image::of(gateway)?;
+    save_and_rot(gateway, "rating")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/rating"])? == UNHEALTHY))?;
+
+    image.restore(gateway)?;
+    gateway.put_replicated("other", b"")?;
+    gateway.sync()?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+    wait_until("the archive's folder", || Ok(rescue(&mesh, &[])?.2.contains("2 objects")))?;
+    gateway.put_replicated("rating", b"saved again")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "saved again");
+    Ok(())
+}
+
+#[test]
+fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let carry = |stick: &str| {
+        let stick = mesh.root().join(stick).to_string_lossy().into_owned();
+        exit_code(gateway, &["export", &stick])?;
+        answer(analyst, &["import", &stick])
+    };
+    gateway.put_replicated("rating", b"older")?;
+    gateway.set_flags(OFFLINE);
+    let without = Image::of(gateway)?;
+    gateway.put("rating", &noise_bytes(0, 30_000))?;
+    let with = Image::of(gateway)?;
+    let log = outbox_log(gateway);
+    spoil(&log, length(&log) - 10_000, 16)?;
+    carry("first")?;
+    answer(gateway, &["write-off"])?;
+    carry("written off")?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+    without.restore(gateway)?;
+    gateway.put("other", b"")?;
+    carry("second")?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+    with.restore(gateway)?;
+    carry("third")?;
+    gateway.set_flags([""; 0]);
+    gateway.sync()?;
+    assert_eq!(analyst.get("gateway-0/rating")?, noise_bytes(0, 30_000));
+    Ok(())
+}
+
 /// The exit code of `recover read`, what it wrote, and what it said.
 pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, String>, String)> {
     let (phrase, out) = (mesh.root().join("phrase"), tempfile::tempdir()?);

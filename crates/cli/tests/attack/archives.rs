@@ -459,7 +459,15 @@ fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
     let mut line = lair.catch(analyst);
     let report = Some(Report { faults: Faults::from_iter([Fault::SavedLost]), ..Report::default() });
     let (gateway, stamp_ms) = (key_of(&fleet["gateway-0"]).id(), 1 << 43);
-    let lie = RelayedReport { gateway, report, age_ms: None, stamp_ms, heard_by: None, signature: None };
+    let lie = RelayedReport {
+        gateway,
+        report,
+        age_ms: None,
+        stamp_ms,
+        heard_by: None,
+        signature: None,
+        lost: None,
+    };
     line.say(Message::Reports(vec![lie])).unwrap();
     analyst.wait_for("the lie", |status| status.has_alert("gateway_saved_lost")).unwrap();
     drop((line, lair));
@@ -499,7 +507,15 @@ fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report
     let lair = Lair::seize(&fleet);
     let mut line = lair.catch(analyst);
     let (report, gateway, stamp_ms) = (Some(lie(&signer_of(gateway))), key_of(gateway).id(), 1 << 43);
-    let lie = RelayedReport { gateway, report, age_ms: None, stamp_ms, heard_by: None, signature: None };
+    let lie = RelayedReport {
+        gateway,
+        report,
+        age_ms: None,
+        stamp_ms,
+        heard_by: None,
+        signature: None,
+        lost: None,
+    };
     line.say(Message::Reports(vec![lie])).unwrap();
     analyst.wait_for("the lie", |status| !status.has_alert("gateway_saved_lost")).unwrap();
     drop((line, lair));

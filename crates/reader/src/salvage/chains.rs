@@ -8,7 +8,9 @@ use blindmesh_store::Run;
 use blindmesh_sync::Account;
 
 use super::shelf::Shelf;
-use crate::whole::{Fate, Hole, Log, close_unused, doubts_about, holes_of_log, holes_short_of_trust};
+use crate::whole::{
+    Fate, Hole, Log, add_replaced_losses, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
+};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -84,8 +86,12 @@ impl Chains {
                 _ => Absence::NotInFolder,
             };
             runs.sort_unstable();
-            let mut holes = holes_of_log(&Shelved(shelf, &runs), &runs, roster.member(producer).is_none());
+            let (log, is_out) = (Shelved(shelf, &runs), roster.member(producer).is_none());
+            let mut holes = holes_of_log(&log, &runs, is_out);
             close_unused(&mut holes, account);
+            if !is_out {
+                add_replaced_losses(&log, &runs, &mut holes, account);
+            }
             holes.extend(holes_short_of_trust(roster, producer, &runs));
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);

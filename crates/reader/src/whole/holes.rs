@@ -243,12 +243,35 @@ fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss:
     holes.push(hole);
 }
 
+/// Adds the objects that their producer has lost, and whose positions another copy of its disk has given to others.
+pub(crate) fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, account: Account) {
+    for lost in account.lost.into_iter().flatten() {
+        let in_its_place = log.batches_at(lost.position);
+        let is_told = holes.iter().any(|hole| hole.positions.contains(&lost.position));
+        let is_covered = runs.iter().any(|run| run.positions().contains(&lost.position));
+        if is_told || !is_covered || in_its_place.is_empty() || in_its_place.iter().any(|it| lost.is_in(it)) {
+            continue;
+        }
+        let end = lost.position + 1;
+        let present = present_outbox(runs, |run| log.last_era(run));
+        let later_outbox = present.filter(|it| !it.contains(&lost.position)).map(|it| it.start);
+        // With no batch that begins after it, no life could ever be proved later.
+        let is_followed = log.batches_at(end).iter().any(|batch| batch.first() == end);
+        let next_outbox = later_outbox.or((!is_followed).then_some(end));
+        holes.push(Hole { positions: lost.position..end, fate: Fate::Lost, next_outbox });
+    }
+}
+
 /// A loss that an earlier disk has signed for, and that no hole shows any more. An image of that disk has filled its positions.
+/// This is for a report that does not say which object it was, as those of earlier builds do not.
 /// Only the batch that went past a loss can show that the image sent the lost objects themselves.
 fn hole_that_was_filled(log: &impl Log, runs: &[Run], holes: &[Hole], account: Account) -> Option<Hole> {
     let done = account
         .done_before
         .filter(|_| account.is_overruled && account.is_signed && account.kept.is_none())?;
+    if account.lost.iter().flatten().any(|lost| done.checked_sub(1) == Some(lost.position)) {
+        return None;
+    }
     let explains = |hole: &Hole| {
         hole.fate != Fate::Backlog && done.checked_sub(hole.positions.start).is_some_and(|it| it < ONE_OUTBOX)
     };
@@ -370,6 +393,7 @@ impl Losses {
             let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
             takeover.into_iter().for_each(|takeover| take_over(&log, &mut holes, takeover));
             holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
+            add_replaced_losses(&log, &runs, &mut holes, latest);
         }
         holes.extend(hole_at_the_end(&runs, &holes, is_out, earlier, latest));
         for loss in earlier.overruled.into_iter().flatten().filter(|_| !is_out) {

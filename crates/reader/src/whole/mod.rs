@@ -30,7 +30,7 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::Losses;
 pub(crate) use self::holes::{
-    Fate, Hole, Log, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
+    Fate, Hole, Log, add_replaced_losses, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
 };
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;

@@ -189,6 +189,7 @@ impl Outbox {
     fn count_released_losses(&self, lost: &RangeSet<u64>, cursor: &mut CursorFile) -> Result<()> {
         if !lost.is_empty() {
             let checkpoint = self.view.lock().lose_released(lost);
+            self.note_last_loss();
             cursor.write(&checkpoint)?;
         }
         cursor.settle()

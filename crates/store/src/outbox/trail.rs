@@ -54,6 +54,11 @@ impl Trail {
         self.dots.iter().any(|dot| !dot.is_heard && dot.life == objects.life && dot.end >= objects.end)
     }
 
+    /// What this disk has saved in its latest life.
+    pub(super) fn last_own(&self) -> Option<Dot> {
+        self.dots.iter().rfind(|dot| !dot.is_heard).copied()
+    }
+
     /// These objects are in a batch that this disk has been shown.
     pub fn hear(&mut self, Dot { life, end, .. }: Dot) {
         let is_known = self.dots.iter().chain(&self.news).any(|dot| dot.life == life && dot.end >= end);

@@ -2,7 +2,7 @@
 
 use super::Publisher;
 use crate::cx::Cx;
-use crate::wire::{Report, Span, Takeover, Unused};
+use crate::wire::{LostObject, Report, Span, Takeover, Unused};
 use crate::{Account, Fault, Faults};
 
 impl Publisher {
@@ -33,7 +33,13 @@ impl Publisher {
     /// The report for a courier's file.
     pub fn report_for_courier(&self, cx: &Cx, faults: Faults) -> Report {
         let (waiting_from, word) = (self.waiting_from(), self.word_on_holes());
-        self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word).signed(cx.signer)
+        self.sign_report(cx, self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word))
+    }
+
+    fn sign_report(&self, cx: &Cx, report: Report) -> Report {
+        let lost = self.flights.lineage().last_loss();
+        let lost = lost.map(|(position, after)| LostObject::sign(cx.signer, position, after));
+        Report { lost, ..report }.signed(cx.signer)
     }
 
     pub(super) fn report(&mut self, cx: &Cx) -> Option<Report> {
@@ -48,7 +54,7 @@ impl Publisher {
         let (waiting_from, outbox) = (self.waiting_from(), self.flights.outbox().unshifted());
         let report = self.reporter.report(cx.now, faults, outbox, waiting_from, self.told)?;
         // A signature costs radio bytes, so only a word on holes has one.
-        Some(if report.tells_of_holes() { report.signed(cx.signer) } else { report })
+        Some(if report.tells_of_holes() { self.sign_report(cx, report) } else { report })
     }
 
     /// Whether readers need a visit to learn something that neither a batch nor a change of alerts will show them.

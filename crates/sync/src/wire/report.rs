@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Domain, EraId, MachineId, MeshId, Signature, Signer};
+use blindmesh_seal::{Batch, Domain, Dot, EraId, MachineId, MeshId, Signature, Signer};
 use blindmesh_store::outbox::MOST_UNUSED;
 use minicbor::{Decode, Encode};
 
@@ -35,6 +35,43 @@ pub struct Report {
     #[n(9)] pub takeover: Option<Takeover>,
     /// If a start has left positions free that turned out to have no object.
     #[n(10)] pub unused: Option<Unused>,
+    /// The last object that it has lost.
+    #[n(11)] pub lost: Option<LostObject>,
+}
+
+/// A producer's word that it has lost an object. It stays true, so it has a signature of its own, and outlasts its report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct LostObject {
+    /// Its position in the log.
+    #[n(0)] pub position: u64,
+    /// What its life had saved before it, at least.
+    #[n(1)] pub after: Dot,
+    /// Of those two.
+    #[n(2)] pub signature: Signature,
+}
+
+impl LostObject {
+    pub(crate) fn sign(signer: &Signer, position: u64, after: Dot) -> Self {
+        Self { position, after, signature: signer.sign(Domain::Loss, &Self::signed_bytes(position, after)) }
+    }
+
+    pub(crate) fn is_signed_by(&self, mesh: MeshId, author: MachineId) -> bool {
+        let bytes = Self::signed_bytes(self.position, self.after);
+        self.signature.verify(mesh, author, Domain::Loss, &bytes).is_ok()
+    }
+
+    /// Whether this batch has the object itself, and not what another copy of the disk saved in its place.
+    pub fn is_in(&self, batch: &Batch) -> bool {
+        (batch.first()..batch.end()).contains(&self.position)
+            && batch.dot().life == self.after.life
+            && u64::from(batch.first_link()) + (self.position - batch.first()) >= self.after.end.into()
+    }
+
+    /// Three fields, which the troubles of a report never have.
+    fn signed_bytes(position: u64, after: Dot) -> Vec<u8> {
+        minicbor::to_vec((position, after.life, after.end)).expect("a Vec takes any write")
+    }
 }
 
 /// Gaps in a log that hide nothing. Those that are not needed are empty.
@@ -144,9 +181,17 @@ pub struct RelayedReport {
     #[n(4)] pub heard_by: Option<MachineId>,
     /// That machine's, of the gateway, the stamp and the trouble.
     #[n(5)] pub signature: Option<Signature>,
+    /// If it stands for no visit, but only passes this on.
+    #[n(6)] pub lost: Option<LostObject>,
 }
 
 impl RelayedReport {
+    /// Earlier builds take it for a silent visit, before all others.
+    pub(crate) fn of_lost(gateway: MachineId, lost: LostObject) -> Self {
+        let (report, age_ms, heard_by, signature) = Default::default();
+        Self { gateway, report, age_ms, stamp_ms: 0, heard_by, signature, lost: Some(lost) }
+    }
+
     /// The same, on this machine's word.
     pub(crate) fn vouched_for(self, signer: &Signer) -> Self {
         let signature = Some(signer.sign(Domain::Heard, &self.signed_bytes()));

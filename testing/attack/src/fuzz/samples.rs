@@ -143,6 +143,7 @@ pub fn report() -> RelayedReport {
         stamp_ms: 7,
         heard_by: None,
         signature: None,
+        lost: None,
     }
 }
 

@@ -373,6 +373,22 @@ fn a_loss_that_was_found_is_known_after_a_restart_and_counts_once() {
 }
 
 #[test]
+fn the_last_loss_is_known_by_its_life_and_link_once_its_log_has_gone() {
+    let mut first = Producer::new();
+    let start = first.outbox.end();
+    first.save(&[LARGE, 1, LARGE]).unwrap();
+    let mut second = first.restart(1);
+    second.save(&[1, LARGE]).unwrap();
+    let lives = [&first, &second].map(|it| it.chain.capsule().id());
+    assert_eq!(second.outbox.last_loss(), None);
+    [start + 2, start].into_iter().for_each(|position| second.find_rot_in(position));
+    assert_eq!(second.outbox.last_loss(), Some((start + 2, Dot::own(lives[0], 2))));
+    second.find_rot_in(start + 4);
+    second.release(start + 5).unwrap();
+    assert_eq!(second.restart(2).outbox.last_loss(), Some((start + 4, Dot::own(lives[1], 1))));
+}
+
+#[test]
 fn a_large_object_that_is_marked_lost_is_stepped_over_and_remembered() {
     let mut producer = Producer::new();
     let start = producer.outbox.end();

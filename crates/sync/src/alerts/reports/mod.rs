@@ -7,6 +7,8 @@
 //! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it,
 //! and is then kept whatever is said later, but for a later loss on the same disk.
 
+mod lost;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,9 +18,10 @@ use blindmesh_store::{Disk, Run, Shelf, Store, files};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use self::lost::{Lost, LostObjects};
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::wire::{Backlog, Message, RelayedReport, Report, Span, Takeover, Unused};
+use crate::wire::{Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
 use crate::{ConnId, Now};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
@@ -71,6 +74,8 @@ pub struct Account {
     pub is_overruled: bool,
     /// The losses that it has signed for, and that its latest report leaves out: one for each disk.
     pub overruled: [Option<SignedLoss>; DISKS],
+    /// Objects that it has signed that it lost, whenever that was.
+    pub lost: LostObjects,
 }
 
 /// One disk's last word on what it had lost.
@@ -111,6 +116,7 @@ struct Visits {
     /// The furthest loss that each of its disks has signed for, with the one last reported at the end. Any archive could
     /// make up a later report that has none, or repeat another disk's.
     losses: Vec<Heard>,
+    lost: Lost,
 }
 
 #[derive(Clone, Copy)]
@@ -214,7 +220,9 @@ impl Visits {
 
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
         let passed_on = self.all().filter(|heard| heard.may_pass_on());
-        passed_on.map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit })
+        let passed_on =
+            passed_on.map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit });
+        self.lost.relayed().chain(passed_on)
     }
 }
 
@@ -222,6 +230,10 @@ impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
+            if let Some(lost) = visit.lost {
+                self.take_lost(cx, visit.gateway, lost);
+                continue;
+            }
             // Earlier versions did not note who had told them.
             let is_ours = visit.tells_of_trouble() && visit.heard_by.is_none();
             let visit = if is_ours { visit.vouched_for(cx.signer) } else { visit };
@@ -259,6 +271,9 @@ impl Reports {
     pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, report: Option<Report>) {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
+        if let Some(lost) = report.and_then(|report| report.lost) {
+            self.take_lost(cx, gateway, lost);
+        }
         let visit = self.stamp(cx, gateway, report.map(|report| report.checked(cx.roster.mesh(), gateway)));
         self.take(cx.now, if visit.tells_of_trouble() { visit.vouched_for(cx.signer) } else { visit });
         self.unrelayed.insert(gateway);
@@ -271,9 +286,13 @@ impl Reports {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         let is_stale = known.outdates(&report, front);
         let is_of_loss = report.tells_of_holes() || known.faults().contains(Fault::SavedLost);
-        if report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale {
+        let is_taken =
+            report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale;
+        if is_taken {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
+        }
+        if report.lost.is_some_and(|lost| self.take_lost(cx, gateway, lost)) || is_taken {
             self.save(cx);
             let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
             archives.into_iter().for_each(|conn| self.hand_over(cx, conn));
@@ -285,6 +304,10 @@ impl Reports {
         let me = Some(cx.me());
         let is_carried = |heard: Heard| heard.visit.heard_by == me && heard.visit.is_gateways_word();
         send_up(cx, conn, self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
+        let lost = self.gateways.values().filter(|visits| !visits.reported.is_some_and(is_carried));
+        if cx.conns.get(conn).is_some_and(|open| open.can_pull) {
+            send_reports(cx, &[conn], &Vec::from_iter(lost.flat_map(|visits| visits.lost.relayed())));
+        }
     }
 
     /// Has a laptop tell an archive of each signed alert that outranks all that it has just said of that gateway. Whoever
@@ -302,13 +325,23 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
+            // That is passed on by itself.
+            report.lost = None;
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
         let running_ms =
             known.latest().map_or(0, |it| it.visit.stamp_ms.saturating_add(it.known_for_ms(cx.now)));
         let stamp_ms = running_ms.max(clock_ms(cx)).saturating_add(1);
-        RelayedReport { gateway, report, age_ms: Some(0), stamp_ms, heard_by: None, signature: None }
+        RelayedReport {
+            gateway,
+            report,
+            age_ms: Some(0),
+            stamp_ms,
+            heard_by: None,
+            signature: None,
+            lost: None,
+        }
     }
 
     /// A laptop may pass on only what a gateway has signed.
@@ -318,7 +351,9 @@ impl Reports {
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();
         while let Some(visit) = relayed.next() {
-            if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
+            if let Some(lost) = visit.lost {
+                self.take_lost(cx, visit.gateway, lost);
+            } else if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
                 let visit = checked(cx.roster, from, visit);
                 // Its sender knows that this one is overruled, and needs no correcting.
                 let is_later = |next: &RelayedReport| next.gateway == visit.gateway && next.report.is_some();
@@ -387,6 +422,18 @@ impl Reports {
         }
     }
 
+    /// Says whether it is news.
+    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
+        let is_news = is_recorded(cx.roster, gateway)
+            && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
+        if is_news {
+            self.next_relay = cx.now;
+            self.unsaved_since.get_or_insert(cx.now);
+            self.unrelayed.insert(gateway);
+        }
+        is_news
+    }
+
     pub fn tick(&mut self, cx: &mut Cx, followers: impl FnOnce(&Cx) -> Vec<ConnId>) {
         if !self.unrelayed.is_empty() && cx.now >= self.next_relay {
             self.next_relay = cx.now + GATHER_FOR;
@@ -405,7 +452,9 @@ impl Reports {
 
     pub fn save(&mut self, cx: &mut Cx) {
         if self.unsaved_since.take().is_some() {
-            let visits: Vec<_> = self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
+            let mut visits: Vec<_> =
+                self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
+            visits.extend(self.gateways.values().flat_map(|visits| visits.lost.relayed()));
             cx.save_state(REPORTS_FILE, &visits);
         }
     }
@@ -445,7 +494,7 @@ impl Reports {
                 Account { is_overruled: true, ..Account::of(&report, has_alert && is_signed, kept.is_none()) }
             }
         };
-        Account { overruled: std::array::from_fn(|_| overruled.next()), ..account }
+        Account { overruled: std::array::from_fn(|_| overruled.next()), lost: visits.lost.all(), ..account }
     }
 
     pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
@@ -474,9 +523,15 @@ pub fn signed_accounts(disk: &dyn Disk, mesh: MeshId) -> BTreeMap<MachineId, Acc
     let visits: Vec<RelayedReport> = minicbor::decode(&saved).unwrap_or_default();
     let reports = visits.iter().filter_map(|it| Some((it.gateway, it.report?.checked(mesh, it.gateway))));
     let signed = reports.filter(|(_, report)| report.signature.is_some());
-    signed
+    let mut accounts: BTreeMap<_, _> = signed
         .map(|(gateway, it)| (gateway, Account::of(&it, it.faults.contains(Fault::SavedLost), true)))
-        .collect()
+        .collect();
+    let mut lost = BTreeMap::<_, Lost>::new();
+    for (gateway, object) in visits.iter().filter_map(|it| Some((it.gateway, it.lost?))) {
+        lost.entry(gateway).or_default().note(mesh, gateway, object);
+    }
+    lost.into_iter().for_each(|(gateway, lost)| accounts.entry(gateway).or_default().lost = lost.all());
+    accounts
 }
 
 /// The alerts that these reports leave standing for a machine.
@@ -495,6 +550,10 @@ fn send_up<'a>(cx: &mut Cx, conn: ConnId, gateways: impl Iterator<Item = &'a Vis
 fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Visits>) {
     let now = cx.now;
     let relayed: Vec<_> = gateways.flat_map(|visits| visits.relayed(now)).collect();
+    send_reports(cx, conns, &relayed);
+}
+
+fn send_reports(cx: &mut Cx, conns: &[ConnId], relayed: &[RelayedReport]) {
     relayed.chunks(PER_MESSAGE).for_each(|some| cx.send_all(conns, &Message::Reports(some.to_vec())));
 }
 

@@ -148,6 +148,7 @@ fn lie(report: Report) -> Vec<RelayedReport> {
         stamp_ms: CLOCK_LIMIT_MS,
         heard_by: None,
         signature: None,
+        lost: None,
     }]
 }
 
@@ -270,6 +271,7 @@ fn no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed() {
             stamp_ms: 1 << 43,
             heard_by: None,
             signature: None,
+            lost: None,
             ..truth[0]
         };
         [&mut visited, &mut other].into_iter().for_each(|node| node.hear(vec![lie]));
@@ -284,4 +286,26 @@ fn no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed() {
         other.hear(visited.news());
         assert!(other.news().is_empty(), "they correct each other for ever");
     }
+}
+
+#[test]
+fn lost_objects_outlast_later_reports_and_replays_and_cannot_be_made_up() {
+    let after = blindmesh_seal::Dot { life: 1, end: 0, is_heard: false };
+    let lost = |author, position| LostObject::sign(&signer(author), position, after);
+    let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
+    let next_disk = 2 * ONE_OUTBOX;
+    for position in std::iter::once(9).chain(next_disk..next_disk + 20) {
+        let report = Report { lost: Some(lost(GATEWAYS[0], position)), ..after_a_loss() };
+        visited.visit(Some(report.signed(&signer(GATEWAYS[0]))));
+    }
+    visited.visit(Some(Report::default()));
+    other.hear(visited.news());
+    other.restart();
+    analyst.hear(other.all());
+    analyst.news();
+    let lies = [lost(GATEWAYS[0], next_disk), lost(ARCHIVES[4], next_disk + 20)];
+    analyst.hear(lies.map(|it| RelayedReport::of_lost(id(GATEWAYS[0]), it)).into());
+    assert!(analyst.news().is_empty());
+    let kept = analyst.reports.account(id(GATEWAYS[0])).lost.into_iter().flatten().map(|it| it.position);
+    assert!(kept.eq(std::iter::once(9).chain(next_disk + 13..next_disk + 20)));
 }

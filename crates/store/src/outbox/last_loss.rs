@@ -1,0 +1,49 @@
+//! Which object was the last to be lost. An image of this disk may give its position to another, and readers must not
+//! take that one for it.
+
+use blindmesh_seal::{Capsule, Dot};
+
+use super::Outbox;
+use super::entry::{self, Entry};
+
+impl Outbox {
+    /// The greatest position that has been lost, and what that object's life had saved before it, at least.
+    pub fn last_loss(&self) -> Option<(u64, Dot)> {
+        self.notes.last_loss()
+    }
+
+    /// Must follow each loss, while its log is still here.
+    pub(super) fn note_last_loss(&self) {
+        let noted = self.last_loss().map(|(position, _)| position);
+        let Some(position) = self.view.lock().last_lost().filter(|&it| Some(it) > noted) else { return };
+        let newest = self.with_trail(|trail| trail.last_own());
+        // Any life of this disk tells it from an image's. The wrong one only keeps the loss once the object has come.
+        let before = match newest {
+            Some(dot) if position + 1 == self.end() => Some(Dot { end: dot.end.saturating_sub(1), ..dot }),
+            _ => self.saved_before(position).or(newest.map(|dot| Dot { end: 0, ..dot })),
+        };
+        if let Some(before) = before {
+            self.notes.set_last_loss(position, before).ok();
+        }
+    }
+
+    /// An object is under the last capsule before it in its log.
+    fn saved_before(&self, position: u64) -> Option<Dot> {
+        let mut logs = self.view.lock().logs_before(position + 1);
+        logs.extend(self.gate.lock().aside.keys().filter(|log| log.number <= position));
+        let log = self.open_either(logs.into_iter().max()?).ok()?;
+        let mut before = None;
+        for record in log.reader(0, log.file().size().ok()?).map_while(Result::ok) {
+            if entry::position(&record) >= Some(position) || entry::group_end(&record) > Some(position) {
+                break;
+            } else if record.kind == entry::CAPSULE {
+                before = Capsule::parse(self.mesh, record.payload).ok().map(|it| Dot::own(it.id(), 0));
+            } else if record.kind == entry::OBJECT
+                && let Some(entry) = Entry::decode(record.payload)
+            {
+                before = before.map(|dot| Dot { end: entry.link + 1, ..dot });
+            }
+        }
+        before
+    }
+}
