@@ -456,6 +456,26 @@ fn overtake_a_backlog(mesh: &Fleet) -> Result<()> {
 }
 
 #[test]
+fn what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_that() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("old", b"1.21")?;
+    let image = Image::of(gateway)?;
+    overtake_a_backlog(&mesh)?;
+    image.restore(gateway)?;
+    gateway.start()?;
+    gateway.sync()?;
+    gateway.put_replicated("later", b"1.57")?;
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+
+    // Each is a batch, so one begins just where the dead card's newest did.
+    (0..101).try_for_each(|number| gateway.put_replicated(&format!("more-{number}"), b"").map(drop))?;
+    assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("is lost"));
+    Ok(())
+}
+
+#[test]
 fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Result<()> {
     for how in ["wiped", "put back", "wiped, with no link"] {
         let mesh = mesh()?;
@@ -559,6 +579,71 @@ fn a_loss_at_the_end_of_a_log_stays_lost_when_an_image_fills_its_position() -> R
     assert_not_whole(analyst, &["get", "gateway-0/rating"], "is lost")?;
     gateway.put_replicated("rating", b"saved again")?;
     assert_eq!(sure(analyst, "gateway-0/rating")?, "saved again");
+    Ok(())
+}
+
+/// Saves an object that rots before it is sent.
+fn save_and_rot(gateway: &Node, name: &str) -> Result<()> {
+    gateway.put(name, &noise_bytes(0, 30_000))?;
+    let log = outbox_log(gateway);
+    spoil(&log, length(&log) - 10_000, 16)
+}
+
+#[test]
+fn a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("first", b"1.21")?;
+    save_and_rot(gateway, "photo")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    answer(gateway, &["write-off"])?;
+    gateway.put_replicated("rating", b"older")?;
+    let image = Image::of(gateway)?;
+    save_and_rot(gateway, "rating")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/rating"])? == UNHEALTHY))?;
+
+    image.restore(gateway)?;
+    gateway.put_replicated("other", b"")?;
+    gateway.sync()?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+    wait_until("the archive's folder", || Ok(rescue(&mesh, &[])?.2.contains("2 objects")))?;
+    gateway.put_replicated("rating", b"saved again")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "saved again");
+    Ok(())
+}
+
+#[test]
+fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let carry = |stick: &str| {
+        let stick = mesh.root().join(stick).to_string_lossy().into_owned();
+        exit_code(gateway, &["export", &stick])?;
+        answer(analyst, &["import", &stick])
+    };
+    gateway.put_replicated("rating", b"older")?;
+    gateway.set_flags(OFFLINE);
+    let without = Image::of(gateway)?;
+    gateway.put("rating", &noise_bytes(0, 30_000))?;
+    let with = Image::of(gateway)?;
+    let log = outbox_log(gateway);
+    spoil(&log, length(&log) - 10_000, 16)?;
+    carry("first")?;
+    answer(gateway, &["write-off"])?;
+    carry("written off")?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+    without.restore(gateway)?;
+    gateway.put("other", b"")?;
+    carry("second")?;
+    assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+    with.restore(gateway)?;
+    carry("third")?;
+    gateway.set_flags([""; 0]);
+    gateway.sync()?;
+    assert_eq!(analyst.get("gateway-0/rating")?, noise_bytes(0, 30_000));
     Ok(())
 }
 
