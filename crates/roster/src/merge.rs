@@ -40,6 +40,13 @@ impl Roster {
         Ok(self.record_count() - before)
     }
 
+    /// The id of these bytes, if they are a record that is not here, and that was signed by somebody who [`Self::may_remove`].
+    pub fn lacks_from_an_admin(&self, bytes: &Bytes) -> Option<RecordId> {
+        let id = Record::id_of(self.mesh(), bytes).ok().filter(|id| !self.contains(id))?;
+        let is_an_admins = Record::claimed_author(bytes).is_ok_and(|author| self.may_remove(author));
+        (is_an_admins && Record::verify(self.mesh(), bytes).is_ok()).then_some(id)
+    }
+
     fn with_what_fits(&self, records: &[Record]) -> Result<Graph, Error> {
         let mut graph = with(self.mesh(), self.graph().clone(), &self.graph().backed_by_recovery(records))?;
         for record in records {

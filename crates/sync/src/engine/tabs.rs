@@ -2,6 +2,7 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
+use bytes::Bytes;
 
 use crate::limits::WITNESSES;
 use crate::peers::{Expense, GRACE_BYTES};
@@ -66,11 +67,15 @@ impl Engine {
         }
         let expense = frame.as_ref().map_or(Some(Expense::Talk), |frame| self.price(conn, frame, bytes));
         let is_asking_again = matches!(frame, Ok(Frame::Message(Message::Want(_) | Message::Lack(_))));
-        let queued_bytes = self.out.queued_bytes(conn);
+        let (queued_bytes, first_record) =
+            (self.out.queued_bytes(conn), frame.as_ref().ok().and_then(first_record));
         // First, since records that make the roster grow are free.
         expense.inspect(|&expense| self.charge(conn, expense, bytes));
         let handled = frame.and_then(|frame| self.on_frame(conn, frame));
         self.route_news();
+        if let Some(record) = first_record.filter(|_| handled.is_ok()) {
+            self.note_if_untaken(conn, &record);
+        }
         if let Some(expense) = expense {
             self.charge(conn, expense, self.out.queued_bytes(conn).saturating_sub(queued_bytes));
             self.check_tab(conn, expense)?;
@@ -118,9 +123,27 @@ impl Engine {
         }
     }
 
+    /// An honest archive offers again what we did not take: a thief's junk if we are full, or any group of an archive
+    /// that we take to be out. An admin's signature shows that this is not its doing, so it starts afresh on this connection.
+    fn note_if_untaken(&mut self, conn: ConnId, record: &Bytes) {
+        if !self.has_shown_untaken(conn)
+            && let Some(open) = self.conns.get_mut(conn)
+            && let Some(id) = self.roster.lacks_from_an_admin(record)
+        {
+            let archive = open.peer;
+            open.untaken = Some(id);
+            self.conns.tabs.forgive_records(archive);
+        }
+    }
+
+    fn has_shown_untaken(&self, conn: ConnId) -> bool {
+        self.conns.get(conn).and_then(|open| open.untaken).is_some_and(|id| !self.roster.contains(&id))
+    }
+
     /// While a thief is at work on the roster, hearing the response matters more than the budget.
-    fn may_need_many_records(&self) -> bool {
+    fn may_need_many_records(&self, conn: ConnId) -> bool {
         self.membership.embargo().is_some()
+            || self.has_shown_untaken(conn)
             || self.roster.is_full()
             || self.roster.member(self.me()).is_none()
     }
@@ -128,7 +151,7 @@ impl Engine {
     fn check_tab(&mut self, conn: ConnId, expense: Expense) -> Handled {
         let Some(archive) = self.debtor(conn, expense) else { return Ok(()) };
         let is_excused = expense == Expense::Records
-            && self.may_need_many_records()
+            && self.may_need_many_records(conn)
             && !self.conns.tabs.is_past_any_roster(archive);
         if is_excused || !self.conns.tabs.is_overdrawn(archive, expense) {
             return Ok(());
@@ -153,7 +176,7 @@ impl Engine {
         let is_too_long = self.conns.get(conn).is_some_and(|open| {
             open.is_witness && open.unframed_bytes > GRACE_BYTES && self.conns.tabs.is_shunned(open.peer)
         });
-        if is_too_long && !self.may_need_many_records() {
+        if is_too_long && !self.may_need_many_records(conn) {
             self.refuse(conn, Refusal::TooMuch);
         }
     }
@@ -161,7 +184,7 @@ impl Engine {
     /// A connection is ending, perhaps inside a frame.
     pub(super) fn close_tab(&mut self, conn: ConnId) {
         if let Some((archive, open)) = self.debtor(conn, Expense::Records).zip(self.conns.get(conn)) {
-            let (bytes, is_excused) = (open.unframed_bytes, self.may_need_many_records());
+            let (bytes, is_excused) = (open.unframed_bytes, self.may_need_many_records(conn));
             let tabs = &mut self.conns.tabs;
             tabs.add(archive, Expense::Records, bytes);
             if bytes > GRACE_BYTES && !is_excused && tabs.is_overdrawn(archive, Expense::Records) {
@@ -169,5 +192,14 @@ impl Engine {
             }
         }
         self.save_tabs();
+    }
+}
+
+/// Records come parents first, so the first of a group is by an admin that we know.
+fn first_record(frame: &Frame) -> Option<Bytes> {
+    match frame {
+        Frame::Message(Message::Records { records, .. }) => records.first().cloned(),
+        Frame::Message(Message::Removal(record, _) | Message::Restatement(record)) => Some(record.clone()),
+        _ => None,
     }
 }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Heads, MachineId};
+use blindmesh_seal::{Heads, MachineId, RecordId};
 
 use super::Penalties;
 use super::frames::FrameQueue;
@@ -71,6 +71,8 @@ pub(crate) struct Conn {
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
     pub our_heads: Heads,
+    /// An admin's record that it has sent to this gateway, which could not take it yet.
+    pub untaken: Option<RecordId>,
 
     pub frames: FrameQueue,
 }
@@ -105,6 +107,7 @@ impl Conn {
             revision: 0,
             their_heads: None,
             our_heads: heads,
+            untaken: None,
             frames: FrameQueue::default(),
         }
     }

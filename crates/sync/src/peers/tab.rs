@@ -106,6 +106,10 @@ impl Tabs {
         self.by_archive.values_mut().for_each(|tab| tab.owed[Expense::Records as usize] = 0);
     }
 
+    pub fn forgive_records(&mut self, archive: MachineId) {
+        self.by_archive.get_mut(&archive).into_iter().for_each(|tab| tab.owed[Expense::Records as usize] = 0);
+    }
+
     fn owed(&self, archive: MachineId, expense: Expense) -> u64 {
         self.by_archive.get(&archive).map_or(0, |tab| tab.owed[expense as usize])
     }

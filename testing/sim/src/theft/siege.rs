@@ -10,7 +10,7 @@ use std::time::Duration;
 use blindmesh_roster::{Deed, Record, Role, Roster, Trust};
 use blindmesh_seal::{Heads, ObjectId, RecordId};
 use blindmesh_store::MemDisk;
-use blindmesh_sync::{Config, Embargo, Engine};
+use blindmesh_sync::{Config, Embargo, Engine, LinkCosts};
 use blindmesh_unseal::RecoveryKey;
 use fastrand::Rng;
 
@@ -57,6 +57,10 @@ struct Siege {
     only_syncs: bool,
     /// Once the gateway has the response, its card is put back from an earlier image.
     restores_card: bool,
+    /// The junk lies at the honest archives for so many syncs before the response.
+    junk_syncs: u64,
+    /// The gateway's bytes for a month, of which each archive may make it spend a share.
+    budget: Option<u64>,
 }
 
 /// Plays one seed. With `verbose`, it tells the story on standard error.
@@ -106,6 +110,8 @@ impl Siege {
             dark_syncs: if one_in(6) { 100 } else { 0 },
             only_syncs,
             restores_card: one_in(3),
+            junk_syncs: 0,
+            budget: None,
         }
     }
 
@@ -119,6 +125,11 @@ impl Siege {
             (play.world.machines[GATEWAY].disk.snapshot(), play.world.machines[GATEWAY].roster.clone());
 
         play.mislead_gateway()?;
+        if self.junk_syncs > 0 {
+            play.hand_over(&HONEST, &with_junk(self.junk_bytes, "for the archives"))?;
+            play.set_dark(false);
+            (0..self.junk_syncs).try_for_each(|_| play.sync())?;
+        }
         play.respond()?;
         play.set_dark(false);
         let syncs_to_hear = play.await_response()?;
@@ -270,7 +281,9 @@ impl Play {
             .save(&[b"1.42\n".to_vec()], &mut self.world.dice)
             .expect("its disk is sound");
         self.world.tally.objects += 1;
+        let costs = LinkCosts { budget: self.siege.budget, ..LinkCosts::default() };
         self.world.drive(gateway, |engine, now| {
+            engine.set_link_costs(costs);
             engine.saved(now);
             engine.sync(now);
         })?;
@@ -348,8 +361,11 @@ mod tests {
         dark_syncs: 0,
         only_syncs: false,
         restores_card: false,
+        junk_syncs: 0,
+        budget: None,
     };
     const FAST: Siege = Siege { junk_bytes: 0, radio_bytes_per_s: 1_000_000, ..SLOW };
+    const FAST_WITH_JUNK: Siege = Siege { junk_bytes: 3_000_000, ..FAST };
 
     fn play(siege: Siege) -> Result<(), Violation> {
         (0..3).try_for_each(|seed| siege.play(Rng::with_seed(seed), false).map(drop))
@@ -389,6 +405,16 @@ mod tests {
     #[test]
     fn a_restatement_arrives_in_short_runs_from_archives_that_are_said_to_be_out() -> Result<(), Violation> {
         play(Siege { ousts_archives: true, only_syncs: true, radio_bytes_per_s: 20_000, ..SLOW })
+    }
+
+    #[test]
+    fn archives_that_are_said_to_be_out_are_not_blamed_for_a_thiefs_junk() -> Result<(), Violation> {
+        play(Siege { ousts_archives: true, junk_syncs: 30, budget: Some(5_000_000), ..FAST_WITH_JUNK })
+    }
+
+    #[test]
+    fn archives_are_not_blamed_for_junk_that_a_full_gateway_passes_over() -> Result<(), Violation> {
+        play(Siege { floods_gateway: true, only_syncs: true, junk_syncs: 30, ..FAST_WITH_JUNK })
     }
 
     #[test]
