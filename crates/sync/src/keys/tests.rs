@@ -180,7 +180,7 @@ fn nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries() {
     let requests = Vec::from_iter(names.iter().map(|name| request(name, Role::Analyst)));
     kit.roster.admit(&signer(ADMIN), &requests, false).unwrap();
     let before_removal = kit.roster.heads().clone();
-    let trust = |name: &String| blindmesh_roster::Trust { machine: id(name), tips: Vec::new() };
+    let trust = |name: &String| blindmesh_roster::Trust { machine: id(name), tips: Vec::new().into() };
     kit.roster.remove(&signer(ADMIN), names.iter().map(trust).collect()).unwrap();
     kit.roster.mint(&signer(ADMIN), sealing_key("third generation")).unwrap();
     let recipients = [id(ADMIN), kit.roster.recovery_id()];
