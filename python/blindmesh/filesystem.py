@@ -25,6 +25,8 @@ class FileSystem(AbstractFileSystem):
     protocol = "blindmesh"
     cachable = False
 
+    # `stale` gains an answer where a read would be refused; there is no figure for that. Off, since a query would then
+    # run on short or old files. Turn it on to work with no link. See journal/one-answer.md.
     def __init__(self, dir=None, stale=False, **options):
         super().__init__(**options)
         self._program = Program(dir, stale)

@@ -26,37 +26,62 @@ pub struct Settings {
     /// Accept connections here [default: on an archive with an address, that address's port]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     pub listen: Option<SocketAddr>,
+    // Reaches the mesh from a network that allows no direct dial; nothing was measured. Off, since a proxy
+    // hides the line from the kernel, which costs a gateway its window and an archive its pacing. Set it only
+    // where a direct dial cannot get out. See journal/transport.md and journal/one-budget.md.
     /// Dial everything through this proxy
     #[arg(long, value_name = "socks5://ADDR", value_parser = proxy)]
     proxy: Option<String>,
+    // Spares the two to four seconds of measuring at each start, and cut `home-servers`' p99 wait from 17.9 s
+    // to 17.3. Off, since measuring needs no operator and does nearly as well. Set it where a provider lets
+    // short bursts through faster than its line. See journal/choosing-archives.md.
     /// What an archive's line carries upwards, such as 10mbit. Gateways avoid archives that are far slower
     /// than others [default: the archive measures it]
     #[arg(long, value_name = "RATE", value_parser = rate)]
     uplink: Option<u64>,
+    // `all` lets a laptop read everything with no link; its gain in speed was not measured. Off, since it
+    // takes the whole dataset's room, and seals on a laptop outlive any rewrap. Use it on a laptop that works
+    // offline, where pins are not enough. See journal/pins.md.
     /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
+    // Gains an answer where a read would be refused; there is no figure for that. Off, since a laptop whose
+    // link has died would serve old versions to programs that show no warning. Turn it on only while any
+    // answer is better than none. See journal/pins.md and journal/whole-answers.md.
     /// On an analyst, let every read take what there is, with a warning, even if it may be incomplete or out of date
     #[arg(long)]
     stale: bool,
+    // Keeps an object's size from telling of its contents; how much that hides was not measured. Off, since
+    // packing made loggers' files 10.5 times smaller, on a metered radio. Turn it on where what is measured
+    // is itself secret, as docs/THREAT_MODEL.md says. See journal/compression.md.
     /// Save objects as they are. That costs several times the bytes, but their sizes tell archives less
     #[arg(long)]
     no_compress: bool,
 
+    // Lets a person or Prometheus see the mesh's health; there is no figure for that. Off, since it opens a
+    // port with no login. Set it on the machine that the operator looks at. See journal/command-line.md.
     /// Serve the dashboard, /metrics and /healthz here. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     #[cfg(feature = "full")]
     pub http: Option<SocketAddr>,
+    // Lets existing S3 tools read and save; there is no figure for that. Off, since it opens a port that
+    // serves plaintext. Set it where such tools run. See journal/s3-calls.md.
     /// Serve the dataset as an S3 bucket here; see `s3-credentials`. A bare port is on loopback
     #[arg(long, value_name = "ADDR", value_parser = local_address, help_heading = "Front ends")]
     #[cfg(feature = "full")]
     pub s3: Option<SocketAddr>,
+    // Keeps S3 answering, as when three archives are dark; there is no figure for that. Off, since a client
+    // would take a short or old file for the whole. Name only the kind of doubt that you have looked into.
+    // See journal/one-answer.md.
     /// S3 clients show no warnings, so a file that may not be whole or the latest is refused. Serve it despite these doubts
     #[arg(long, value_name = "KINDS", value_delimiter = ',', help_heading = "Front ends")]
     #[arg(value_parser = blindmesh_frontends::s3::REFUSED_DOUBTS)]
     #[cfg(feature = "full")]
     pub s3_despite: Vec<String>,
 
+    // Gets an alert to somebody who is not looking; there is no figure for that. Off, since only the operator
+    // knows where to send it. Set it on at least one machine that is always up and listens. See
+    // journal/telling.md.
     /// Send alerts and their ends to URL (as JSON), slack:URL, ntfy:URL or command:LINE
     #[arg(long, value_name = "TARGET", help_heading = "Messages")]
     #[cfg(feature = "full")]
@@ -79,16 +104,28 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", value_parser = duration, help_heading = "Timers")]
     retire_after: Option<Duration>,
 
+    // Leaves room on a disk that has other uses; nothing was measured. Off, since a machine's own copies can
+    // mend what archives lose, and a gateway's make way by themselves when its card fills. Set it where other
+    // programs need the room. See journal/deletions.md and journal/bug-L09-spare-copies.md.
     /// Beyond this, delete the oldest data that three archives have. An archive never does
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     disk_budget: Option<u64>,
+    // Bounds a radio's bill; nothing was measured. Off, since readings then wait on the card, with one copy,
+    // until the next month. Set it where going over the plan costs more than that wait. See
+    // journal/bug-H49-budget-overshoot.md and journal/bug-H14-budget-without-a-clock.md.
     /// Once a calendar month's traffic reaches this, exchange only the roster
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     monthly_budget: Option<u64>,
+    // Leaves part of a line to its other users; nothing was measured. Off, since it slows every copy and
+    // repair. Set it on a line that is shared. It has no journal entry of its own: journal/one-budget.md
+    // tells how a line is shared out without it.
     /// The most to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", value_parser = bytes, help_heading = "Budgets")]
     rate_limit: Option<u64>,
 
+    // Lets an archive, which grows by 6 TB a year, outgrow its disk; nothing was measured. Off, since it
+    // needs a bucket, and old data is out of this archive's reach while that is down. Set it before the disk
+    // fills. See journal/cold-store.md.
     /// On an archive, move finished files to this bucket. The AWS_* variables say how to reach it
     #[arg(long, value_name = "s3://BUCKET/PREFIX", help_heading = "Object storage")]
     #[cfg(feature = "full")]
@@ -109,6 +146,9 @@ pub struct Settings {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Watched folder", about = None, long_about = None)]
 pub struct Watch {
+    // Saves a logger's files with no script; that was not measured against `put`. Off, since only the
+    // operator knows the folder. Set it on a gateway whose logger writes files. See
+    // journal/watched-folder.md.
     /// Save whatever a logger writes in this folder, even to a file that grows all year
     #[arg(long, value_name = "DIR")]
     watch: Option<PathBuf>,
@@ -121,9 +161,13 @@ pub struct Watch {
     /// A file that has not changed for this long is finished, and even an unended line is saved
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "1h")]
     watch_finished_after: Duration,
+    // Leaves a thief no finished file to read, and spares the 3% of a core that keeping 50,000 files cost.
+    // Off, since the files are the logger's, and until they are sent the outbox then has the only copy. Turn
+    // it on where a gateway may be stolen, or has very many files. See journal/watched-folder.md.
     /// Delete files once they are finished and saved
     #[arg(long)]
     watch_delete: bool,
+    // Gains nothing, so never turn it on: everything is packed unasked. See journal/compression.md.
     /// No longer needed, and accepted so that old settings still work
     #[arg(long, hide = true)]
     compress: bool,

@@ -13,6 +13,9 @@ use crate::output::{GOOD, paint, say, say_json};
 #[derive(clap::Args)]
 #[command(after_help = "Commands ask for it when they open the keys; a running node already has them.\n\
     Scripts and services can name a file that holds it in BLINDMESH_PASSPHRASE_FILE.")]
+// A passphrase keeps a stolen laptop's keys, and so its pins, from a thief; there is no figure for that.
+// There is none at first, since a machine that has one cannot start unattended unless it is in a file. Set
+// one on every laptop. See journal/pins.md.
 pub struct Args {
     /// Take the new passphrase from this file, and do not ask
     #[arg(long, value_name = "FILE")]

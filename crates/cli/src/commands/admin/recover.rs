@@ -64,9 +64,15 @@ struct RestateFlags {
     /// Keep this machine in the mesh, or bring it back if it was removed
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
+    // Brings back at once all that a thief removed; there is no figure for that. Off, since it also brings
+    // back a stolen machine that the admin had rightly removed. Give it when you know each that is named to
+    // be honest. See journal/administration.md.
     /// Bring back the machines that those left out had removed, even before the theft
     #[arg(long)]
     undo_removals: bool,
+    // Keeps an honest admin's retractions, vouchings and allowances; there is no figure for that. Off, since
+    // a thief's would be kept with them. Give it when the laptop was retired, and not stolen. See
+    // journal/trust.md.
     /// Keep what the admins left out retracted, brought back, trusted, allowed and settled. It ends otherwise
     #[arg(long)]
     #[serde(default)]

@@ -25,12 +25,18 @@ pub struct Remove {
     /// Keep this machine, which a removed admin had admitted
     #[arg(long, value_name = "NAME")]
     keep: Vec<String>,
+    // Keeps an honest admin's retractions, vouchings and allowances; there is no figure for that. Off, since
+    // a thief's would be kept with them. Give it when the laptop was retired, and not stolen. See
+    // journal/trust.md.
     /// Keep these admins' past decisions, such as what they retracted or vouched for. Otherwise those end
     #[arg(long)]
     #[serde(default)]
     keep_deeds: bool,
     #[command(flatten)]
     cutoff: CutoffFlags,
+    // Lets a removal go ahead at once; there is no figure for that. Off, since it can retire the only holders
+    // of an object. Give it when those machines are stolen, or gone for good. See
+    // journal/bug-L07-remove-retires-the-only-holders.md.
     /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left
     #[arg(long)]
     force: bool,

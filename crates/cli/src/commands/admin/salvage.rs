@@ -23,9 +23,13 @@ pub struct Read {
     /// The folder to write the files into
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
+    // Rescues what a thief's removals have made suspect; there is no figure for that. Off, since a thief's
+    // forgeries come with it. Give it when a thief has removed honest gateways. See journal/trust.md.
     /// Also read what is suspect, as you must if a thief has removed every gateway
     #[arg(long)]
     suspect: bool,
+    // Rescues what a thief has retracted; there is no figure for that. Off, since readings that were rightly
+    // retracted come with it. Give it when a thief had an admin's laptop. See journal/trust.md.
     /// Also read what an admin has retracted, as if it were not
     #[arg(long)]
     retracted: bool,
