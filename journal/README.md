@@ -132,6 +132,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L17](bug-L17-garbage-rewrap-erases-the-seal.md) | A stolen laptop's garbage rewrap erased the only good seal |
 | [L18](bug-L18-four-suspects.md) | Four suspected losses |
 | [L19](bug-L19-request-replaces-the-keys.md) | `request` replaces the keys of a machine that has lost only its profile |
+| [L20](bug-L20-archives-data-under-a-producer.md) | An archive's data lost its seals under a gateway's identity |
 
 ### Wrong answers
 
@@ -174,10 +175,20 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W35](bug-W35-rename-that-no-scan-saw.md) | A rename that no scan saw leaves other bytes the latest |
 | [W36](bug-W36-three-suspects.md) | Three suspects: a written-off fork, a declined batch, and `vouch` after `import` |
 | [W37](bug-W37-receipt-outlives-its-disk.md) | A receipt counted after its signer had lost its disk |
-| [W38](bug-W38-sync-on-the-small-side.md) | An archive's `sync` succeeded in silence on the small side of a split |
+| [W38](bug-W38-sync-on-the-small-side.md) | An archive's `sync` succeeded on the small side of a split |
+| [W39](bug-W39-unread-objects-were-called-lost.md) | Objects that could not be read yet were called lost |
 | [W40](bug-W40-removed-archive-and-two-dark-ones.md) | A removed archive and two dark ones hide a write |
+| [W41](bug-W41-emptied-during-a-restart.md) | A log that is emptied during a restart is a conflict |
 | [W42](bug-W42-aborted-upload-is-saved.md) | An S3 upload that had been aborted was saved, over a later one |
 | [W43](bug-W43-found-again-behind-the-cursor.md) | A batch that is found again never reaches the catalog |
+| [W44](bug-W44-pin-over-a-rotten-batch.md) | `pin` succeeded over a batch that had rotted |
+| [W45](bug-W45-summary-from-before-the-strays.md) | `sync` gave the mesh's count from before its own objects had landed |
+| [W46](bug-W46-rescue-calls-a-loss-held-up.md) | `recover read` called a loss held up |
+| [W47](bug-W47-image-fills-a-loss-at-the-end.md) | A loss at the end of a log was forgotten once an image filled its position |
+| [W48](bug-W48-ready-before-refilled.md) | A restored archive said `ready` before it had refilled |
+| [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
+| [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
+| [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
 
 ### What a thief can do
 
@@ -201,6 +212,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T16](bug-T16-clones-share-a-key-stream.md) | Two clones of a running machine used one key stream for different bytes |
 | [T17](bug-T17-void-before-its-first-sync.md) | A gateway whose admitter was removed before it had synced never heard of that |
 | [T18](bug-T18-garbage-capsule-is-due-for-ever.md) | A thief's garbage capsule kept the rewrap from ending |
+| [T19](bug-T19-exceptions-to-the-25-syncs.md) | A gateway could take more than 25 syncs to hear of a removal |
+| [T20](bug-T20-restatement-lets-back-a-removed-gateway.md) | A restatement lets back a removed gateway, and plans hide what a thief has ended |
 | [T21](bug-T21-endless-dials.md) | A stolen admin could use up every machine's open files |
 | [T22](bug-T22-old-seals-wait-for-a-second-laptop.md) | Old seals outlast `retire-after` while only one laptop, not an admin's, is opened |
 
@@ -212,13 +225,17 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [A02](bug-A02-nearest-archive-decides.md) | The nearest archive alone decided a read |
 | [A03](bug-A03-padding-escapes-audits.md) | A padded have-list escaped every audit |
 | [A04](bug-A04-dripped-answer.md) | One byte a second stopped all repair of a gateway's objects |
+| [A05](bug-A05-false-progress.md) | False `Progress` held a gateway for hours |
 | [A06](bug-A06-spools-filled-every-disk.md) | One archive's unfinished uploads filled every other's disk |
 | [A07](bug-A07-moving-claims.md) | Claims that kept changing kept every node behind |
 | [A08](bug-A08-invented-reports.md) | An invented report stops reads, even after the liar's removal |
 | [A09](bug-A09-junk-spends-the-budget.md) | One archive spent a gateway's monthly budget |
 | [A10](bug-A10-evicted-spools.md) | Evicted spools kept an upload from ever ending |
 | [A11](bug-A11-hearsay-erases-claims.md) | Hearsay erased what dark archives had |
+| [A12](bug-A12-floods.md) | Strangers took every place, and hostile archives' lists added up |
 | [A13](bug-A13-made-up-tip-stops-reads.md) | One made-up tip stopped every read of a station |
+| [A14](bug-A14-archive-pushes-out-relayed-envelopes.md) | A hostile archive pushes out the envelopes that a gateway relays |
+| [A15](bug-A15-loss-taken-back.md) | One archive's word took back a loss that a gateway had signed |
 
 ### Standing still, and false alerts
 
@@ -259,10 +276,23 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H33](bug-H33-keep-own-says-all-is-lost.md) | A laptop with `--keep own` said that all was lost |
 | [H34](bug-H34-restart-forgets-a-liar.md) | A restart forgot that an archive had failed its audits, and one refused message held up all later ones |
 | [H35](bug-H35-three-dead-ends.md) | `recover join` from an old roster exited with 0, and left the laptop out |
+| [H36](bug-H36-hung-read-of-the-index.md) | A hung read of the index silenced the node |
 | [H37](bug-H37-heartbeats-behind-have-lists.md) | Heartbeats waited behind have-lists |
-| [H38](bug-H38-many-watched-files.md) | A gateway that watches 50,000 files passes its 32 MiB |
+| [H38](bug-H38-many-watched-files.md) | A gateway passes its 32 MiB |
 | [H39](bug-H39-sweep-of-bad-files.md) | More files whose loss stopped a start |
 | [H40](bug-H40-forks-keep-archives-catching-up.md) | A removed gateway's forks kept restarted archives catching up |
 | [H41](bug-H41-declined-for-good.md) | What was declined of a removed gateway stayed on one archive |
 | [H42](bug-H42-pins-behind-at-a-start.md) | A laptop raised `pins_behind` before it had dialled anyone |
+| [H43](bug-H43-save-waits-behind-another-command.md) | With no node running, a save waits behind a command that waits for the archives |
+| [H44](bug-H44-messages-change-places.md) | The last message said "No longer so" of an alert that stood |
 | [H45](bug-H45-short-spells-keep-the-first-page-in.md) | Short spells of link and one hanging address kept a gateway's first page in |
+| [H46](bug-H46-a-need-is-parked.md) | An archive lacked the same objects for minutes, with an idle line |
+| [H48](bug-H48-slow-twin.md) | A twin that was slow to fetch raised `below_three` |
+| [H49](bug-H49-budget-overshoot.md) | An upload went on past the monthly budget |
+| [H51](bug-H51-alert-during-a-slow-delivery.md) | An alert that came and went during a slow delivery was never told |
+| [H52](bug-H52-receipts-by-courier-after-a-removal.md) | After a removal, a gateway took no receipts by courier |
+| [H53](bug-H53-a-silent-archive-kept-a-gateway.md) | An archive that answered only dials kept a gateway for ever, if the next two were dark |
+| [H54](bug-H54-thirty-archives-on-a-slow-line.md) | Thirty archives choked a laptop's slow line |
+| [H55](bug-H55-slow-read-from-a-bucket.md) | A slow read from a bucket was given up |
+| [H56](bug-H56-dashboard-on-a-slow-line.md) | On a slow line the dashboard never refreshed |
+| [H57](bug-H57-s3-on-a-full-disk.md) | S3 stopped a start on a full disk |
