@@ -189,6 +189,7 @@ macro_rules! with_every_call {
             get::Mirror,
             crate::local::GoOnline,
             crate::local::Hold,
+            crate::local::Close,
             ls::List,
             members::Members,
             #[cfg(feature = "full")]

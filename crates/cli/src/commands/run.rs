@@ -1,7 +1,7 @@
 //! `run`: the node, its front ends and its socket, until a signal.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use blindmesh_frontends::watch;
@@ -16,7 +16,7 @@ use crate::local::{self, Beside, Claim, Socket};
 use crate::settings::Settings;
 use crate::{folder, logging};
 
-/// Time for a process that has the folder, and shares it with nobody, to end.
+/// Time for a process that has the folder to end.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_RETRY: Duration = Duration::from_millis(20);
 
@@ -42,7 +42,7 @@ impl Args {
         let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
         let claim = claim(&folder)?;
-        wait_for_commands(&folder);
+        wait_for_commands(&folder, role == Role::Gateway || self.settings.watch.options().is_some());
         if role == Role::Gateway {
             // Opening a full roster takes twice its size for a moment.
             process::shed_code();
@@ -143,13 +143,17 @@ fn claim(folder: &Folder) -> Result<Claim> {
     })
 }
 
-/// Returns once no node stands in for this one.
-fn wait_for_commands(folder: &Folder) {
-    let stand_in = Socket::of_stand_in(folder.path());
+/// Returns once no node stands in for this one. A logger does not wait, so nor does its node for long: a command may be
+/// waiting for a person, or for input that never ends.
+fn wait_for_commands(folder: &Folder, has_logger: bool) {
+    let (stand_in, began) = (Socket::of_stand_in(folder.path()), Instant::now());
     if stand_in.is_claimed() {
         tracing::info!("waiting for the commands that are using this folder");
     }
     while stand_in.is_claimed() {
+        if has_logger && began.elapsed() > COMMAND_TIMEOUT {
+            local::close_stand_in(folder);
+        }
         std::thread::sleep(COMMAND_RETRY);
     }
 }

@@ -1,7 +1,7 @@
 //! `sync`: the link-up nudge, and the wait for all to be replicated.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use blindmesh_node::{Fault, Node, Role, State, Status};
@@ -28,14 +28,18 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let client = context.client()?;
+        let mut client = context.client()?;
         if !context.json {
             let status = client.ask_within(&status::Report, self.reply_timeout())?;
             warn_of_endless_wait(&status)?;
             warn_of_the_dark(&status)?;
         }
         let spinner = output::spinner("Syncing");
-        let status = self.wait(&client)?;
+        let began = Instant::now();
+        let status = client.giving_way(&context.folder, |client| {
+            let spent = Duration::from_secs(began.elapsed().as_secs());
+            Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
+        })?;
         drop(spinner);
         status::print(&status, context.json)?;
         // A sync does not wait for what can no longer be sent.

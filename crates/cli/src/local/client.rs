@@ -1,8 +1,8 @@
-//! The command's end of the local socket. It starts no thread and no runtime, so a command costs little.
+//! The command's end of the local socket. It starts no runtime, so a command costs little.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -28,17 +28,17 @@ const SILENT_WAIT: Duration = Duration::from_secs(5);
 /// never let close. It cannot be for ever: one that holds the stand-in may be waiting for this one, or for the network.
 const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
+/// How often a command that waits on a stand-in looks for a `run`.
+const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
 
 /// A way to call a folder's node, running or not.
 pub struct Client(Reach);
 
 enum Reach {
     /// The connection that found the node is kept for the first call.
-    Running {
-        socket: Socket,
-        unused: Mutex<Option<Stream>>,
-    },
-    StandIn(Lease),
+    Running { socket: Socket, unused: Mutex<Option<Stream>> },
+    /// It has no lease once it has given way to a `run`.
+    StandIn { socket: Socket, lease: Mutex<Option<Arc<Lease>>> },
 }
 
 /// The node's reason for failing.
@@ -76,7 +76,7 @@ impl Client {
             let gives_way = start.elapsed() < GIVE_WAY && Socket::of(folder.path()).is_claimed();
             // This comes first, since a `run` that is starting waits for it.
             if !gives_way && let Some(lease) = Lease::join(&folder) {
-                return Ok(Self(Reach::StandIn(lease)));
+                return Ok(Self::holding(&folder, lease));
             }
             if !Socket::of_stand_in(folder.path()).is_claimed() {
                 if let Some(client) = Self::running(&folder)? {
@@ -84,7 +84,7 @@ impl Client {
                 }
                 folder = crate::folder::unlock(&folder)?;
                 if let Some(lease) = Lease::open(&folder)? {
-                    return Ok(Self(Reach::StandIn(lease)));
+                    return Ok(Self::holding(&folder, lease));
                 }
             }
             if !has_explained && start.elapsed() > SILENT_WAIT {
@@ -92,6 +92,41 @@ impl Client {
                 has_explained = true;
             }
             thread::sleep(RETRY);
+        }
+    }
+
+    fn holding(folder: &Folder, lease: Lease) -> Self {
+        let (socket, lease) = (Socket::of_stand_in(folder.path()), Mutex::new(Some(Arc::new(lease))));
+        Self(Reach::StandIn { socket, lease })
+    }
+
+    /// Keeps a stand-in open for as long as this is kept, even if the client gives way.
+    pub fn lease(&self) -> Option<Arc<Lease>> {
+        if let Reach::StandIn { lease, .. } = &self.0 { lease.lock().clone() } else { None }
+    }
+
+    /// Does work that may wait for the network for ever, and that can be begun again. It lets go of a stand-in for which
+    /// a `run` is waiting, and begins again beside that `run` once the stand-in has closed.
+    pub fn giving_way<T>(&mut self, folder: &Folder, mut work: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        loop {
+            let Reach::StandIn { lease, .. } = &self.0 else { return work(self) };
+            let outcome = thread::scope(|scope| {
+                let (_is_working, ended) = mpsc::channel::<()>();
+                scope.spawn(move || {
+                    while ended.recv_timeout(LOOK_FOR_RUN) == Err(mpsc::RecvTimeoutError::Timeout) {
+                        if Socket::of(folder.path()).is_claimed() {
+                            let given_up = lease.lock().take();
+                            return drop(given_up);
+                        }
+                    }
+                });
+                work(self)
+            });
+            // A failure is the work's own, unless the stand-in was closing under it.
+            if outcome.is_ok() || lease.lock().is_some() || Lease::join(folder).is_some() {
+                return outcome;
+            }
+            *self = Self::open(folder)?;
         }
     }
 
@@ -119,7 +154,7 @@ impl Client {
     pub fn go_online(&self) -> Result<()> {
         match &self.0 {
             Reach::Running { .. } => Ok(()),
-            Reach::StandIn(_) => self.ask(&GoOnline),
+            Reach::StandIn { .. } => self.ask(&GoOnline),
         }
     }
 
@@ -147,12 +182,13 @@ impl Client {
     }
 
     fn connect(&self) -> Result<Stream> {
-        match &self.0 {
-            Reach::StandIn(lease) => lease.connect(),
-            Reach::Running { socket, unused } => match unused.lock().take() {
-                Some(connection) => Ok(connection),
-                None => socket.connect()?.ok_or_else(|| cut(io::ErrorKind::ConnectionReset.into())),
-            },
+        let (socket, made) = match &self.0 {
+            Reach::StandIn { socket, .. } => (socket, self.lease().map(|it| it.connect()).transpose()?),
+            Reach::Running { socket, unused } => (socket, unused.lock().take()),
+        };
+        match made {
+            Some(connection) => Ok(connection),
+            None => socket.connect()?.ok_or_else(|| cut(io::ErrorKind::ConnectionReset.into())),
         }
     }
 }

@@ -53,6 +53,10 @@ pub struct Hold {
     pub is_opener: bool,
 }
 
+/// Shuts a stand-in down, whoever holds it.
+#[derive(Serialize, Deserialize)]
+pub struct Close;
+
 /// Lets a stand-in reach its peers.
 #[derive(Serialize, Deserialize)]
 pub struct GoOnline;
@@ -172,6 +176,16 @@ impl Call for Hold {
         }
         // The caller sees the connection end once the node has shut down.
         pending().await
+    }
+}
+
+impl Call for Close {
+    const NAME: &str = "close";
+    type Reply = ();
+
+    async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {
+        caller.stand_in().context("a running node is stopped by a signal")?.change(|_| Holders::Gone);
+        Ok(())
     }
 }
 

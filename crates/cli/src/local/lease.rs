@@ -14,7 +14,7 @@ use blindmesh_platform::process;
 use parking_lot::Mutex;
 
 use super::client::{converse_on, cut};
-use super::host::{Hold, Host};
+use super::host::{Close, Hold, Host};
 use super::{Receiver, Sender, Socket};
 
 /// A fork's exit code if it could not open the node, other than because the folder was in use.
@@ -104,6 +104,14 @@ impl Drop for Lease {
             Some(Opened::Forked(child)) if !is_still_held => child.wait(),
             Some(Opened::Forked(_)) | None => {}
         }
+    }
+}
+
+/// Has a stand-in shut down under those that hold it, and does not wait for that.
+pub fn close_stand_in(folder: &Folder) {
+    if let Ok(Some(connection)) = Socket::of_stand_in(folder.path()).connect() {
+        // It fails if the stand-in is closing already.
+        let _ = converse_on(connection, &Close);
     }
 }
 

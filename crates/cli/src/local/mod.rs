@@ -18,8 +18,8 @@ use serde::de::DeserializeOwned;
 
 pub use client::{Client, Failure, Receiver, Sender};
 pub use frame::CHUNK_BYTES;
-pub use host::{GoOnline, Hold};
-pub use lease::see_off_others;
+pub use host::{Close, GoOnline, Hold};
+pub use lease::{close_stand_in, see_off_others};
 pub use server::{Beside, Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 

@@ -317,3 +317,48 @@ fn a_command_keeps_out_of_a_stand_in_that_a_run_waits_for_but_not_for_ever() {
     assert!(first.status.success() && has_started);
     assert!(waited >= Duration::from_secs(3), "a stream of such commands would keep it waiting");
 }
+
+fn wait_for_a_stand_in(node: &Node) {
+    let is_there = || UnixStream::connect(node.dir().join("run/stand-in/socket")).is_ok();
+    wait_until("a command to have the folder", || Ok(is_there())).unwrap();
+}
+
+#[test]
+fn commands_that_wait_for_dark_archives_give_way_to_a_run_and_go_on_beside_it() {
+    let fleet = Fleet::running(BINARY, 0, 3, 1).unwrap();
+    let (node, copies, file) = (&fleet["analyst-0"], fleet.root().join("copies"), fleet.root().join("notes"));
+    fleet.nodes().iter().for_each(|it| it.kill());
+    fs::write(&file, b"1.42").unwrap();
+    let spawn = |args: &[&str]| node.command(args).stdout(Stdio::piped()).spawn().unwrap();
+    let put = spawn(&["put", "--wait", file.to_str().unwrap()]);
+    wait_for_a_stand_in(node);
+    let sync = spawn(&["sync"]);
+    let mut follow = spawn(&["get", "-r", "analyst-0/", "--follow", "-o", copies.to_str().unwrap()]);
+    wait_until("the save", || Ok(node.status()?.objects.unreplicated == 1)).unwrap();
+
+    let followed = (|| {
+        node.start()?;
+        fleet.nodes().iter().filter(|it| it.dir() != node.dir()).try_for_each(|it| it.start())?;
+        node.put("later", b"1.43")?;
+        wait_until("the copy", || Ok(copies.join("analyst-0/later").exists()))
+    })();
+    follow.kill().unwrap();
+    follow.wait().unwrap();
+    let outputs = [put, sync].map(|mut command| {
+        followed.as_ref().inspect_err(|_| _ = command.kill()).ok();
+        command.wait_with_output().unwrap()
+    });
+    followed.unwrap();
+    assert!(outputs.iter().all(|it| it.status.success() && !it.stdout.is_empty()), "{outputs:?}");
+}
+
+#[test]
+fn a_gateway_starts_though_a_command_waits_for_input_that_never_ends() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let node = &fleet["gateway-0"];
+    node.kill();
+    let put = put_under_way(node, "endless");
+    node.start().unwrap();
+    assert!(!put.wait_with_output().unwrap().status.success());
+    assert!(node.ls().unwrap().is_empty());
+}

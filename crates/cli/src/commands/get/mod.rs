@@ -83,11 +83,11 @@ impl Args {
         } else if !self.period.is_all_time() {
             return Err(usage("--since and --until choose files, so they need -r"));
         }
-        let client = context.client()?;
-        if !self.raw && context.folder.role()? == Role::Analyst {
-            client.go_online()?;
-        }
+        let mut client = context.client()?;
+        let is_online = !self.raw && context.folder.role()? == Role::Analyst;
+        let go_online = |client: &Client| if is_online { client.go_online() } else { Ok(()) };
         if !self.recursive {
+            go_online(&client)?;
             return self.get_one(&client, output);
         }
         let mirror = Mirror {
@@ -96,7 +96,11 @@ impl Args {
             demand: self.stale.demand(),
             follow: self.follow,
         };
-        mirror.run(&client, output.unwrap_or(Path::new(".")), context)
+        let run = |client: &Client| {
+            go_online(client)?;
+            mirror.run(client, output.unwrap_or(Path::new(".")), context)
+        };
+        if self.follow { client.giving_way(&context.folder, run) } else { run(&client) }
     }
 
     fn get_one(&self, client: &Client, path: Option<&Path>) -> Result<()> {
