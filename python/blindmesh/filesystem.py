@@ -50,8 +50,10 @@ class FileSystem(AbstractFileSystem):
             return _folder("")
         if version is None:
             entries = self._file_or_folder(path)
+        elif re.fullmatch("[0-9a-f]{64}", version):
+            entries = self._list("--exact", path, "--version", version)
         else:
-            entries = [entry for entry in self.versions(path) if entry["version"] == version]
+            entries = []
         if not entries:
             raise FileNotFoundError(path)
         return entries[0]

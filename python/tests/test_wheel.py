@@ -194,11 +194,14 @@ class Reading(unittest.TestCase):
         command += ["--watch-gather-for", "0s"]
         self.addCleanup(self.enterContext(subprocess.Popen(command, stderr=subprocess.DEVNULL)).terminate)
         self.wait_for_size(name, 11)
+        version = self.mesh.info(name)["version"]
         with self.mesh.open(name) as file, open(logger / "level.csv", "ab", buffering=0) as rows:
             rows.write(b"1.57\n")
             self.wait_for_size(name, 16)
             self.assertEqual(file.read(), b"level\n1.42\n")
         self.assertEqual(self.mesh.cat(name), b"level\n1.42\n1.57\n")
+        self.assertEqual(self.mesh.cat_file(name, version=version), b"level\n1.42\n")
+        self.assertRaises(FileNotFoundError, self.mesh.info, STORM, version)
 
     def test_many_threads_read_at_once(self):
         with ThreadPoolExecutor(8) as threads:

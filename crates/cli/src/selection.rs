@@ -112,11 +112,16 @@ impl Selection {
     }
 
     pub fn has(&mut self, name: &str, time_ns: u64) -> bool {
+        self.has_dated(name, time_ns, is_time_doubtful(time_ns))
+    }
+
+    /// The same, for one who knows more of the clock that gave the time.
+    pub fn has_dated(&mut self, name: &str, time_ns: u64, is_doubtful: bool) -> bool {
         let Period { since, until } = self.period;
         let is_within =
             since.is_none_or(|since| since <= time_ns) && until.is_none_or(|until| time_ns < until);
         let has_name = self.has_name(name);
-        self.wrong_clocks += u64::from(has_name && !is_within && is_time_doubtful(time_ns));
+        self.wrong_clocks += u64::from(has_name && !is_within && is_doubtful);
         has_name && is_within
     }
 

@@ -11,12 +11,13 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::{ptr, slice};
 
+use blindmesh_store::replay::{self, FRAME_HEADER_BYTES, is_page};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
 
-pub(crate) const CHECKSUM_BYTES: u8 = 4;
-/// SQLite reads the log's pages together with this much of a header, when it checks the log after a crash.
-pub(crate) const FRAME_HEADER_BYTES: usize = 24;
+use crate::Error;
+
+const CHECKSUM_BYTES: u8 = 4;
 
 /// What becomes of the bytes that a database cuts off the end of its files.
 #[derive(Clone, Copy)]
@@ -47,6 +48,11 @@ pub(crate) fn open(path: &Path, leftovers: Leftovers) -> rusqlite::Result<Connec
         )
     };
     Ok(db)
+}
+
+/// Fails if its log does not go with it. Nothing may have it open.
+pub(crate) fn check_log(path: &Path) -> crate::Result<()> {
+    if replay::would_mix(path, CHECKSUM_BYTES) { Err(Error::CatalogDamaged) } else { Ok(()) }
 }
 
 /// Opens a database and checks nothing: one from before pages had checksums, or one that is being rescued.
@@ -146,11 +152,6 @@ macro_rules! system {
     ($method:ident($file:ident $(, $argument:expr)*)) => {
         (*(*$file).pMethods.cast::<Methods>()).system.$method.map_or(ffi::SQLITE_MISUSE, |call| call($file $(, $argument)*))
     };
-}
-
-/// Nothing else that SQLite reads or writes has such a length.
-pub(crate) fn is_page(len: usize) -> bool {
-    len >= 512 && len.is_power_of_two()
 }
 
 /// A page's contents, and the place of its checksum.

@@ -52,7 +52,6 @@ mod pipeline;
 mod ranges;
 mod reader;
 mod repeats;
-mod replay;
 mod resolve;
 mod rounds;
 mod salvage;

@@ -46,6 +46,7 @@ mod ledger;
 pub mod log;
 mod log_set;
 pub mod outbox;
+pub mod replay;
 mod run;
 pub mod scan;
 mod segment;

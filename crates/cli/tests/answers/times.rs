@@ -75,3 +75,16 @@ fn put_saves_nothing_if_two_files_would_get_one_name() -> Result<()> {
     assert_eq!(exit_code(station.gateway(), &["put", january, january])?, 0);
     Ok(())
 }
+
+#[test]
+fn a_version_whose_clock_went_back_is_counted_when_it_is_left_out() -> Result<()> {
+    let mesh = mesh()?;
+    let file = mesh.root().join("state");
+    for (text, time) in [("old", JUNE + DAY * 30), ("new", JUNE)] {
+        write_dated(&file, text, time)?;
+        assert_eq!(exit_code(&mesh["gateway-0"], &["put", "--wait", &file.to_string_lossy()])?, 0);
+    }
+    let listing = attempt(&mesh["analyst-0"], &["ls", "--versions", "--since=2020-06-15"])?;
+    assert!(String::from_utf8_lossy(&listing.stderr).contains("Left out 1 file"), "{listing:?}");
+    Ok(())
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use blindmesh_links::{Kind, Link, Network};
@@ -845,4 +846,42 @@ fn objects_that_three_archives_lost_before_they_were_listed_stop_reads() -> Resu
     assert_not_whole(&laptop, &["get", "gateway-0/level"], "three archives had them")?;
     answer(&laptop, &["write-off"])?;
     answer(&laptop, &["ls", "--names"]).map(drop)
+}
+
+#[test]
+fn an_analyst_that_keeps_only_its_own_objects_has_the_meshs_digest_after_each_sync() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    analyst.set_flags(["--keep", "own"]);
+    analyst.start()?;
+    for known in 1..=2 {
+        gateway.put_replicated("rain", &[known])?;
+        mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+        let (ours, theirs) = (analyst.sync()?.objects, mesh["archive-0"].status()?.objects);
+        assert_eq!((ours.known, ours.digest), (known.into(), theirs.digest));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_is_copied_over_a_crashed_laptop_hides_no_later_version() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, backup) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("backup"));
+    let copy = |from: &Path, to: &Path| Command::new("cp").arg("-a").args([&from.join("."), to]).status();
+    let days = mesh.root().join("days");
+    fs::create_dir(&days)?;
+    (0..300).try_for_each(|day| fs::write(days.join(format!("{day:03}")), "old"))?;
+    assert_eq!(exit_code(gateway, &["put", "--wait", days.to_str().unwrap()])?, 0);
+    analyst.ls()?;
+    assert!(copy(analyst.dir(), &backup)?.success());
+
+    gateway.put_replicated("days/000", b"new")?;
+    analyst.ls()?;
+    analyst.start()?;
+    gateway.put_replicated("days/299", b"new")?;
+    analyst.ls()?;
+    analyst.kill();
+    assert!(copy(&backup, analyst.dir())?.success());
+    assert_eq!(sure(analyst, "gateway-0/days/000")?, "new");
+    Ok(())
 }

@@ -150,3 +150,17 @@ fn it_only_reads_and_only_for_this_machine() {
     assert_eq!(request(&address, "POST /", &address).0, 405);
     assert_eq!(get(&address, "/../identity/machine.key").0, 404);
 }
+
+#[test]
+fn no_page_names_a_file_that_cannot_be_saved() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (gateway, logger) = (&fleet["gateway-0"], fleet.root().join("logger"));
+    fs::create_dir_all(logger.join(vec!["telltale".repeat(30); 5].join("/"))).unwrap();
+    gateway.add_flags(["--watch", logger.to_str().unwrap()]);
+    let address = serve(gateway);
+    gateway.wait_for("the alert", |status| status.has_alert("watch_unsaved")).unwrap();
+    for path in ["/", "/healthz", "/metrics"] {
+        let (_, page) = get(&address, path);
+        assert!(page.contains("watch_unsaved") && !page.contains("telltale"), "{path}: {page}");
+    }
+}

@@ -132,7 +132,7 @@ impl Dashboard {
 
     /// As `status --check` does, this fails on any alert, and while the node cannot tell.
     fn health(&self) -> Response<String> {
-        let status = self.node.status().engine;
+        let status = overview::public_status(&self.node).engine;
         let mut alerts = status.alerts;
         if alerts.is_empty() && status.unsure.is_some() {
             alerts.push(blindmesh_node::Fault::Unsure.into());

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use blindmesh_node::{ArchiveStatus, Machine, Node, Role, State, Status};
+use blindmesh_node::{ArchiveStatus, Fault, Machine, Node, Role, State, Status};
 
 use crate::monitor::{Disks, Flow, Forecast, Monitor, StationView};
 use crate::words::{count, in_order, number, size};
@@ -56,9 +56,20 @@ pub struct Verdict {
     pub reason: String,
 }
 
+/// The node's status, without those details of its alerts that may name files.
+pub fn public_status(node: &Node) -> Status {
+    let mut status = node.status();
+    for fault in [Fault::WatchGone, Fault::WatchUnsaved, Fault::PinsBehind, Fault::CatalogBehind] {
+        for alert in status.engine.alerts.iter_mut().filter(|alert| alert.code == fault.code()) {
+            alert.message = format!("{}: see `blindmesh status`", fault.cause());
+        }
+    }
+    status
+}
+
 impl Overview {
     pub fn of(node: &Node, monitor: Option<&Monitor>) -> Self {
-        let (mut status, mut machines) = (node.status(), node.members());
+        let (mut status, mut machines) = (public_status(node), node.members());
         status.engine.unaware_of_removal.sort_by(|a, b| in_order(a, b));
         machines.sort_by(|a, b| in_order(a.name.as_str(), b.name.as_str()));
 

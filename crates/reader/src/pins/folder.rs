@@ -10,8 +10,8 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, Row, params_from_iter};
 
 use super::locker::checked;
+use crate::Result;
 use crate::database::{self, Leftovers};
-use crate::{Result, replay};
 
 const DATABASE: &str = "pins.sqlite";
 
@@ -89,7 +89,7 @@ impl Folder {
             db.execute_batch("PRAGMA secure_delete = ON")?;
             return Ok(db);
         }
-        replay::check(&path)?;
+        database::check_log(&path)?;
         open_in(&self.path)
     }
 

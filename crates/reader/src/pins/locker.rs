@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, ObjectId, saturating_usize};
 use blindmesh_store::Cursor;
+use blindmesh_store::replay::Stamped;
 use blindmesh_sync::Keyed;
 use blindmesh_sync::limits::QUERY_RANGE_BYTES;
 use bytes::Bytes;
@@ -69,7 +70,7 @@ impl Locker {
     ) -> Result<R> {
         let db = slot.take().map_or_else(|| self.folder.connect(), Ok)?;
         self.exists.store(true, SeqCst);
-        let transaction = slot.insert(db).transaction()?;
+        let transaction = Stamped::begin(slot.insert(db))?;
         let result = work(Shelves(&transaction))?;
         transaction.commit()?;
         Ok(result)

@@ -21,7 +21,7 @@ use blindmesh_platform::stand_in;
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 
-use crate::{Error, Result};
+use crate::{Error, Result, replay};
 pub use lookups::LendThread;
 pub(crate) use lookups::Lookups;
 use recent::Recent;
@@ -85,10 +85,11 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// Opens the index as it is, if there is one. A power cut or a full disk can leave one that was never begun.
+    /// Opens the index as it is, if there is one. A power cut or a full disk can leave one that was never begun,
+    /// and a backup one that its log does not go with.
     pub fn open(location: &IndexLocation) -> Result<Option<Self>> {
         match location {
-            IndexLocation::File(path) if path.exists() => {
+            IndexLocation::File(path) if path.exists() && !replay::would_mix(path, 0) => {
                 Ok(Some(Self::connect(location)?).filter(|index| !index.reader.is_empty()))
             }
             _ => Ok(None),

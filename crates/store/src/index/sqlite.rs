@@ -11,6 +11,8 @@ use blindmesh_seal::saturating_u32;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, OpenFlags, params};
 
+use crate::replay::Stamped;
+
 /// A key, and its value or its deletion.
 pub(crate) type Change = (Vec<u8>, Option<Vec<u8>>);
 
@@ -96,7 +98,7 @@ impl Table {
     /// Applies all the changes, or none.
     pub fn apply(&self, changes: &[Change]) -> Result<(), TableError> {
         let mut connection = self.0.lock();
-        let transaction = connection.transaction()?;
+        let transaction = Stamped::begin(&mut connection)?;
         changes.iter().try_for_each(|change| apply(&transaction, change))?;
         Ok(transaction.commit()?)
     }

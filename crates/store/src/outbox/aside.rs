@@ -140,9 +140,9 @@ impl Outbox {
         gate.aside.insert(log, Aside::of(verdict));
         gate.changes += 1;
         drop(gate);
+        self.mark_deleted_bodies(log).ok();
         // Before the cursor is written. Failing this, it keeps its first name, and the next start judges it again.
         self.link_aside(log).ok();
-        self.mark_deleted_bodies(log).ok();
     }
 
     pub(super) fn link_aside(&self, log: LogName) -> Result<()> {

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubts, Node, Role, Warn};
+use blindmesh_node::{Absence, Demand, Doubts, Node, ObjectId, Role, Target, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,9 @@ pub struct Args {
     /// List the one file that has this very name, if there is one, with the warnings that `get` would give
     #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
     exact: bool,
+    /// With --exact: the file as `get --version` reads it
+    #[arg(long, value_name = "ID", requires = "exact")]
+    version: Option<ObjectId>,
     /// List each name's versions, the latest first, with a file that grew as one
     #[arg(long, group = "view")]
     versions: bool,
@@ -61,6 +64,7 @@ pub struct List {
     pattern: String,
     period: Period,
     view: View,
+    version: Option<ObjectId>,
     demand: Demand,
     /// A program that looks for a name is not told that it may have mistyped it.
     is_for_people: bool,
@@ -75,7 +79,7 @@ struct Flaws {
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let Self { pattern, period, stale, .. } = self;
+        let Self { pattern, period, stale, version, .. } = self;
         let is_analyst = context.folder.role()? == Role::Analyst;
         let view = if self.shallow {
             View::Shallow
@@ -88,7 +92,8 @@ impl Args {
         } else {
             View::Objects
         };
-        let list = List { pattern, period, view, demand: stale.demand(), is_for_people: !context.json };
+        let list =
+            List { pattern, period, view, version, demand: stale.demand(), is_for_people: !context.json };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
         if is_analyst {
@@ -170,7 +175,11 @@ impl Call for List {
         }
         let reader = node.reader()?.demanding(self.demand);
         if self.view == View::Exact {
-            return names::list_one(&reader, self.pattern, output).await;
+            let target = match self.version {
+                Some(id) => Target::Version(self.pattern, id),
+                None => Target::Name(self.pattern),
+            };
+            return names::list_one(&reader, &target, output).await;
         }
         let doubts = selection.check(&reader).await?;
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());

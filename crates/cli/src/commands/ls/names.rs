@@ -88,8 +88,8 @@ async fn send_page(
 }
 
 /// Opens the name as `get` does, so nothing is said that concerns only its neighbours.
-pub async fn list_one(reader: &Reader, name: String, output: &mut Output) -> Result<()> {
-    match reader.open(&Target::Name(name)).await {
+pub async fn list_one(reader: &Reader, target: &Target, output: &mut Output) -> Result<()> {
+    match reader.open(target).await {
         Ok(answer) => {
             let file = answer.tell(output);
             output.message(&Line::of(file.stat().clone())).await

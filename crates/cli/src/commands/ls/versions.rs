@@ -61,7 +61,7 @@ async fn list_pages(mut pages: VersionPages, selection: &mut Selection, output: 
         }
         let Some(version) = versions.pop_front() else { return Ok(()) };
         let line = Line::of(version, versions.front());
-        if selection.has(&line.name, line.time_ns) {
+        if selection.has_dated(&line.name, line.time_ns, line.time_doubtful) {
             output.message(&line).await?;
         }
     }

@@ -412,6 +412,27 @@ fn a_body_that_was_deleted_with_proof_does_not_pass_for_rot_once_that_proof_is_g
 }
 
 #[test]
+fn nor_does_it_after_a_crash_at_any_step_of_setting_its_log_aside() {
+    for step in 0..60 {
+        let mut producer = Producer::new();
+        let start = producer.outbox.end();
+        producer.save(&[10, LARGE, 10, 10]).unwrap();
+        producer.release(start + 3).unwrap();
+        producer.landed.lock().clear();
+        producer.disk.halt_after(step);
+        if let Ok(outbox) =
+            Outbox::open(Arc::new(producer.disk.clone()), MESH, &mut SeededEntropy::new([9; 32]))
+        {
+            outbox.clear_released().ok();
+            outbox.review();
+        }
+        let producer = producer.restart(1);
+        producer.outbox.review();
+        assert_eq!(producer.outbox.lost(), 0, "step {step}");
+    }
+}
+
+#[test]
 fn an_old_write_off_hides_no_new_loss_after_the_cursor_is_lost() {
     let mut producer = Producer::new();
     producer.save_over_a_bad_sector();

@@ -1,0 +1,11 @@
+# W64: a laptop with `--keep own` gave an empty set's digest after `sync`
+
+**How it showed.** A tester who checked a record of clients' requests found it, and so did a tester of the core. With no fault, `sync` exited 0 with `known: 0`, while the archives had ten objects.
+
+**Cause.** Such a laptop is told of the whole set when it visits an archive, as a gateway is. But only a gateway's `sync` waited for a visit.
+
+**Fix.** That of any node with `--keep own` does (`engine/goals.rs`).
+
+**Test.** `an_analyst_that_keeps_only_its_own_objects_has_the_meshs_digest_after_each_sync` saw 0 without the fix. The tester's script passes.
+
+**Cost.** One visit in each such `sync`.

@@ -1,0 +1,11 @@
+# W74: Python did not find a version that it had just listed
+
+**How it showed.** A tester of the clients found it. `open(name, version=ID)` raised `FileNotFoundError` once the logger had added a row.
+
+**Cause.** It looked for the id in `ls --versions`, which gives a file that grew only by its newest part.
+
+**Fix.** `ls --exact` takes `--version`, and opens the file as `get` does. Python asks that.
+
+**Test.** `test_a_file_that_grows_while_it_is_open_ends_where_it_did` now reads the earlier version too.
+
+**Cost.** One more flag.

@@ -1,0 +1,11 @@
+# W76: `ls --versions --since` left out a version with a wrong clock, and did not say so
+
+**How it showed.** A tester of the clients found it. A logger's clock went back a month. `ls --versions` marked that version, but with `--since` it was neither listed nor counted.
+
+**Cause.** The mark also goes by the version before. The count went only by whether the time was possible.
+
+**Fix.** The count goes by the mark. A listing of names does not look at earlier versions, so it neither marks nor counts such a file.
+
+**Test.** `a_version_whose_clock_went_back_is_counted_when_it_is_left_out` failed without the fix.
+
+**Cost.** None.
