@@ -609,6 +609,48 @@ fn with_bad_log(node: &Node, log: &Path, args: &[&str]) -> std::io::Result<std::
 }
 
 #[test]
+fn what_a_card_could_not_read_is_missed_while_an_image_has_its_position_and_until_it_comes() -> Result<()> {
+    for is_newest in [true, false] {
+        let fleet = mesh()?;
+        let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+        gateway.put_replicated("level.csv", b"older")?;
+        let image = Image::of(gateway)?;
+        gateway.put("level.csv", b"newer")?;
+        let (log, later) = (outbox_log(gateway), fleet.root().join("later"));
+        let with_newer = Image::of(gateway)?;
+        fs::write(&later, b"1.42")?;
+        if !is_newest {
+            with_bad_log(gateway, &log, &["put", later.to_str().unwrap()])?;
+        }
+        if String::from_utf8_lossy(&with_bad_log(gateway, &log, &["sync"])?.stderr).starts_with("strace:") {
+            blindmesh_links::skip_test("strace cannot trace here");
+            return Ok(());
+        }
+        let read = || attempt(analyst, &["get", "gateway-0/level.csv"]);
+        wait_until("its report", || read().map(|read| read.status.code() == Some(UNHEALTHY)))?;
+
+        image.restore(gateway)?;
+        gateway.put_replicated("other", b"")?;
+        gateway.sync()?;
+        wait_until("the image's report", || {
+            read()?;
+            Ok(analyst.status()?.alerts.iter().all(|alert| alert.code != "gateway_saved_lost"))
+        })?;
+        let missed = read()?;
+        assert!(String::from_utf8_lossy(&missed.stderr).contains("is lost"), "{is_newest}: {missed:?}");
+
+        with_newer.restore(gateway)?;
+        gateway.sync()?;
+        let read = read()?;
+        assert!(
+            read.stdout == b"newer" && !String::from_utf8_lossy(&read.stderr).contains("lost"),
+            "{read:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_gives_it_up() -> Result<()> {
     for is_given_up in [false, true] {
         let fleet = mesh()?;

@@ -243,7 +243,7 @@ fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss:
     holes.push(hole);
 }
 
-/// Adds the objects that their producer has lost, and whose positions another copy of its disk has given to others.
+/// Adds the objects that their producer has lost or could not read, and whose positions another copy of its disk has given to others.
 pub(crate) fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, account: Account) {
     for lost in account.lost.into_iter().flatten() {
         let in_its_place = log.batches_at(lost.position);
@@ -258,7 +258,8 @@ pub(crate) fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<
         // With no batch that begins after it, no life could ever be proved later.
         let is_followed = log.batches_at(end).iter().any(|batch| batch.first() == end);
         let next_outbox = later_outbox.or((!is_followed).then_some(end));
-        holes.push(Hole { positions: lost.position..end, fate: Fate::Lost, next_outbox });
+        let fate = if lost.is_kept { Fate::Abandoned } else { Fate::Lost };
+        holes.push(Hole { positions: lost.position..end, fate, next_outbox });
     }
 }
 

@@ -1,10 +1,11 @@
-//! Which object was the last to be lost. An image of this disk may give its position to another, and readers must not
-//! take that one for it.
+//! Which object was the last to be lost, and which the last to be unreadable. An image of this disk may give its position
+//! to another, and readers must not take that one for it.
 
-use blindmesh_seal::{Capsule, Dot};
+use blindmesh_seal::{Capsule, Dot, life_of};
 
 use super::Outbox;
 use super::entry::{self, Entry};
+use super::scan::Scan;
 
 impl Outbox {
     /// The greatest position that has been lost, and what that object's life had saved before it, at least.
@@ -24,6 +25,37 @@ impl Outbox {
         };
         if let Some(before) = before {
             self.notes.set_last_loss(position, before).ok();
+        }
+    }
+
+    /// The same for the last object that this process could not read, if its life is known for sure.
+    pub fn last_unread(&self) -> Option<(u64, Dot)> {
+        self.last_unread.lock().and_then(|(position, before)| Some((position, before?)))
+    }
+
+    pub(super) fn note_last_unread(&self) {
+        let noted = self.last_unread.lock().map(|(position, _)| position);
+        let last = self.view.lock().unread().last().map(|positions| positions.end - 1);
+        // A held row may yet give up its position, and a guessed one may never have had an object.
+        let is_settled =
+            |it: &u64| Some(*it) != noted && *it < self.held().start && self.guesses.lock().is_empty();
+        if let Some(position) = last.filter(is_settled) {
+            let before = self.sure_life_at(position).map(|dot| Dot { end: 0, ..dot });
+            *self.last_unread.lock() = Some((position, before));
+        }
+    }
+
+    /// Most unread objects do come, and under the wrong life one would be missed for good.
+    fn sure_life_at(&self, position: u64) -> Option<Dot> {
+        if position + 1 == self.end() {
+            return self.with_trail(|trail| trail.last_own());
+        }
+        let next = Scan::starting_at(position + 1).next_if(self, |next, _| next.position == position + 1);
+        let (next, capsule) = next.ok()??;
+        match next.link {
+            0 => capsule.after().iter().rfind(|dot| !dot.is_heard).copied(),
+            // A save that failed may have used up the links before it.
+            _ => self.saved_before(position).filter(|dot| dot.life == life_of(capsule.id())),
         }
     }
 

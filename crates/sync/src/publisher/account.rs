@@ -37,9 +37,12 @@ impl Publisher {
     }
 
     fn sign_report(&self, cx: &Cx, report: Report) -> Report {
-        let lost = self.flights.lineage().last_loss();
-        let lost = lost.map(|(position, after)| LostObject::sign(cx.signer, position, after));
-        Report { lost, ..report }.signed(cx.signer)
+        let sign = |object, is_kept| {
+            Some(LostObject::sign(cx.signer, self.flights.lineage().in_log(object?)?, is_kept))
+        };
+        let lost = sign(self.outbox().last_loss(), false);
+        let unread = sign(report.kept.and(self.outbox().last_unread()), true);
+        Report { lost, unread, ..report }.signed(cx.signer)
     }
 
     pub(super) fn report(&mut self, cx: &Cx) -> Option<Report> {

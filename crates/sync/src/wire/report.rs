@@ -37,9 +37,12 @@ pub struct Report {
     #[n(10)] pub unused: Option<Unused>,
     /// The last object that it has lost.
     #[n(11)] pub lost: Option<LostObject>,
+    /// The last that it could not read, while it keeps any.
+    #[n(12)] pub unread: Option<LostObject>,
 }
 
-/// A producer's word that it has lost an object. It stays true, so it has a signature of its own, and outlasts its report.
+/// A producer's word that it has lost an object, or could not read it. That stays true, so it has a signature of its own,
+/// and outlasts its report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct LostObject {
@@ -47,17 +50,20 @@ pub struct LostObject {
     #[n(0)] pub position: u64,
     /// What its life had saved before it, at least.
     #[n(1)] pub after: Dot,
-    /// Of those two.
-    #[n(2)] pub signature: Signature,
+    /// Whether it had not given the object up.
+    #[n(2)] pub is_kept: bool,
+    /// Of those three.
+    #[n(3)] pub signature: Signature,
 }
 
 impl LostObject {
-    pub(crate) fn sign(signer: &Signer, position: u64, after: Dot) -> Self {
-        Self { position, after, signature: signer.sign(Domain::Loss, &Self::signed_bytes(position, after)) }
+    pub(crate) fn sign(signer: &Signer, (position, after): (u64, Dot), is_kept: bool) -> Self {
+        let signature = signer.sign(Domain::Loss, &Self::signed_bytes(position, after, is_kept));
+        Self { position, after, is_kept, signature }
     }
 
     pub(crate) fn is_signed_by(&self, mesh: MeshId, author: MachineId) -> bool {
-        let bytes = Self::signed_bytes(self.position, self.after);
+        let bytes = Self::signed_bytes(self.position, self.after, self.is_kept);
         self.signature.verify(mesh, author, Domain::Loss, &bytes).is_ok()
     }
 
@@ -69,8 +75,8 @@ impl LostObject {
     }
 
     /// Three fields, which the troubles of a report never have.
-    fn signed_bytes(position: u64, after: Dot) -> Vec<u8> {
-        minicbor::to_vec((position, after.life, after.end)).expect("a Vec takes any write")
+    fn signed_bytes(position: u64, after: Dot, is_kept: bool) -> Vec<u8> {
+        minicbor::to_vec((position, (after.life, after.end), is_kept)).expect("a Vec takes any write")
     }
 }
 
@@ -114,6 +120,10 @@ impl Report {
     /// The same, with its author's signature.
     pub fn signed(self, signer: &Signer) -> Self {
         Self { signature: Some(signer.sign(Domain::Loss, &self.troubles())), ..self }
+    }
+
+    pub(crate) fn lost_objects(self) -> impl Iterator<Item = LostObject> {
+        self.lost.into_iter().chain(self.unread)
     }
 
     /// Whether it bears on the holes in its author's log.

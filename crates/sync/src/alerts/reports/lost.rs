@@ -12,21 +12,22 @@ const MOST: usize = 8;
 pub type LostObjects = [Option<LostObject>; MOST];
 
 #[derive(Clone, Default)]
-pub(super) struct Lost(BTreeMap<(u64, Life), RelayedReport>);
+pub(super) struct Lost(BTreeMap<(bool, u64, Life), RelayedReport>);
 
 impl Lost {
     /// Keeps it if it is this gateway's word, and says whether that is news.
     pub fn note(&mut self, mesh: MeshId, gateway: MachineId, object: LostObject) -> bool {
-        let key = (object.position, object.after.life);
+        let key = (object.is_kept, object.position, object.after.life);
         if self.0.contains_key(&key) || !object.is_signed_by(mesh, gateway) {
             return false;
         }
         self.0.insert(key, RelayedReport::of_lost(gateway, object));
         if self.0.len() > MOST {
-            // A later loss on the same disk casts doubt on all that this one would.
+            // Most that were only unread have come since. A later loss on the same disk casts doubt on all that one would.
             let keys = Vec::from_iter(self.0.keys().copied());
-            let outdone = keys.windows(2).find(|pair| pair[1].0 - pair[0].0 < ONE_OUTBOX);
-            self.0.remove(&outdone.unwrap_or(&keys)[0]);
+            let outdone =
+                || keys.windows(2).find(|pair| pair[1].1 - pair[0].1 < ONE_OUTBOX).unwrap_or(&keys)[0];
+            self.0.remove(&keys.iter().copied().find(|&(is_kept, ..)| is_kept).unwrap_or_else(outdone));
         }
         self.0.contains_key(&key)
     }

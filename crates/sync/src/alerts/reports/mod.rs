@@ -271,7 +271,7 @@ impl Reports {
     pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, report: Option<Report>) {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
-        if let Some(lost) = report.and_then(|report| report.lost) {
+        for lost in report.into_iter().flat_map(Report::lost_objects) {
             self.take_lost(cx, gateway, lost);
         }
         let visit = self.stamp(cx, gateway, report.map(|report| report.checked(cx.roster.mesh(), gateway)));
@@ -292,7 +292,8 @@ impl Reports {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
         }
-        if report.lost.is_some_and(|lost| self.take_lost(cx, gateway, lost)) || is_taken {
+        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost)).count();
+        if is_taken || news > 0 {
             self.save(cx);
             let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
             archives.into_iter().for_each(|conn| self.hand_over(cx, conn));
@@ -325,8 +326,8 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // That is passed on by itself.
-            report.lost = None;
+            // Those are passed on by themselves.
+            (report.lost, report.unread) = (None, None);
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.

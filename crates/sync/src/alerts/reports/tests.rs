@@ -291,14 +291,15 @@ fn no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed() {
 #[test]
 fn lost_objects_outlast_later_reports_and_replays_and_cannot_be_made_up() {
     let after = blindmesh_seal::Dot { life: 1, end: 0, is_heard: false };
-    let lost = |author, position| LostObject::sign(&signer(author), position, after);
+    let lost = |author, position| LostObject::sign(&signer(author), (position, after), false);
     let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
     let next_disk = 2 * ONE_OUTBOX;
     for position in std::iter::once(9).chain(next_disk..next_disk + 20) {
         let report = Report { lost: Some(lost(GATEWAYS[0], position)), ..after_a_loss() };
         visited.visit(Some(report.signed(&signer(GATEWAYS[0]))));
     }
-    visited.visit(Some(Report::default()));
+    let unread = Some(LostObject::sign(&signer(GATEWAYS[0]), (next_disk + 30, after), true));
+    visited.visit(Some(Report { unread, ..Report::default() }));
     other.hear(visited.news());
     other.restart();
     analyst.hear(other.all());
