@@ -243,3 +243,6 @@ pub const UNKEYED_RUNS: usize = 1024;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
 pub const RELAYED_ENVELOPES: usize = 64;
+
+/// How many reports from couriers' files a gateway passes on in one message.
+pub const CARRIED_REPORTS: usize = 16;

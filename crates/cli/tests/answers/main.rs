@@ -10,6 +10,7 @@ mod mirror;
 mod order;
 mod pins;
 mod proof;
+mod reported;
 mod slow_links;
 mod times;
 mod watching;

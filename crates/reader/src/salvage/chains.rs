@@ -8,9 +8,7 @@ use blindmesh_store::Run;
 use blindmesh_sync::Account;
 
 use super::shelf::Shelf;
-use crate::whole::{
-    Fate, Hole, Log, add_replaced_losses, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
-};
+use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -83,16 +81,11 @@ impl Chains {
             let why = |hole: &Hole| match hole.fate {
                 Fate::HeldUp if is_kept(hole) => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
-                _ => Absence::NotInFolder,
+                Fate::Rumoured => Absence::Rumoured,
+                Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,
             };
             runs.sort_unstable();
-            let (log, is_out) = (Shelved(shelf, &runs), roster.member(producer).is_none());
-            let mut holes = holes_of_log(&log, &runs, is_out);
-            close_unused(&mut holes, account);
-            if !is_out {
-                add_replaced_losses(&log, &runs, &mut holes, account);
-            }
-            holes.extend(holes_short_of_trust(roster, producer, &runs));
+            let holes = all_holes(&Shelved(shelf, &runs), (roster, producer), &runs, account, account);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);

@@ -113,7 +113,7 @@ impl Salvage {
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
         let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
-        chains.accounts = blindmesh_sync::signed_accounts(&*disk, salvage.roster.mesh());
+        chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)

@@ -20,7 +20,9 @@ use super::{Absence, Absent, Doubt, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
 
 /// The store's file of the losses that this machine's operator knows of.
-const WRITTEN_OFF_FILE: &str = "holes-written-off";
+const WRITTEN_OFF_FILE: &str = "losses-written-off";
+/// The same, as earlier builds kept it.
+const EARLIER_FILE: &str = "holes-written-off";
 
 /// Positions of one outbox that no run covers, though a later one does.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,18 @@ pub(crate) struct Hole {
     pub fate: Fate,
     /// Where the outbox that its producer has now begins, if that is a later one.
     next_outbox: Option<u64>,
+    /// If only a report tells of it: how far that says that it may reach.
+    reported_end: Option<u64>,
+}
+
+impl Hole {
+    fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
+        Self { positions, fate, next_outbox, reported_end: None }
+    }
+
+    fn end(&self) -> u64 {
+        self.reported_end.unwrap_or(self.positions.end)
+    }
 }
 
 /// What will become of a hole.
@@ -56,8 +70,22 @@ pub(crate) trait Log {
     fn capsule(&self, id: CapsuleId) -> Option<Capsule>;
 }
 
-/// Each loss, by its producer and its first position.
-type WrittenOff = BTreeSet<(MachineId, u64)>;
+/// What each producer has said of its holes.
+pub(super) type Accounts = BTreeMap<MachineId, Account>;
+
+/// Each loss, by its producer, its first position and its end. Earlier builds noted no end.
+struct WrittenOff(BTreeSet<(MachineId, u64, Option<u64>)>);
+
+impl WrittenOff {
+    /// A hole that has grown since has a loss in it that nobody has accepted.
+    fn has(&self, producer: MachineId, hole: &Hole) -> bool {
+        let (start, end) = (hole.positions.start, hole.end());
+        let reaches =
+            |known: u64| end == start + 1 || known.checked_sub(end).is_some_and(|it| it < ONE_OUTBOX);
+        let mut known = self.0.range((producer, start, None)..=(producer, start, Some(u64::MAX)));
+        known.any(|&(.., end)| end.is_none_or(reaches))
+    }
+}
 
 /// The holes before and between runs that are in order of their starts.
 fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
@@ -70,7 +98,7 @@ fn holes_in(runs: &[Run]) -> impl Iterator<Item = Hole> {
             None => run.base.and(run.start.checked_sub(1))?,
         };
         let fate = if run.base.is_some() { Fate::Backlog } else { Fate::Lost };
-        (start < run.start).then_some(Hole { positions: start..run.start, fate, next_outbox: None })
+        (start < run.start).then_some(Hole::new(start..run.start, fate, None))
     })
 }
 
@@ -80,8 +108,52 @@ fn end_short_of(runs: &[Run], position: u64) -> Option<u64> {
     ends.max().filter(|&end| end < position)
 }
 
+/// All that a producer's log lacks, by its batches, its reports and the roster. Every way of reading goes by this.
+/// `earlier` is what it had said before `runs` were gathered, and `latest` is what it has said by now.
+pub(crate) fn all_holes(
+    log: &impl Log,
+    (roster, producer): (&Roster, MachineId),
+    runs: &[Run],
+    earlier: Account,
+    latest: Account,
+) -> Vec<Hole> {
+    let is_out = roster.member(producer).is_none();
+    let shown = holes_of_log(log, runs, is_out);
+    let mut holes = with_reports(log, runs, shown.clone(), earlier, latest);
+    if is_out {
+        // Its reports may be a thief's, so they take nothing away, and what they add only warns.
+        let is_added = |hole: &Hole| shown.iter().all(|it| !it.positions.contains(&hole.positions.start));
+        let added = holes.into_iter().filter(is_added).map(|hole| Hole { fate: Fate::Abandoned, ..hole });
+        holes = shown.iter().cloned().chain(added).collect();
+    }
+    holes.extend(holes_short_of_trust(roster, producer, runs));
+    holes
+}
+
+/// What a producer's reports make of the holes that its batches show, and those that they add.
+fn with_reports(
+    log: &impl Log,
+    runs: &[Run],
+    mut holes: Vec<Hole>,
+    earlier: Account,
+    latest: Account,
+) -> Vec<Hole> {
+    close_unused(&mut holes, latest);
+    // A later word may leave out what it has replicated since the archives answered.
+    let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
+    takeover.into_iter().for_each(|takeover| take_over(log, &mut holes, takeover));
+    holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
+    add_replaced_losses(log, runs, &mut holes, latest);
+    holes.extend(hole_at_the_end(runs, &holes, earlier, latest));
+    for loss in earlier.overruled.into_iter().flatten() {
+        add_overruled_loss(log, runs, &mut holes, loss);
+    }
+    holes.extend(hole_that_was_filled(log, runs, &holes, latest));
+    holes
+}
+
 /// The holes of a log, as far as its batches tell.
-pub(crate) fn holes_of_log(log: &impl Log, runs: &[Run], is_out: bool) -> Vec<Hole> {
+fn holes_of_log(log: &impl Log, runs: &[Run], is_out: bool) -> Vec<Hole> {
     let mut holes = holes_among_outboxes(runs, is_out, |run| log.last_era(run));
     if !is_out && holes.iter().any(|hole| hole.fate == Fate::Lost) {
         let latest = runs.iter().filter_map(|run| log.last_era(run)).max();
@@ -95,7 +167,7 @@ pub(crate) fn holes_of_log(log: &impl Log, runs: &[Run], is_out: bool) -> Vec<Ho
     for start in runs.iter().filter(|run| is_left_behind(log, run, runs)).map(|run| run.start) {
         // The other disk is filling the same positions, so only the last is sure to be this one's.
         holes.retain(|hole| hole.positions.end != start);
-        holes.push(Hole { positions: start - 1..start, fate: Fate::Abandoned, next_outbox: Some(start) });
+        holes.push(Hole::new(start - 1..start, Fate::Abandoned, Some(start)));
     }
     holes
 }
@@ -150,7 +222,7 @@ fn take_over(log: &impl Log, holes: &mut Vec<Hole>, Takeover { era, waiting }: T
 }
 
 /// Takes out of the holes what their producer has said that it never used.
-pub(crate) fn close_unused(holes: &mut Vec<Hole>, account: Account) {
+fn close_unused(holes: &mut Vec<Hole>, account: Account) {
     for hole in holes.iter_mut().filter(|hole| hole.fate == Fate::HeldUp) {
         let gap = account.unused.into_iter().flatten().find(|gap| gap.end == hole.positions.end);
         hole.positions.end = gap.map_or(hole.positions.end, |gap| gap.start.min(gap.end));
@@ -198,13 +270,7 @@ fn reported_loss(account: Account) -> Fate {
 
 /// Until it sends something later, only its report tells of a loss at the end of a producer's log. Its alert ends with
 /// a `write-off` there, but it goes on saying how far it is done.
-fn hole_at_the_end(
-    runs: &[Run],
-    holes: &[Hole],
-    is_out: bool,
-    earlier: Account,
-    latest: Account,
-) -> Option<Hole> {
+fn hole_at_the_end(runs: &[Run], holes: &[Hole], earlier: Account, latest: Account) -> Option<Hole> {
     let explains = |hole: &Hole| [Fate::Lost, Fate::HeldUp, reported_loss(latest)].contains(&hole.fate);
     let end_of_log = || runs.iter().map(|run| run.end).max().unwrap_or(0);
     let (end, is_kept) = match earlier.done_before.and_then(|done| Some((end_short_of(runs, done)?, done))) {
@@ -214,26 +280,27 @@ fn hole_at_the_end(
         None if latest.has_alert && !holes.iter().any(explains) => (end_of_log(), latest.kept.is_some()),
         None => return None,
     };
-    let fate = match (is_out, is_kept) {
-        // The report of a machine that is out may be a thief's, so it only warns.
-        (true, _) => Some(Fate::Abandoned).filter(|_| latest.has_alert)?,
-        (false, true) => Fate::HeldUp,
-        (false, false) => reported_loss(latest),
-    };
-    Some(Hole { positions: end..end + 1, fate, next_outbox: None })
+    let fate = if is_kept { Fate::HeldUp } else { reported_loss(latest) };
+    // Only the first position is sure to have had an object.
+    let is_beyond_the_log = |done: &u64| !runs.iter().any(|run| (run.start..=run.end).contains(done));
+    let reported_end = earlier.done_before.filter(is_beyond_the_log);
+    Some(Hole { reported_end, ..Hole::new(end..end + 1, fate, None) })
 }
 
 /// Adds what a disk has signed for, whatever has been reported since.
 fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss: SignedLoss) {
     let word = Account { done_before: Some(loss.done_before), is_signed: loss.is_sure, ..Account::default() };
     for hole in holes.iter_mut().filter(|hole| hole.positions.end.abs_diff(loss.done_before) < ONE_OUTBOX) {
-        hole.fate = fate_by_word(hole, word, word);
+        // One that warns already is not to be called a rumour.
+        if loss.is_sure || hole.fate != Fate::Abandoned {
+            hole.fate = fate_by_word(hole, word, word);
+        }
     }
     // A disk that lost all it had saved leaves no run, so only its alert tells, until it or a later one publishes.
     let is_last =
         |era: EraId| runs.iter().all(|run| log.last_era(run).is_none_or(|it| it.number < era.number));
     let word = Account { has_alert: loss.unshown_era.is_some_and(is_last), ..word };
-    let Some(mut hole) = hole_at_the_end(runs, holes, false, word, word) else { return };
+    let Some(mut hole) = hole_at_the_end(runs, holes, word, word) else { return };
     if !word.has_alert {
         let present = present_outbox(runs, |run| log.last_era(run));
         hole.next_outbox =
@@ -244,7 +311,7 @@ fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss:
 }
 
 /// Adds the objects that their producer has lost or could not read, and whose positions another copy of its disk has given to others.
-pub(crate) fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, account: Account) {
+fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, account: Account) {
     for lost in account.lost.into_iter().flatten() {
         let in_its_place = log.batches_at(lost.position);
         let is_told = holes.iter().any(|hole| hole.positions.contains(&lost.position));
@@ -259,7 +326,7 @@ pub(crate) fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<
         let is_followed = log.batches_at(end).iter().any(|batch| batch.first() == end);
         let next_outbox = later_outbox.or((!is_followed).then_some(end));
         let fate = if lost.is_kept { Fate::Abandoned } else { Fate::Lost };
-        holes.push(Hole { positions: lost.position..end, fate, next_outbox });
+        holes.push(Hole::new(lost.position..end, fate, next_outbox));
     }
 }
 
@@ -276,7 +343,7 @@ fn hole_that_was_filled(log: &impl Log, runs: &[Run], holes: &[Hole], account: A
     let explains = |hole: &Hole| {
         hole.fate != Fate::Backlog && done.checked_sub(hole.positions.start).is_some_and(|it| it < ONE_OUTBOX)
     };
-    let hole = Hole { positions: done.checked_sub(1)?..done, fate: Fate::Lost, next_outbox: None };
+    let hole = Hole::new(done.checked_sub(1)?..done, Fate::Lost, None);
     let is_mended = |run: &Run| {
         let Some(before) = run.start.checked_sub(1).filter(|_| run.base.is_none()) else { return false };
         let is_led_up_to = |first: &Batch| log.batches_at(before).iter().any(|it| may_follow(log, first, it));
@@ -288,7 +355,7 @@ fn hole_that_was_filled(log: &impl Log, runs: &[Run], holes: &[Hole], account: A
 }
 
 /// Where a record trusts more of a machine that is out than these runs reach.
-pub(crate) fn holes_short_of_trust(roster: &Roster, producer: MachineId, runs: &[Run]) -> Vec<Hole> {
+fn holes_short_of_trust(roster: &Roster, producer: MachineId, runs: &[Run]) -> Vec<Hole> {
     let mut missing = BTreeMap::new();
     for tip in roster.trusted(producer).into_iter().flatten() {
         let ends = runs.iter().filter(|run| run.start < tip.end).map(|run| run.end);
@@ -301,7 +368,7 @@ pub(crate) fn holes_short_of_trust(roster: &Roster, producer: MachineId, runs: &
     missing.retain(|_, end| {
         !runs.iter().any(|run| run.start.checked_sub(*end).is_some_and(|gap| gap < ONE_OUTBOX))
     });
-    let hole = |(start, end)| Hole { positions: start..end, fate: Fate::Abandoned, next_outbox: None };
+    let hole = |(start, end)| Hole::new(start..end, Fate::Abandoned, None);
     missing.into_iter().map(hole).collect()
 }
 
@@ -351,22 +418,26 @@ impl Losses {
 
     /// What each producer has said of its holes. Take this before the archives are asked: a later report may
     /// count objects that came after their answers, which would then pass for lost.
-    pub fn accounts(&self, prefix: &str) -> BTreeMap<MachineId, Account> {
+    pub fn accounts(&self, prefix: &str) -> Accounts {
         let producers = producers_under(&self.logs.roster(), prefix).into_iter();
         producers.map(|producer| (producer, self.logs.account_of(producer))).collect()
     }
 
-    pub fn holes(
-        &self,
-        producers: &BTreeSet<MachineId>,
-        accounts: &BTreeMap<MachineId, Account>,
-    ) -> Vec<Doubt> {
+    /// Whether some log would have other holes, had these later accounts been taken before the archives were asked.
+    pub fn would_differ(&self, taken: &Accounts, later: &Accounts) -> bool {
+        later.iter().any(|(&producer, &later)| {
+            let taken = taken.get(&producer).copied().unwrap_or_default();
+            taken != later && self.log_of(producer, taken).1 != self.log_of(producer, later).1
+        })
+    }
+
+    pub fn holes(&self, producers: &BTreeSet<MachineId>, accounts: &Accounts) -> Vec<Doubt> {
         let (written_off, mut doubts) = (LazyCell::new(|| self.written_off()), Vec::new());
         for &producer in producers {
             let (runs, holes) = self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
             let is_at_end = |hole: &Hole| runs.iter().all(|run| run.end <= hole.positions.start);
             let why = |hole: &Hole| match hole.fate {
-                _ if written_off.contains(&(producer, hole.positions.start)) => Absence::WrittenOff,
+                _ if written_off.has(producer, hole) => Absence::WrittenOff,
                 Fate::Backlog => Absence::OnTheirWay,
                 Fate::HeldUp if is_at_end(hole) => Absence::ReportedHeldUp,
                 Fate::HeldUp => Absence::HeldUp,
@@ -386,22 +457,7 @@ impl Losses {
     fn log_of(&self, producer: MachineId, earlier: Account) -> (Vec<Run>, Vec<Hole>) {
         let (log, latest) = (Listed(self, producer), self.logs.account_of(producer));
         let runs = self.logs.trusted_runs(producer);
-        let is_out = self.logs.roster().member(producer).is_none();
-        let mut holes = holes_of_log(&log, &runs, is_out);
-        if !is_out {
-            close_unused(&mut holes, latest);
-            // A later word may leave out what it has replicated since the archives answered.
-            let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
-            takeover.into_iter().for_each(|takeover| take_over(&log, &mut holes, takeover));
-            holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
-            add_replaced_losses(&log, &runs, &mut holes, latest);
-        }
-        holes.extend(hole_at_the_end(&runs, &holes, is_out, earlier, latest));
-        for loss in earlier.overruled.into_iter().flatten().filter(|_| !is_out) {
-            add_overruled_loss(&log, &runs, &mut holes, loss);
-        }
-        holes.extend(hole_that_was_filled(&log, &runs, &holes, latest).filter(|_| !is_out));
-        holes.extend(holes_short_of_trust(&self.logs.roster(), producer, &runs));
+        let holes = all_holes(&log, (&self.logs.roster(), producer), &runs, earlier, latest);
         (runs, holes)
     }
 
@@ -431,17 +487,18 @@ impl Losses {
         let (mut known, mut objects) = (self.written_off(), 0);
         for producer in producers_under(&self.logs.roster(), "") {
             let (_, holes) = self.log_of(producer, self.logs.account_of(producer));
-            for Hole { positions, fate, .. } in holes.into_iter().filter(|hole| hole.fate != Fate::Backlog) {
-                let is_new = known.insert((producer, positions.start));
-                if is_new {
-                    objects += positions.end - positions.start;
+            for hole in holes.into_iter().filter(|hole| hole.fate != Fate::Backlog) {
+                let Range { start, end } = hole.positions;
+                if !known.has(producer, &hole) {
+                    known.0.insert((producer, start, Some(hole.end())));
+                    objects += end - start;
                 }
                 // An image that saves into these positions leaves only the last to stand for them.
-                known.extend((fate == Fate::Abandoned).then_some((producer, positions.end - 1)));
+                known.0.extend((hole.fate == Fate::Abandoned).then_some((producer, end - 1, Some(end))));
             }
         }
         if objects > 0 {
-            let known = minicbor::to_vec(known).expect("a Vec takes any write");
+            let known = minicbor::to_vec(known.0).expect("a Vec takes any write");
             files::save(&*self.store.disk(), WRITTEN_OFF_FILE, &known)?;
         }
         Ok(objects)
@@ -449,8 +506,11 @@ impl Losses {
 
     /// A file that cannot be read only makes the losses stop reads again.
     fn written_off(&self) -> WrittenOff {
-        let saved = files::load(&*self.store.disk(), WRITTEN_OFF_FILE).ok().flatten();
-        saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
+        let load = |file| files::load(&*self.store.disk(), file).ok().flatten().unwrap_or_default();
+        let mut known = WrittenOff(minicbor::decode(&load(WRITTEN_OFF_FILE)).unwrap_or_default());
+        let earlier: Vec<(MachineId, u64)> = minicbor::decode(&load(EARLIER_FILE)).unwrap_or_default();
+        known.0.extend(earlier.into_iter().map(|(producer, start)| (producer, start, None)));
+        known
     }
 }
 
@@ -498,7 +558,7 @@ mod tests {
         let runs = runs.map(|(at, base)| Run { start: at.start, end: at.end, base, tip });
         let holes =
             holes_among_outboxes(&runs, false, |run| Some(EraId { number: (run.start > 0).into(), tag: 0 }));
-        let backlog = Hole { positions: far..far + 5, fate: Fate::Backlog, next_outbox: None };
+        let backlog = Hole::new(far..far + 5, Fate::Backlog, None);
         assert_eq!(holes, [backlog]);
     }
 

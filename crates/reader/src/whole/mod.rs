@@ -28,10 +28,8 @@ use tokio::time::timeout;
 
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
-use self::holes::Losses;
-pub(crate) use self::holes::{
-    Fate, Hole, Log, add_replaced_losses, close_unused, doubts_about, holes_of_log, holes_short_of_trust,
-};
+use self::holes::{Accounts, Losses};
+pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 use crate::hedge::Hedger;
@@ -119,14 +117,18 @@ impl Checker {
     }
 
     pub async fn check(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
-        let lost = self.store.batches_lost();
-        let doubts = self.check_once(prefix, demand).await?;
-        // The scrub may have taken a batch away after we looked for those that we lack.
-        if self.store.batches_lost() == lost { Ok(doubts) } else { self.check_once(prefix, demand).await }
+        let (lost, accounts) = (self.store.batches_lost(), self.losses.accounts(prefix));
+        let doubts = self.check_once(prefix, demand, &accounts).await?;
+        // The scrub may have taken a batch away after we looked for those that we lack. And a report that came with the
+        // archives' answers counts only against later ones.
+        let later = self.losses.accounts(prefix);
+        if self.store.batches_lost() == lost && !self.losses.would_differ(&accounts, &later) {
+            return Ok(doubts);
+        }
+        self.check_once(prefix, demand, &later).await
     }
 
-    async fn check_once(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
-        let accounts = self.losses.accounts(prefix);
+    async fn check_once(&self, prefix: &str, demand: Demand, accounts: &Accounts) -> Result<Doubts> {
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
@@ -138,7 +140,7 @@ impl Checker {
         }
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        doubts.extend(self.losses.holes(&producers, &accounts));
+        doubts.extend(self.losses.holes(&producers, accounts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contest_over(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));

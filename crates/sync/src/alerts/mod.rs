@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub use fault::{Fault, Faults};
 pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
-pub use reports::{Account, GatewayReport, SignedLoss, signed_accounts};
+pub use reports::{Account, GatewayReport, SignedLoss, stored_accounts};
 pub(crate) use reports::{Reports, faults_said_of};
 
 use serde::{Deserialize, Serialize};

@@ -54,10 +54,11 @@ impl Engine {
     /// Takes what a letter says of its author's losses.
     pub fn take_report(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
-        if let Some(report) =
-            letter.report.as_deref().filter(|_| self.role != Role::Gateway && letter.is_signed())
-        {
-            self.reports.on_carried(cx!(self), letter.author, *report, letter.waiting.start);
+        let Some(&report) = letter.report.as_deref().filter(|_| letter.is_signed()) else { return };
+        if let Side::Gateway { publisher } = &mut self.side {
+            publisher.carry_report(cx!(self), letter.author, report);
+        } else {
+            self.reports.on_carried(cx!(self), letter.author, report, letter.waiting.start);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a producer says of the holes in its log. Only it can know whether one is on its way, held up, or lost.
 
+use blindmesh_seal::MachineId;
+
 use super::Publisher;
 use crate::cx::Cx;
 use crate::wire::{LostObject, Report, Span, Takeover, Unused};
@@ -34,6 +36,17 @@ impl Publisher {
     pub fn report_for_courier(&self, cx: &Cx, faults: Faults) -> Report {
         let (waiting_from, word) = (self.waiting_from(), self.word_on_holes());
         self.sign_report(cx, self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word))
+    }
+
+    /// Keeps what another machine has signed of its holes, for the next archive that this gateway visits.
+    pub fn carry_report(&mut self, cx: &mut Cx, author: MachineId, report: Report) {
+        self.carried_reports.add(cx, author, report);
+        self.tell_carried_reports(cx);
+        self.stir(cx);
+    }
+
+    pub(super) fn tell_carried_reports(&mut self, cx: &mut Cx) -> Option<u64> {
+        self.carried_reports.tell(cx, self.session.as_ref()?.conn())
     }
 
     fn sign_report(&self, cx: &Cx, report: Report) -> Report {

@@ -202,6 +202,12 @@ impl RelayedReport {
         Self { gateway, report, age_ms, stamp_ms: 0, heard_by, signature, lost: Some(lost) }
     }
 
+    /// From a courier's file. The archive that is told of it stamps it.
+    pub(crate) fn carried(gateway: MachineId, report: Report) -> Self {
+        let (age_ms, heard_by, signature, lost) = Default::default();
+        Self { gateway, report: Some(report), age_ms, stamp_ms: 0, heard_by, signature, lost }
+    }
+
     /// The same, on this machine's word.
     pub(crate) fn vouched_for(self, signer: &Signer) -> Self {
         let signature = Some(signer.sign(Domain::Heard, &self.signed_bytes()));

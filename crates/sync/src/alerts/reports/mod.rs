@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{EraId, MachineId, MeshId, ONE_OUTBOX};
+use blindmesh_seal::{EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Disk, Run, Shelf, Store, files};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::lost::{Lost, LostObjects};
 use super::{Fault, Faults};
 use crate::cx::Cx;
+use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
 use crate::{ConnId, Now};
 
@@ -55,7 +56,7 @@ pub struct GatewayReport {
 }
 
 /// What a producer has said of the holes in its log.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Account {
     /// If it has lost objects, or cannot read some: the position before which it has nothing left to send, but
     /// what is `kept`. Unlike the absence of a backlog, that stays true however old the report is.
@@ -79,7 +80,7 @@ pub struct Account {
 }
 
 /// One disk's last word on what it had lost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignedLoss {
     /// As in its [`Report`].
     pub done_before: u64,
@@ -300,6 +301,15 @@ impl Reports {
         }
     }
 
+    /// A gateway has imported these from couriers' files. It chooses no stamp, and its own reports come with its visits.
+    pub fn on_carried_by_gateway(&mut self, cx: &mut Cx, from: MachineId, carried: Vec<RelayedReport>) {
+        for visit in carried.into_iter().take(CARRIED_REPORTS).filter(|it| it.gateway != from) {
+            if let Some(report) = visit.report.filter(Report::tells_of_holes) {
+                self.on_carried(cx, visit.gateway, report, front_in(&report));
+            }
+        }
+    }
+
     /// Tells an archive what couriers have brought here, since those gateways may never visit one.
     pub fn hand_over(&self, cx: &mut Cx, conn: ConnId) {
         let me = Some(cx.me());
@@ -354,8 +364,12 @@ impl Reports {
         while let Some(visit) = relayed.next() {
             if let Some(lost) = visit.lost {
                 self.take_lost(cx, visit.gateway, lost);
-            } else if is_recorded(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
+            } else if is_producer(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
                 let visit = checked(cx.roster, from, visit);
+                // A removal ends a gateway's alerts, but brings back nothing that it had lost.
+                if !is_recorded(cx.roster, visit.gateway) && visit.word_on_holes().is_none() {
+                    continue;
+                }
                 // Its sender knows that this one is overruled, and needs no correcting.
                 let is_later = |next: &RelayedReport| next.gateway == visit.gateway && next.report.is_some();
                 if visit.word_on_holes().is_some() && relayed.peek().is_some_and(is_later) {
@@ -371,8 +385,7 @@ impl Reports {
     /// and the laptop holds on to it until it hears it back.
     fn take_relayed(&mut self, cx: &Cx, from: MachineId, visit: RelayedReport) {
         let known = self.gateways.entry(visit.gateway).or_default();
-        let front = |report: Report| report.takeover.map_or(0, |it| it.waiting.start);
-        let is_current_loss = visit.word_on_holes().is_some_and(|it| !known.outdates(&it, front(it)));
+        let is_current_loss = visit.word_on_holes().is_some_and(|it| !known.outdates(&it, front_in(&it)));
         let is_carried_by = |laptop: MachineId, visit: &RelayedReport| {
             visit.heard_by == Some(laptop)
                 && visit.word_on_holes().is_some()
@@ -425,7 +438,7 @@ impl Reports {
 
     /// Says whether it is news.
     fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
-        let is_news = is_recorded(cx.roster, gateway)
+        let is_news = is_producer(cx.roster, gateway)
             && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
         if is_news {
             self.next_relay = cx.now;
@@ -518,21 +531,19 @@ impl Reports {
     }
 }
 
-/// What each gateway has signed of its holes, by the reports on a node's disk. Blocks.
-pub fn signed_accounts(disk: &dyn Disk, mesh: MeshId) -> BTreeMap<MachineId, Account> {
+/// What each producer has said of its holes, by the reports on a node's disk. Blocks.
+pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, Account> {
     let saved = files::load(disk, REPORTS_FILE).ok().flatten().unwrap_or_default();
-    let visits: Vec<RelayedReport> = minicbor::decode(&saved).unwrap_or_default();
-    let reports = visits.iter().filter_map(|it| Some((it.gateway, it.report?.checked(mesh, it.gateway))));
-    let signed = reports.filter(|(_, report)| report.signature.is_some());
-    let mut accounts: BTreeMap<_, _> = signed
-        .map(|(gateway, it)| (gateway, Account::of(&it, it.faults.contains(Fault::SavedLost), true)))
-        .collect();
-    let mut lost = BTreeMap::<_, Lost>::new();
-    for (gateway, object) in visits.iter().filter_map(|it| Some((it.gateway, it.lost?))) {
-        lost.entry(gateway).or_default().note(mesh, gateway, object);
+    let mut reports = Reports::default();
+    for mut visit in minicbor::decode::<Vec<RelayedReport>>(&saved).unwrap_or_default() {
+        visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
+        if let Some(lost) = visit.lost {
+            reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
+        } else if has_backing(roster, &visit) {
+            reports.take(Now::ZERO, visit);
+        }
     }
-    lost.into_iter().for_each(|(gateway, lost)| accounts.entry(gateway).or_default().lost = lost.all());
-    accounts
+    reports.gateways.keys().map(|&gateway| (gateway, reports.account(gateway))).collect()
 }
 
 /// The alerts that these reports leave standing for a machine.
@@ -576,6 +587,11 @@ fn is_archive(roster: &Roster, machine: MachineId) -> bool {
     roster.member(machine).is_some_and(|member| member.role == Role::Archive)
 }
 
+/// Where its author's outbox began, if it says.
+fn front_in(report: &Report) -> u64 {
+    report.takeover.map_or(0, |it| it.waiting.start)
+}
+
 fn clock_ms(cx: &Cx) -> u64 {
     (cx.config.clock)().map_or(0, |seconds| u64::from(seconds) * 1_000)
 }
@@ -583,6 +599,11 @@ fn clock_ms(cx: &Cx) -> u64 {
 /// An analyst reports only losses. Its other visits are kept too, since they say that a loss has been made good.
 fn is_recorded(roster: &Roster, machine: MachineId) -> bool {
     roster.member(machine).is_some_and(|member| member.role != Role::Archive)
+}
+
+/// The same, or it was once.
+fn is_producer(roster: &Roster, machine: MachineId) -> bool {
+    roster.machine(machine).is_some_and(|it| it.role != Role::Archive)
 }
 
 /// How many of a backlog's objects lie outside the `listed` runs, and their share of its bytes.

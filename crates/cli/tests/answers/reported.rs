@@ -1,0 +1,107 @@
+//! A loss at the end of a log, of which only its gateway's report tells. Every way of reading goes by that report.
+
+use std::fs;
+
+use crate::field::*;
+use crate::whole::rescue;
+
+const GET: [&str; 2] = ["get", "gateway-0/rating.txt"];
+
+/// Saves a version, which rots on the card before it is sent.
+fn lose(gateway: &Node, name: &str) -> Result<()> {
+    gateway.put(name, &noise_bytes(0, 50_000))?;
+    let log = outbox_log(gateway);
+    let written = fs::read(&log)?.iter().rposition(|&byte| byte != 0).expect("it has an object");
+    spoil(&log, written as u64 - 20_000, 16)
+}
+
+/// The gateway has lost the newest version and written that off. Every archive and `analyst-0` have heard of both, and
+/// `analyst-1` has been shut.
+fn after_a_loss() -> Result<Fleet> {
+    let mut fleet = mesh()?;
+    fleet.enrol(Role::Analyst, 1)?;
+    fleet["analyst-0"].sync()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put_replicated("rating.txt", b"older")?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, 0]);
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))?;
+    wait_until("the report", || Ok(exit_code(&fleet["analyst-0"], &GET)? == UNHEALTHY))?;
+    Ok(fleet)
+}
+
+#[test]
+fn the_first_read_of_a_laptop_that_was_shut_stops_for_a_reported_loss() -> Result<()> {
+    assert_eq!(exit_code(&after_a_loss()?["analyst-1"], &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result<()> {
+    let fleet = after_a_loss()?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);
+    for laptop in fleet.of(Role::Analyst) {
+        let read = attempt(laptop, &GET)?;
+        assert!(
+            read.stdout == b"older" && String::from_utf8_lossy(&read.stderr).contains("lost"),
+            "{read:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn recover_read_tells_of_a_reported_loss() -> Result<()> {
+    let fleet = after_a_loss()?;
+    fleet["archive-0"].stop();
+    let (code, _, said) = rescue(&fleet, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
+fn a_write_off_does_not_cover_the_next_object_that_is_lost() -> Result<()> {
+    let fleet = after_a_loss()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let write_off = || -> Result<_> { Ok([exit_code(analyst, &["write-off"])?, exit_code(analyst, &GET)?]) };
+    assert_eq!(write_off()?, [0, 0]);
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+
+    // It still covers those two when the log shows them.
+    assert_eq!(write_off()?, [0, 0]);
+    assert_eq!(exit_code(gateway, &["write-off"])?, 0);
+    gateway.put_replicated("other", b"")?;
+    assert_eq!(exit_code(analyst, &GET)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() -> Result<()> {
+    for has_objects in [true, false] {
+        let mut fleet = mesh()?;
+        fleet.enrol(Role::Gateway, 1)?;
+        fleet["analyst-0"].sync()?;
+        let (gateway, linked, stick) = (&fleet["gateway-0"], &fleet["gateway-1"], fleet.root().join("stick"));
+        gateway.put("rating.txt", b"older")?;
+        if !has_objects {
+            gateway.sync()?;
+        }
+        lose(gateway, "rating.txt")?;
+        assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+        assert_eq!(exit_code(linked, &["import", stick.to_str().unwrap()])?, 0);
+        if !has_objects {
+            linked.sync()?;
+        }
+        assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY, "{has_objects}");
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! What other machines have signed of their holes, in couriers' files that this gateway has imported.
+//!
+//! A gateway is no follower, so it keeps those reports only until an archive has them. A welcome shows that, if its
+//! visit was sent behind them.
+
+use blindmesh_seal::MachineId;
+
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::limits::CARRIED_REPORTS;
+use crate::wire::{Message, RelayedReport, Report};
+
+const FILE: &str = "carried-reports";
+/// More than one for each gateway of a large mesh.
+const MOST: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct CarriedReports {
+    waiting: Vec<(MachineId, Report)>,
+    /// Where the first of them have been sent, when by the engine's counter, and how many.
+    told: Option<(ConnId, u64, usize)>,
+}
+
+impl CarriedReports {
+    pub fn load(cx: &mut Cx) -> Self {
+        Self { waiting: cx.load_state(FILE), told: None }
+    }
+
+    pub fn add(&mut self, cx: &mut Cx, author: MachineId, report: Report) {
+        let report = report.checked(cx.roster.mesh(), author);
+        let is_news = !self.waiting.iter().any(|(by, it)| (*by, it.signature) == (author, report.signature));
+        let counts =
+            report.signature.is_some() && report.tells_of_holes() && cx.roster.member(author).is_some();
+        if counts && is_news && self.waiting.len() < MOST {
+            self.waiting.push((author, report));
+            cx.save_state(FILE, &self.waiting);
+        }
+    }
+
+    /// Sends those that are due. If any await a welcome, gives the number after which its visit must have been made.
+    pub fn tell(&mut self, cx: &mut Cx, conn: ConnId) -> Option<u64> {
+        self.told.take_if(|(earlier, ..)| *earlier != conn);
+        // An archive of an earlier build would hang up.
+        if self.told.is_none() && !self.waiting.is_empty() && cx.conns.get(conn)?.revision >= 2 {
+            let some = self.waiting.iter().take(CARRIED_REPORTS);
+            let some = Vec::from_iter(some.map(|&(author, report)| RelayedReport::carried(author, report)));
+            self.told = Some((conn, cx.next_number(), some.len()));
+            cx.send(conn, &Message::Reports(some));
+        }
+        self.told.map(|(_, number, _)| number)
+    }
+
+    pub fn on_welcome(&mut self, cx: &mut Cx, conn: ConnId, visit: u64) {
+        if let Some((.., count)) = self.told.take_if(|(on, number, _)| *on == conn && *number < visit) {
+            self.waiting.drain(..count);
+            cx.save_state(FILE, &self.waiting);
+        }
+        self.tell(cx, conn);
+    }
+}
