@@ -189,6 +189,11 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
 | [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
 | [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
+| [W54](bug-W54-removal-forgets-a-loss.md) | Removing a gateway forgot the loss that it had signed |
+| [W55](bug-W55-rescue-ignores-a-reported-loss.md) | `recover read` ignored a loss at the end of a log |
+| [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
+| [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
+| [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
 
 ### What a thief can do
 

@@ -19,3 +19,6 @@ An image that sends the object itself now ends the loss. The first fix stays for
 `a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position` and `a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object` both got the older version, with no word, without it.
 
 It costs about 90 bytes at each visit of a gateway that has ever lost an object, and one more read of a log in which a loss is found. If a capsule has rotted too, the life may be noted wrongly. The loss then stays though the object comes.
+
+**What a card could not read.** Such an object was forgotten in the same way. While a gateway keeps any, its report now names the last, if it is sure of that one's life. Reads warn while another object has its position, and no longer once it has come.
+`what_a_card_could_not_read_is_missed_while_an_image_has_its_position_and_until_it_comes` got the older version, with no word, without that. It costs about 90 bytes more at each of those visits.

@@ -1,0 +1,11 @@
+# W58: a laptop's write-off covered the next loss too
+
+**How it showed.** A gateway lost an object, and a laptop wrote that off. The gateway lost its next object. `get` exited 0 with the old warning, and `ls` said nothing. A tester who acted as the operator found it.
+
+**Cause.** A loss was written off by its first position alone, so a hole that grew stayed written off.
+
+**Fix.** Its end is noted too, from the log or from the report, in `losses-written-off`. What earlier builds wrote off has no end, and stays as it was.
+
+**Test.** `a_write_off_does_not_cover_the_next_object_that_is_lost` failed without the fix. The tester's script finds all well with it.
+
+**Cost.** A loss that is written off before its gateway has found all of it takes a second `write-off`.
