@@ -189,6 +189,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
 | [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
 | [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
+| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
+| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 
 ### What a thief can do
 

@@ -41,6 +41,7 @@
 mod account;
 mod addresses;
 mod appointments;
+mod archives;
 mod armor;
 mod arrivals;
 mod author;

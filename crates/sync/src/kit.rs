@@ -73,7 +73,7 @@ pub struct Kit {
     pub store: Store,
     pub counters: Counters,
     role: Role,
-    signer: Signer,
+    pub signer: Signer,
     entropy: SeededEntropy,
     out: Outputs,
     /// Actions that were passed over in the search for others.

@@ -79,6 +79,7 @@ impl Engine {
         self.conns.on_roster_changed();
         self.follower.on_roster_changed(cx!(self));
         self.dialler.on_roster_changed(cx!(self));
+        self.side.with_holder(|it| it.newcomers.on_roster_changed(cx!(self)));
         // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.
         self.side.with_publisher(|it| it.on_roster_changed(cx!(self)));
         self.membership.on_roster_grew(cx!(self));
@@ -106,6 +107,9 @@ impl Engine {
         let Some(open) = self.conns.get_mut(conn) else { return };
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
+        if open.is_archive() {
+            self.side.with_holder(|it| it.newcomers.review(cx!(self)));
+        }
         self.sightings.sight(cx!(self), peer, heads);
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }

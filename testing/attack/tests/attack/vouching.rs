@@ -345,3 +345,58 @@ fn an_archive_that_keeps_sending_and_answers_no_ping_is_named_within_30_s() {
         assert!(second < 30 || said.any(|it| it.contains(CAST.requests[liar].name())), "after {second} s");
     }
 }
+
+#[test]
+fn a_parting_note_does_not_answer_for_a_removal_that_came_during_the_stop() {
+    let mut ring = with_one_object();
+    let note = ring.engine(EMPTIED).parting_note().expect("it is whole");
+    ARCHIVES.into_iter().for_each(|archive| ring.stop(archive));
+    ring.restart(EMPTIED);
+    remove(&mut ring, ARCHIVES[3], [EMPTIED]);
+    ring.engine(EMPTIED).resume(note);
+    assert!(ring.engine(EMPTIED).parting_note().is_none());
+}
+
+/// The last archive was admitted after the other three, and the first is off.
+fn with_a_newcomer() -> (Ring, blindmesh_roster::Roster) {
+    let (recovery, admin) = (&CAST.recovery, &CAST.signers[ADMIN]);
+    let mut roster =
+        blindmesh_roster::Roster::found(&recovery.signer(), recovery.sealing_key(), &CAST.requests[ADMIN])
+            .unwrap();
+    roster.admit(admin, &CAST.requests[ARCHIVES[0]..ARCHIVES[3]], false).unwrap();
+    roster.admit(admin, &CAST.requests[ARCHIVES[3]..=GATEWAY], false).unwrap();
+    (Ring::under(roster.clone(), [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], GATEWAY], |_| {}), roster)
+}
+
+fn is_a_write_replicated(ring: &mut Ring) -> bool {
+    let object = ring.save(GATEWAY);
+    ring.run_for(180 * SECOND);
+    ring.replicated.contains(&object)
+}
+
+#[test]
+fn a_new_archive_signs_nothing_while_a_reader_could_vouch_without_having_heard_of_it() {
+    for is_removed in [false, true] {
+        let (mut ring, mut roster) = with_a_newcomer();
+        assert!(!is_a_write_replicated(&mut ring));
+        if is_removed {
+            let (record, now) =
+                (roster.remove(&CAST.signers[ADMIN], vec![distrust(ARCHIVES[0])]).unwrap(), ring.now);
+            ring.engine(ARCHIVES[1]).add_records(now, &[record.bytes().clone()]).unwrap();
+        } else {
+            ring.start(ARCHIVES[0], |_| {});
+        }
+        assert!(is_a_write_replicated(&mut ring));
+    }
+}
+
+#[test]
+fn an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark() {
+    let (mut ring, _) = with_a_newcomer();
+    ring.start(ARCHIVES[0], |_| {});
+    assert!(is_a_write_replicated(&mut ring));
+    ARCHIVES.into_iter().for_each(|archive| ring.stop(archive));
+    ARCHIVES[1..3].iter().for_each(|&archive| ring.restart(archive));
+    ring.start(ARCHIVES[3], |_| {});
+    assert!(is_a_write_replicated(&mut ring));
+}

@@ -30,8 +30,8 @@ use blindmesh_store::{Run, Store, WriteNumber};
 
 pub(super) use self::round::Rounds;
 use self::sources::Sources;
+use super::Follower;
 use super::need::Ours;
-use super::{Follower, HaveList};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::COPIES;
@@ -150,15 +150,22 @@ impl Follower {
 
     /// What a whole archive leaves for its next start, where no backup reaches.
     pub fn parting_note(&self, me: MachineId, roster: &Roster, store: &Store) -> Option<[u8; 32]> {
-        self.claims
-            .list_of(me)
-            .filter(|_| self.footing(roster, store) == Footing::Whole)
-            .map(HaveList::digest)
+        self.note_of(me, roster).filter(|_| self.footing(roster, store) == Footing::Whole)
     }
 
-    /// We were whole when we last stopped. If we hold just the same now, we still are.
+    /// It names the removed archives too, since a ticket can bring a removal while we are stopped.
+    fn note_of(&self, me: MachineId, roster: &Roster) -> Option<[u8; 32]> {
+        let add = |note, archive: MachineId| *blake3::keyed_hash(&note, archive.as_bytes()).as_bytes();
+        Some(
+            BTreeSet::from_iter(roster.lost_archives())
+                .into_iter()
+                .fold(self.claims.list_of(me)?.digest(), add),
+        )
+    }
+
+    /// We were whole when we last stopped. If we hold just the same now, and answer for no more, we still are.
     pub fn resume(&mut self, cx: &Cx, note: [u8; 32]) {
-        if !cx.store.is_indexing() && self.claims.list_of(cx.me()).map(HaveList::digest) == Some(note) {
+        if !cx.store.is_indexing() && self.note_of(cx.me(), cx.roster) == Some(note) {
             self.become_whole(cx);
         }
     }

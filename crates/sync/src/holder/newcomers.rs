@@ -1,0 +1,162 @@
+//! When a new archive may begin to sign.
+//!
+//! A reader does without two of the archives that it knows of. If one that it has never heard of could sign beside those two,
+//! it would vouch for an old answer. So an archive signs only once it is *established*: three established archives have its
+//! admission, or all that were admitted before it do.
+//!
+//! A reader then knows of every established archive by the end of its roll call. For take the first that it did not know
+//! of. It knows those that established that one, and it hears one of them, whose roster comes ahead of its answer.
+//!
+//! Those three may be dark by now, so archives remember who is established, and tell each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::MachineId;
+
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::wire::Message;
+
+const FILE: &str = "established";
+const PER_MESSAGE: usize = 1_024;
+
+#[derive(Default)]
+pub(crate) struct Newcomers {
+    /// Those that had fewer than three before them, each with those. One that had none needs nobody's word.
+    early: BTreeMap<MachineId, Vec<MachineId>>,
+    /// Of the rest, those that are established, and those that are not.
+    established: BTreeSet<MachineId>,
+    waiting: BTreeSet<MachineId>,
+    /// Of whom each connection has been told.
+    told: BTreeMap<ConnId, BTreeSet<MachineId>>,
+}
+
+impl Newcomers {
+    pub fn start(&mut self, cx: &mut Cx) {
+        // Earlier builds kept no such file, and signed from the first.
+        let has_signed = cx.store.producers().next().is_some();
+        let saved = cx.load_state::<Option<_>>(FILE);
+        self.established = saved.unwrap_or_else(|| has_signed.then(|| cx.me()).into_iter().collect());
+        self.on_roster_changed(cx);
+    }
+
+    pub fn is_waiting(&self, archive: MachineId) -> bool {
+        self.waiting.contains(&archive)
+    }
+
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        self.early = cx.roster.early_archives(COPIES);
+        let is_first = |id: &MachineId| self.early.get(id).is_some_and(Vec::is_empty);
+        let later = BTreeSet::from_iter(cx.roster.archives().map(|it| it.id).filter(|id| !is_first(id)));
+        self.established.retain(|id| later.contains(id));
+        self.waiting = &later - &self.established;
+        self.review(cx);
+    }
+
+    /// Another archive's word. One that lies could as well say that it has an admission, and hide it from readers.
+    pub fn on_established(&mut self, cx: &mut Cx, archives: Vec<MachineId>) {
+        let count = self.waiting.len();
+        self.established.extend(archives.into_iter().filter(|id| self.waiting.remove(id)));
+        if self.waiting.len() < count {
+            self.review(cx);
+        }
+    }
+
+    /// For whenever an archive has declared its heads.
+    pub fn review(&mut self, cx: &mut Cx) {
+        if self.waiting.is_empty() && self.established.is_empty() {
+            return;
+        }
+        self.establish(cx);
+        cx.save_state_if_changed(FILE, &Some(&self.established));
+        self.tell_others(cx);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.told.remove(&conn);
+    }
+
+    fn establish(&mut self, cx: &Cx) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let declared = cx.conns.archives().filter_map(|(_, it)| Some((it.peer, it.their_heads.as_ref()?)));
+        let all = declared.chain([(cx.me(), cx.roster.heads())]);
+        let known = BTreeMap::from_iter(all.map(|(id, heads)| (id, cx.roster.archives_known_under(heads))));
+        loop {
+            let is_due = |newcomer: &MachineId| {
+                let has_it = |id| known.get(id).is_some_and(|it| it.contains(newcomer));
+                let witnesses = known.keys().filter(|&id| !self.waiting.contains(id) && has_it(id));
+                witnesses.count() >= COPIES
+                    || self.early.get(newcomer).is_some_and(|before| before.iter().all(has_it))
+            };
+            let due = BTreeSet::from_iter(self.waiting.iter().copied().filter(is_due));
+            if due.is_empty() {
+                return;
+            }
+            self.waiting = &self.waiting - &due;
+            self.established.extend(due);
+        }
+    }
+
+    /// Each is told only of those whose admission it has.
+    fn tell_others(&mut self, cx: &mut Cx) {
+        for (conn, open) in cx.conns.archives().filter(|(_, open)| open.revision >= 2) {
+            let told = self.told.entry(conn).or_default();
+            let Some(heads) = open.their_heads.as_ref().filter(|_| !self.established.is_subset(told)) else {
+                continue;
+            };
+            let known = cx.roster.archives_known_under(heads);
+            let news = self.established.intersection(&known).copied().filter(|&id| told.insert(id));
+            for some in Vec::from_iter(news).chunks(PER_MESSAGE) {
+                cx.send(conn, &Message::Established(some.to_vec()));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_roster::Role;
+
+    use super::*;
+    use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, request, signer};
+
+    const NEW: [&str; 3] = ["new-1", "new-2", "new-3"];
+
+    fn after_admissions(me: &str) -> (Kit, Newcomers) {
+        let mut kit = Kit::new(ARCHIVES[0]);
+        kit.signer = signer(me);
+        for name in NEW {
+            kit.roster.admit(&signer(ADMIN), &[request(name, Role::Archive)], false).unwrap();
+        }
+        (kit, Newcomers::default())
+    }
+
+    #[test]
+    fn new_archives_do_not_establish_each_other() {
+        let (mut kit, mut newcomers) = after_admissions(ARCHIVES[0]);
+        NEW.into_iter().chain([ARCHIVES[1]]).for_each(|name| _ = kit.connect(name));
+        newcomers.start(&mut kit.cx());
+        assert_eq!(newcomers.waiting, NEW.map(id).into());
+        kit.connect(ARCHIVES[2]);
+        newcomers.review(&mut kit.cx());
+        assert!(newcomers.waiting.is_empty());
+    }
+
+    #[test]
+    fn an_archive_that_signed_under_an_earlier_build_goes_on_and_one_that_has_only_fetched_does_not() {
+        for is_upgraded in [true, false] {
+            let (mut kit, mut newcomers) = after_admissions(NEW[0]);
+            if !is_upgraded {
+                newcomers.start(&mut kit.cx());
+            }
+            Sample::new(GATEWAYS[0], 0, 10).put(&mut kit.store);
+            kit.store.commit().unwrap();
+            let mut restarted = Newcomers::default();
+            restarted.start(&mut kit.cx());
+            assert_eq!(restarted.is_waiting(id(NEW[0])), !is_upgraded);
+        }
+    }
+}
