@@ -194,6 +194,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
 | [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
+| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
+| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 
 ### What a thief can do
 
