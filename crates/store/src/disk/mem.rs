@@ -62,6 +62,7 @@ struct Inode {
     /// The pages that cannot be read, nor written in part.
     bad_pages: BTreeSet<usize>,
     is_unopenable: bool,
+    refuses_next_sync: bool,
 }
 
 impl MemDisk {
@@ -138,6 +139,11 @@ impl MemDisk {
     /// Makes syncs fail once this many more have succeeded.
     pub fn fail_syncs_after(&self, syncs: u64) {
         self.0.lock().syncs_left = Some(syncs);
+    }
+
+    /// Makes a file's next sync fail, and drop what was written since the last, as Linux does. Later ones succeed.
+    pub fn refuse_next_sync(&self, path: &str) {
+        self.with_inode(path, |inode| inode.refuses_next_sync = true);
     }
 
     /// Copies the disk, unsynced writes and all.
@@ -467,9 +473,14 @@ impl File for MemFile {
 
     fn sync(&self) -> io::Result<()> {
         self.with(State::sync, |inode, ()| {
+            if std::mem::take(&mut inode.refuses_next_sync) {
+                inode.crash(&mut || false);
+                return Err(io::Error::other("the sync failed"));
+            }
             inode.undo.clear();
             inode.durable_len = inode.bytes.len();
-        })
+            Ok(())
+        })?
     }
 
     fn check_in_place(&self) -> io::Result<()> {

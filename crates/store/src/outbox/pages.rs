@@ -1,7 +1,7 @@
 //! The two pages of the cursor's file, which must outlast a bad sector in either.
 //!
-//! Before it writes part of a page, the operating system reads the rest, and fails if it cannot. So both are kept
-//! in memory, and one that refuses a few bytes is written whole.
+//! Before it writes part of a page, the operating system reads the rest. That may fail, or bring back older bytes if
+//! the disk has refused a write. So both are kept in memory, and each is only ever written whole.
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +19,8 @@ pub const PAGE_BYTES: usize = 4096;
 
 pub struct Pages {
     file: Arc<dyn File>,
+    /// Whether the last fsync failed. It is held across each, since only one is told of a write that was dropped.
+    has_sync_failed: Mutex<bool>,
     bytes: Mutex<Vec<u8>>,
 }
 
@@ -39,7 +41,7 @@ impl Pages {
             Some(old) => write_anew(disk, path, &bytes).unwrap_or(old),
             None => write_anew(disk, path, &bytes).or_else(|_| write_anew(disk, STAND_IN, &bytes))?,
         };
-        Ok(Self { file, bytes: Mutex::new(bytes) })
+        Ok(Self { file, has_sync_failed: Mutex::default(), bytes: Mutex::new(bytes) })
     }
 
     /// Whether [`open`](Self::open) would have to give up a page.
@@ -60,12 +62,18 @@ impl Pages {
         let (new, page_at) = (parts.concat(), at - at % PAGE_BYTES);
         let mut bytes = self.bytes.lock();
         bytes[at..at + new.len()].copy_from_slice(&new);
-        let write_whole = |_| self.file.write_at(page_at as u64, &[&bytes[page_at..page_at + PAGE_BYTES]]);
-        self.file.write_at(at as u64, &[&new]).or_else(write_whole)
+        self.file.write_at(page_at as u64, &[&bytes[page_at..page_at + PAGE_BYTES]])
     }
 
+    /// What a failed fsync may have dropped is written again first.
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync()
+        let mut has_failed = self.has_sync_failed.lock();
+        if *has_failed {
+            self.file.write_at(0, &[&self.bytes.lock()])?;
+        }
+        let synced = self.file.sync();
+        *has_failed = synced.is_err();
+        synced
     }
 }
 

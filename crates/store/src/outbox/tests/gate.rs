@@ -363,6 +363,28 @@ fn a_trail_that_a_start_has_completed_outlasts_the_log_that_it_came_from() {
 }
 
 #[test]
+fn a_trail_that_a_failed_fsync_dropped_is_written_again_before_its_log_goes() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    producer.disk.refuse_next_sync("outbox/cursor");
+    assert!(matches!(producer.save(&[10]), Err(Error::Unconfirmed)));
+    producer.release(producer.outbox.end()).unwrap();
+    let saved = Dot::own(producer.chain.capsule().id(), 2);
+    assert!(producer.restart(1).outbox.with_trail(|trail| trail.has(saved)));
+}
+
+#[test]
+fn a_note_is_durable_though_another_threads_fsync_was_told_of_its_failure() {
+    let producer = Producer::new();
+    let notes = &producer.outbox.notes;
+    notes.set_let_go(7).unwrap();
+    producer.disk.refuse_next_sync("outbox/cursor");
+    notes.0.sync().unwrap_err();
+    notes.0.sync().unwrap();
+    assert_eq!(producer.restart(1).outbox.notes.let_go(), 7);
+}
+
+#[test]
 fn a_bad_sector_in_the_cursor_stops_nothing_even_on_a_full_disk() {
     for (offset, is_full, is_restarted) in (0..8).map(|it| (it % 2 * 4096, it & 2 != 0, it & 4 != 0)) {
         let mut producer = Producer::new();
