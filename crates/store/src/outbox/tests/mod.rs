@@ -132,7 +132,11 @@ impl Producer {
     }
 
     fn files(&self) -> Vec<(String, u64)> {
-        self.disk.files().into_iter().filter(|(path, _)| path != "outbox/cursor").collect()
+        self.disk
+            .files()
+            .into_iter()
+            .filter(|(path, _)| path.starts_with("outbox/") && path != "outbox/cursor")
+            .collect()
     }
 }
 
@@ -370,6 +374,26 @@ fn a_loss_that_was_found_is_known_after_a_restart_and_counts_once() {
     [end - 3, end - 2].into_iter().for_each(|position| producer.find_rot_in(position));
     producer.release(end).unwrap();
     assert_eq!((producer.outbox.lost(), producer.restart(2).outbox.lost()), (2, 2));
+}
+
+#[test]
+fn a_loss_that_is_written_off_hides_no_other_that_is_found_before_it_after_a_restart() {
+    for is_power_cut in [false, true] {
+        let mut producer = Producer::new();
+        producer.save(&[LARGE, LARGE, 1]).unwrap();
+        let end = producer.outbox.end();
+        producer.find_rot_in(end - 2);
+        assert_eq!(producer.outbox.write_off().unwrap(), 1);
+        if is_power_cut {
+            producer.disk.crash(0);
+        }
+        let producer = producer.restart(1);
+        producer.find_rot_in(end - 3);
+        assert_eq!(producer.outbox.lost_not_written_off(), 1);
+        producer.find_rot_in(end - 2);
+        producer.release(end).unwrap();
+        assert_eq!(producer.restart(2).outbox.lost(), 2);
+    }
 }
 
 #[test]
