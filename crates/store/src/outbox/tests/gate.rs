@@ -516,3 +516,33 @@ fn a_gap_that_a_start_had_to_leave_is_no_loss_once_the_log_reads_unless_its_end_
         assert!(rots || ids.iter().all(|id| producer.landed.lock().contains(id)), "{case}");
     }
 }
+
+#[test]
+fn a_backup_that_is_copied_over_the_folder_makes_no_loss_and_hides_none() {
+    for (has_backlog, has_loss, has_vanished) in (0..8).map(|it| (it & 1 != 0, it & 2 != 0, it & 4 != 0)) {
+        let mut producer = Producer::new();
+        producer.save(&[10]).unwrap();
+        producer.release(producer.outbox.end() - u64::from(has_backlog)).unwrap();
+        let read =
+            |(path, _): (String, _)| (producer.disk.open(&path).unwrap().read_at(0, 1 << 20).unwrap(), path);
+        let backup = Vec::from_iter(producer.disk.files().into_iter().map(read));
+        producer.release(producer.outbox.end()).unwrap();
+        producer.save(&[10, LARGE, 10]).unwrap();
+        if has_loss {
+            producer.find_rot_in(producer.outbox.end() - 2);
+        }
+        producer.release(producer.outbox.end()).unwrap();
+        let mut ids = producer.save(&[10]).unwrap();
+        if has_vanished {
+            producer.disk.remove(&producer.log_path()).unwrap();
+            producer = producer.restart(2);
+            ids = producer.save(&[10]).unwrap();
+        }
+        for (bytes, path) in backup {
+            producer.disk.create(&path).unwrap().write_at(0, &[&bytes]).unwrap();
+        }
+        let producer = producer.restart(1);
+        let lost = u64::from(has_loss) + u64::from(has_vanished);
+        assert_eq!((producer.ids(), producer.outbox.lost()), (ids, lost));
+    }
+}
