@@ -200,6 +200,38 @@ fn an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again() {
 }
 
 #[test]
+fn nor_does_it_once_it_has_mended_only_the_first_of_two_rots() {
+    let (mut ring, rotten) = (archives(), ARCHIVES[0]);
+    let forged = [0, 5].map(|first| Thief::of(STOLEN_GATEWAY).forge(first, None, 300_000 + first as usize));
+    let write = |ring: &mut Ring, index: usize| {
+        let line = ring.break_in(STOLEN_GATEWAY, rotten);
+        ring.write(line, &forged[index].parcel(Lane::UrgentLarge));
+        ring.run_for(10 * SECOND);
+    };
+    for (index, it) in forged.iter().enumerate() {
+        write(&mut ring, index);
+        hold_batches_back(&mut ring);
+        let mut without_batches = std::mem::replace(&mut ring.tap, Box::new(|_, _| Vec::new()));
+        ring.tap =
+            Box::new(
+                move |from, sent| {
+                    if ARCHIVES[1..].contains(&from) { without_batches(from, sent) } else { vec![sent] }
+                },
+            );
+        assert!(ring.disk(rotten).flip_bit(&format!("large/{}", it.batch.id()), 8 * 100));
+        let line = ring.break_in(ADMIN, rotten);
+        let query = Query::Range { batch: it.batch.reference(), index: 0, range: 100..101 };
+        ring.say(line, &Message::Query { number: 1, query });
+        ring.run_for(5 * SECOND);
+        assert_eq!(runs(&mut ring, rotten, STOLEN_GATEWAY), []);
+    }
+    write(&mut ring, 0);
+    assert_eq!((runs(&mut ring, rotten, STOLEN_GATEWAY).len(), vouches(&mut ring, rotten)), (1, false));
+    write(&mut ring, 1);
+    assert!(vouches(&mut ring, rotten));
+}
+
+#[test]
 fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
     let mut ring = with_one_object();
     hold_batches_back(&mut ring);

@@ -22,7 +22,7 @@ mod model;
 mod round;
 mod sources;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
@@ -43,8 +43,8 @@ pub(super) struct Wholeness {
     has_own: bool,
     /// What has been fetched since we last lacked that, or an archive was removed.
     sources: Sources,
-    /// If we had our own until rot took something: what we held of its producers then. To have that again will do.
-    before_rot: BTreeMap<MachineId, Vec<Run>>,
+    /// If we had our own until rot took something: what we held of its producer at each rot since. To have that again will do.
+    before_rot: BTreeSet<(MachineId, Run)>,
     /// What was fetched counts only once it is on the disk.
     fetched_through: Option<WriteNumber>,
     /// The archives that were out of the mesh when we last looked.
@@ -92,7 +92,7 @@ impl Wholeness {
     /// We no longer hold all of these runs of a producer.
     pub fn on_rot(&mut self, producer: MachineId, held: &[Run]) {
         if self.has_own || !self.before_rot.is_empty() {
-            self.before_rot.entry(producer).or_insert_with(|| held.to_vec());
+            self.before_rot.extend(held.iter().map(|&run| (producer, run)));
         }
         self.has_own = false;
         self.begin_again();
@@ -109,7 +109,7 @@ impl Wholeness {
 
     fn is_mended(&self, cx: &Cx) -> bool {
         !self.before_rot.is_empty()
-            && self.before_rot.iter().all(|(&producer, runs)| Ours::of(cx, producer).has_all(runs))
+            && self.before_rot.iter().all(|&(producer, run)| Ours::of(cx, producer).has_all(&[run]))
     }
 }
 
