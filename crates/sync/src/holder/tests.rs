@@ -135,6 +135,36 @@ fn a_publisher_is_sent_its_three_receipts_together() {
 }
 
 #[test]
+fn a_receipt_whose_signer_may_have_lost_its_disk_before_the_third_signed_is_asked_for_again() {
+    for has_hung_up in [false, true] {
+        let mut scene = Scene::new();
+        scene.store_from(scene.gateway);
+        let [early, late] = scene.pushed()[..] else { panic!("two are asked") };
+        scene.commit();
+        scene.hear_receipt(early);
+        if has_hung_up {
+            scene.kit.disconnect(early);
+            scene.call(|holder, cx, view| holder.on_closed(cx, view, early));
+        } else {
+            scene.kit.advance(3 * HEDGE.max(crate::limits::PROGRESS));
+        }
+        scene.hear_receipt(late);
+        assert!(matches!(scene.kit.sent(late)[..], [Message::Attest(_)]));
+        scene.hear_receipt(late);
+        let third = if has_hung_up { scene.pushed()[0] } else { early };
+        scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+        assert!(
+            scene.kit.sent(scene.gateway.conn).is_empty(),
+            "the gateway would add these to an earlier two"
+        );
+
+        scene.hear_receipt(third);
+        let sent = scene.kit.sent(scene.gateway.conn);
+        assert!(matches!(&sent[..], [Message::Receipts { receipts, .. }] if receipts.len() == 3));
+    }
+}
+
+#[test]
 fn a_partner_that_is_late_or_gone_is_replaced() {
     let mut scene = Scene::new();
     scene.store_from(scene.gateway);
