@@ -76,7 +76,7 @@ impl Engine {
     /// What must be done before anything more is sent.
     pub(super) fn on_roster_grew(&mut self, roster: Roster) {
         self.roster = roster;
-        self.conns.on_roster_changed();
+        self.conns.tabs.on_roster_changed(&self.roster);
         self.follower.on_roster_changed(cx!(self));
         self.dialler.on_roster_changed(cx!(self));
         // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.

@@ -30,6 +30,7 @@ impl Engine {
     pub(super) fn load_tabs(&mut self) {
         if self.role == Role::Gateway {
             self.conns.tabs = cx!(self).load_state(FILE);
+            self.conns.tabs.weigh(&self.roster);
         }
     }
 

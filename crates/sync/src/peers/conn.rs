@@ -247,10 +247,6 @@ impl Conns {
         }
     }
 
-    pub fn on_roster_changed(&mut self) {
-        self.tabs.on_roster_changed();
-    }
-
     pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {
         for (&id, conn) in &mut self.open {
             conn.is_thin = is_thin(id);

@@ -48,6 +48,9 @@ pub(crate) struct Tabs {
     budget: Option<u64>,
     #[n(3)]
     spent: u64,
+    /// An honest archive can lack all of that, and a thief chooses how much it is.
+    #[cbor(skip)]
+    roster_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -63,7 +66,7 @@ impl Tabs {
     /// What has been spent falls only when a month begins, or by a little after a crash.
     pub fn set_costs(&mut self, costs: LinkCosts) {
         if costs.spent < self.spent / 2 {
-            *self = Self::default();
+            *self = Self { roster_bytes: self.roster_bytes, ..Self::default() };
         }
         (self.budget, self.spent) = (costs.budget, costs.spent);
     }
@@ -76,7 +79,8 @@ impl Tabs {
             Expense::Records | Expense::Frontier => share(16, TALK_BYTES, RECORD_BYTES),
             Expense::Copies => self.budget.map_or(COPY_BYTES, |all| (all / 8).max(TALK_BYTES)),
         };
-        limit.saturating_mul(1 << self.doublings.min(DOUBLINGS))
+        let once = if expense == Expense::Records { self.roster_bytes } else { 0 };
+        limit.saturating_mul(1 << self.doublings.min(DOUBLINGS)).saturating_add(once)
     }
 
     pub fn on_opened(&mut self, archive: MachineId) {
@@ -102,7 +106,12 @@ impl Tabs {
         }
     }
 
-    pub fn on_roster_changed(&mut self) {
+    pub fn weigh(&mut self, roster: &Roster) {
+        self.roster_bytes = roster.records().map(|record| record.bytes().len() as u64).sum();
+    }
+
+    pub fn on_roster_changed(&mut self, roster: &Roster) {
+        self.weigh(roster);
         self.by_archive.values_mut().for_each(|tab| tab.owed[Expense::Records as usize] = 0);
     }
 
@@ -148,6 +157,7 @@ impl Tabs {
         if by_archive.is_empty() && self.doublings == 0 {
             return Self::default();
         }
-        Self { by_archive, spent: self.spent.checked_ilog2().map_or(0, |power| 1 << power), ..*self }
+        let spent = self.spent.checked_ilog2().map_or(0, |power| 1 << power);
+        Self { by_archive, spent, roster_bytes: 0, ..*self }
     }
 }

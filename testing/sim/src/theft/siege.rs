@@ -7,6 +7,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use blindmesh_roster::limits::MAX_ROSTER_BYTES;
 use blindmesh_roster::{Deed, Record, Role, Roster, Trust};
 use blindmesh_seal::{Heads, ObjectId, RecordId};
 use blindmesh_store::MemDisk;
@@ -31,6 +32,8 @@ const SHORT_RUN: Duration = Duration::from_secs(40);
 const JUNK_RECORD_BYTES: usize = 64_000;
 /// More than this fills a roster, so that only a restatement ends the theft.
 const FLOOD_BYTES: usize = 3_900_000;
+/// From this seed on, the response may come long after the junk, and the gateway may have a budget. Earlier seeds play as they always have.
+pub const FIRST_LATE_RESPONSE: u64 = 1_000_000;
 
 /// What happens in one history.
 #[derive(Clone, Copy, Debug)]
@@ -66,7 +69,8 @@ struct Siege {
 /// Plays one seed. With `verbose`, it tells the story on standard error.
 pub fn run_siege(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
-    Siege::draw(&mut dice).play(dice, verbose)
+    let siege = Siege::draw(&mut dice);
+    if seed < FIRST_LATE_RESPONSE { siege } else { siege.with_late_response(&mut dice) }.play(dice, verbose)
 }
 
 /// The roster at the theft. The thief's archives are in it.
@@ -113,6 +117,12 @@ impl Siege {
             junk_syncs: 0,
             budget: None,
         }
+    }
+
+    fn with_late_response(self, dice: &mut Rng) -> Self {
+        // An archive has more than its roster's room only in a restatement's past.
+        let junk_syncs = if self.junk_bytes < MAX_ROSTER_BYTES { [0, 0, 3, 30][dice.usize(..4)] } else { 0 };
+        Self { junk_syncs, budget: [None, Some(5_000_000), Some(100_000_000)][dice.usize(..3)], ..self }
     }
 
     fn play(self, dice: Rng, verbose: bool) -> Result<Tally, Violation> {
@@ -415,6 +425,11 @@ mod tests {
     #[test]
     fn archives_are_not_blamed_for_junk_that_a_full_gateway_passes_over() -> Result<(), Violation> {
         play(Siege { floods_gateway: true, only_syncs: true, junk_syncs: 30, ..FAST_WITH_JUNK })
+    }
+
+    #[test]
+    fn an_archive_is_not_blamed_for_lacking_the_junk_that_a_gateway_has() -> Result<(), Violation> {
+        play(Siege { junk_bytes: 1_000_000, junk_syncs: 30, budget: Some(5_000_000), ..FAST })
     }
 
     #[test]
