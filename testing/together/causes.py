@@ -59,6 +59,7 @@ WORDS = {
     "is joined from several files": [JOINED],
     "has a later version that is suspect": [SUSPECT, GAP],
     "by an admin who has since been removed": [LAPSED],
+    "an admin chose not to trust": [LAPSED],
     "has only suspect or retracted versions": [LEFT_OUT],
 }
 # The same for the codes in S3's header, and in JSON.

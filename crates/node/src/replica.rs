@@ -138,6 +138,10 @@ impl Store for ReaderHost {
         self.driver.with_engine(|engine, _| engine.is_suspect(batch))
     }
 
+    fn is_past_a_cutoff(&self, batch: &BatchRef) -> bool {
+        self.driver.with_engine(|engine, _| engine.is_past_a_cutoff(batch))
+    }
+
     fn is_written_off(&self, batch: &BatchRef) -> bool {
         self.driver.with_engine(|engine, _| engine.is_written_off(batch))
     }

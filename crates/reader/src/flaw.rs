@@ -18,6 +18,8 @@ pub enum Flaw {
     LapsedRetraction(ObjectId),
     /// A later version, or a part, was brought back under this id by an admin who is out, and is hidden again.
     LapsedRestoration(ObjectId),
+    /// An admin chose not to trust it, and that choice has lapsed, or another's prevails.
+    PastCutoff,
     /// Its gateway deleted the bytes before this offset, so nobody knows whether the logger added to them or replaced them.
     /// The id is this version's.
     Joined(u64, ObjectId),
@@ -46,7 +48,7 @@ impl Flaw {
             Self::SuspectParts | Self::LaterSuspect | Self::Suspect => "suspect",
             Self::RetractedParts | Self::Retracted => "retracted",
             Self::Unfinished | Self::LaterUnfinished(_) => "unfinished",
-            Self::LapsedRetraction(_) | Self::LapsedRestoration(_) => "lapsed",
+            Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
             Self::Joined(..) => "joined",
             Self::Hidden => "hidden",
@@ -79,6 +81,11 @@ impl Flaw {
                 f,
                 "{name} has retracted data that was brought back by an admin who has since been removed, so it is hidden again. \
                  An admin can show it with `blindmesh retract --undo {id}`, or keep it hidden with `blindmesh retract {id}`."
+            ),
+            Self::PastCutoff => write!(
+                f,
+                "{name} has data that an admin chose not to trust when removing its machine, so it may be forged. That choice no longer counts. \
+                 An admin can make it again with `blindmesh remove` and a --trust flag, or accept the data with `blindmesh vouch`."
             ),
             Self::Joined(offset, id) => write!(
                 f,

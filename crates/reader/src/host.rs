@@ -79,6 +79,8 @@ pub trait Store: Member {
     fn copies(&self, batch: &BatchRef) -> usize;
     /// Whether a batch's producer is out, and nobody has vouched for the batch.
     fn is_suspect(&self, batch: &BatchRef) -> bool;
+    /// Whether a batch lies beyond a cut-off that has not had its way.
+    fn is_past_a_cutoff(&self, batch: &BatchRef) -> bool;
     /// Whether this machine's operator has given a batch up.
     fn is_written_off(&self, batch: &BatchRef) -> bool;
 }

@@ -1,9 +1,10 @@
 //! The [`Reader`] handle. It makes the parts, lends each what it needs, and runs them.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::Signer;
+use blindmesh_seal::{MachineId, Signer};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 
 use crate::catalog;
@@ -89,6 +90,11 @@ impl Reader {
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
         self.parts.checker.check(prefix, self.demand).await
+    }
+
+    /// Lists these producers' batches, as far as the archives in reach hand them over.
+    pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
+        self.parts.checker.list_batches_of(producers).await;
     }
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and

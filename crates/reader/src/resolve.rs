@@ -234,6 +234,7 @@ impl<'a> Choice<'a> {
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());
+        let flaws = flaws.chain(visibility.overridden_cutoff(last));
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(last.key.name.clone(), flaw)));
         Ok(doubts)
     }

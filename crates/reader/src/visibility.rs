@@ -13,6 +13,7 @@ use crate::{Flaw, Store};
 pub(crate) struct Visibility<'a> {
     /// Asked only about batches of machines that are out.
     judge: Box<dyn Fn(&BatchRef) -> bool + 'a>,
+    is_past_a_cutoff: Box<dyn Fn(&BatchRef) -> bool + 'a>,
     pub roster: Arc<Roster>,
     /// Neighbouring objects mostly share a batch.
     last: Cell<Option<(BatchRef, bool)>>,
@@ -24,17 +25,23 @@ pub(crate) struct Visibility<'a> {
 impl<'a> Visibility<'a> {
     pub fn new(store: &'a dyn Store) -> Self {
         Self::judging(store.roster(), move |batch| store.is_suspect(batch))
+            .with_cutoffs(move |batch| store.is_past_a_cutoff(batch))
     }
 
     /// For a reader that has no engine to say which batches are suspect.
     pub fn judging(roster: Arc<Roster>, is_suspect: impl Fn(&BatchRef) -> bool + 'a) -> Self {
         Self {
             judge: Box::new(is_suspect),
+            is_past_a_cutoff: Box::new(|_| false),
             roster,
             last: Cell::new(None),
             is_present: &|_| true,
             heeds_retractions: true,
         }
+    }
+
+    pub fn with_cutoffs(self, is_past_a_cutoff: impl Fn(&BatchRef) -> bool + 'a) -> Self {
+        Self { is_past_a_cutoff: Box::new(is_past_a_cutoff), ..self }
     }
 
     /// As if only these objects had arrived.
@@ -109,6 +116,17 @@ impl<'a> Visibility<'a> {
         let bears = |id: &ObjectId| self.roster.is_undecided(id) && self.roster.is_retracted(id) == is_hidden;
         let undecided = ids_of(id, producer, part).find(bears)?;
         Some(if is_hidden { Flaw::LapsedRestoration(undecided) } else { Flaw::LapsedRetraction(undecided) })
+    }
+
+    /// The doubt about an object that is trusted, although an admin had chosen not to trust it.
+    pub fn overridden_cutoff(&self, object: &Object) -> Option<Flaw> {
+        let is_left_out =
+            |batch| !is_unsent(batch) && ((self.is_past_a_cutoff)(batch) || self.is_suspect_batch(batch));
+        let is_doubted = self.roster.overridden_cutoffs(object.producer()).next().is_some()
+            && object.batches.iter().any(|batch| (self.is_past_a_cutoff)(batch))
+            && object.batches.iter().all(is_left_out)
+            && !self.is_suspect(object);
+        is_doubted.then_some(Flaw::PastCutoff)
     }
 
     /// Whether any object of the same producer could be hidden, or have been.

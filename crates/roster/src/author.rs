@@ -47,7 +47,10 @@ impl Roster {
         request: &Request,
         old: MachineId,
     ) -> Result<Vec<Record>, Error> {
-        if self.station_mates(old).last().is_none_or(|last| last.id != old && last.id != request.id()) {
+        // A void one may be a thief's, and must hold up nobody.
+        let mut mates = self.station_mates(old).into_iter().map(|it| it.id);
+        let last = mates.rfind(|&id| id == old || !self.is_void_successor(id));
+        if last.is_none_or(|last| last != old && last != request.id()) {
             return Err(Error::CannotReplace(request.name().to_owned()));
         }
         self.admit_profiles(
@@ -140,6 +143,11 @@ impl Roster {
         self.sign(signer, Deed::Remove { targets: tidy(targets) })
     }
 
+    /// The same, where the operator has chosen what to trust. That prevails over the records that had not seen it.
+    pub fn cut_off(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
+        self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, true)
+    }
+
     /// Adds a generation, whose id is the record's.
     pub fn mint(&mut self, signer: &Signer, key: SealingKey) -> Result<Record, Error> {
         self.sign(signer, Deed::Generation { key })
@@ -219,6 +227,11 @@ impl Roster {
     }
 
     fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
+        let is_wary = matches!(deed, Deed::Restate { .. });
+        self.sign_as(signer, deed, is_wary)
+    }
+
+    fn sign_as(&mut self, signer: &Signer, deed: Deed, is_wary: bool) -> Result<Record, Error> {
         let is_recovery = signer.id() == self.recovery_id();
         if self.is_full() && !is_recovery {
             return Err(Error::Flooded);
@@ -232,7 +245,7 @@ impl Roster {
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
         let record = if first_release::must_not_see(&self.view(), &deed) {
             Record::sign_hidden(signer, parents, deed)?
-        } else if matches!(deed, Deed::Restate { .. }) {
+        } else if is_wary {
             Record::sign_wary(signer, parents, deed)?
         } else {
             Record::sign(signer, parents, deed)?

@@ -168,10 +168,11 @@ impl Roster {
             let wanted = vec![Trust { machine, tips: with.into() }];
             // Only a removal can take trust away.
             if next.trusted(machine).is_some_and(|now| now.iter().any(|tip| !with.contains(tip))) {
-                next.remove(signer, wanted.clone())?;
+                next.cut_off(signer, wanted.clone())?;
             }
             next.vouch(signer, next.still_untrusted(wanted))?;
         }
+        next.dismiss_cutoffs(signer, |_, machine| trust.contains_key(&machine))?;
         for (producer, &monthly_bytes) in allowances {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
         }

@@ -45,6 +45,7 @@ mod armor;
 mod arrivals;
 mod author;
 mod cbor;
+mod cutoffs;
 mod deeds;
 mod error;
 mod first_release;

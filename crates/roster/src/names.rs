@@ -175,7 +175,7 @@ fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>
 }
 
 impl Ownership<'_> {
-    /// Which of the machines that asked for one name has it: the latest of them at the station that won.
+    /// Which of the machines that asked for one name has it: the latest of them at the station that won, and a void one last.
     fn owner(&self, namesakes: &[usize]) -> Option<usize> {
         let winner = match namesakes {
             [only] => return Some(*only),
@@ -186,7 +186,7 @@ impl Ownership<'_> {
         };
         let at_station =
             namesakes.iter().filter(|&&at| self.stations.first(at) == self.stations.first(winner));
-        at_station.copied().max_by_key(|&at| self.stations.place(at))
+        at_station.copied().max_by_key(|&at| (!self.stations.is_void(at), self.stations.place(at)))
     }
 
     /// The last settlement, if it had seen every one that favours another station.
@@ -251,12 +251,11 @@ impl Roster {
         let mut namesakes = self.namesakes(name);
         namesakes.retain(|id| id.to_string().starts_with(digits));
         let station = self.find(name_or_id).map(|it| self.station_mates(it.id)).unwrap_or_default();
+        let is_mate = |id| station.iter().any(|it| it.id == id) && !self.is_void_successor(id);
         match (&namesakes[..], self.find(name_or_id)) {
             ([], _) => Err(unknown()),
             ([only], _) => Ok(*only),
-            (all, Some(latest)) if all.iter().all(|&id| station.iter().any(|it| it.id == id)) => {
-                Ok(latest.id)
-            }
+            (all, Some(latest)) if all.iter().all(|&id| is_mate(id)) => Ok(latest.id),
             (all, _) => {
                 let machines = all.iter().filter_map(|&id| self.describe_namesake(name, id)).collect();
                 Err(Error::AmbiguousName { name: name.to_owned(), machines })
@@ -325,6 +324,12 @@ impl Roster {
             [] => vec![self.at(at)],
             gateways => gateways.iter().map(|&at| self.at(at)).collect(),
         }
+    }
+
+    /// Whether a gateway took another's place by an admission that is void.
+    pub fn is_void_successor(&self, machine: MachineId) -> bool {
+        position(self.state().membership.entries(), machine)
+            .is_some_and(|at| self.names().stations.is_void(at))
     }
 
     fn names(&self) -> &Names {

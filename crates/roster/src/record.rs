@@ -293,7 +293,7 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a restatement under which a removal that it had not seen suspends any machine.
+    /// Signs a removal that is a cut-off, or a restatement under which a removal that it had not seen suspends any machine.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: None, is_wary: Some(true) });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
@@ -363,7 +363,7 @@ impl Record {
         self.has_first_layout() && self.0.body.sequel.is_none()
     }
 
-    /// Whether it is a restatement under which a removal that it had not seen suspends any machine. Those of earlier
+    /// Whether it was signed [so](Self::sign_wary). Those of earlier
     /// versions are not, and must go on meaning what they did.
     pub(crate) fn is_wary(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_wary.is_some())

@@ -14,6 +14,8 @@ pub(crate) struct Stations {
     firsts: BTreeMap<usize, usize>,
     /// By its first gateway, all of a station's in their order: a member last, and the rest as admitted.
     by_first: BTreeMap<usize, Vec<usize>>,
+    /// Those that replaced another by a void admission. What they wrote is suspect, but it may be the station's latest.
+    void: BTreeSet<usize>,
 }
 
 impl Stations {
@@ -27,9 +29,13 @@ impl Stations {
             .map(|at| (at, Entitlement::of(view, &entries[at])))
             .collect();
         let admitted = |at: usize| (entitlements[&at].first_admission, at);
-        let mut successors: Vec<_> = (0..entries.len())
-            .filter(|&at| replaced_at(at).is_some() && !entitlements[&at].is_void())
-            .collect();
+        // A thief must not move the history of a gateway that a restatement has left out, by admitting it again.
+        let is_usurped = |at: usize| {
+            let was_seen = |record| view.graph.restatements.iter().any(|&it| view.graph.saw(it, record));
+            entitlements[&at].is_void() && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record))
+        };
+        let mut successors: Vec<_> =
+            (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !is_usurped(at)).collect();
         successors.sort_by_key(|&at| admitted(at));
 
         let mut stations = Self::default();
@@ -38,6 +44,7 @@ impl Stations {
             let before = replaced_at(at).filter(|&it| admitted(it) < admitted(at));
             if let Some(first) = before.map(|before| stations.first(before)) {
                 stations.firsts.insert(at, first);
+                stations.void.extend(entitlements[&at].is_void().then_some(at));
                 stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
             }
         }
@@ -55,6 +62,10 @@ impl Stations {
     /// The gateways of this machine's station. None, if it has had only one.
     pub fn gateways(&self, at: usize) -> &[usize] {
         self.by_first.get(&self.first(at)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn is_void(&self, at: usize) -> bool {
+        self.void.contains(&at)
     }
 
     pub fn place(&self, at: usize) -> usize {

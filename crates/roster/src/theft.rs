@@ -24,6 +24,8 @@ pub struct RemovalPlan {
     pub staying: Vec<MachineId>,
     /// The machines that the operator has asked to keep.
     pub kept: Vec<MachineId>,
+    /// Whether the operator has chosen what to trust. See [`Roster::cut_off`].
+    pub is_cutoff: bool,
 }
 
 /// Whom a restatement is to list.
@@ -65,7 +67,7 @@ impl Roster {
                 _ => {}
             }
         }
-        RemovalPlan { targets, dependants, staying, kept: keep.to_vec() }
+        RemovalPlan { targets, dependants, staying, kept: keep.to_vec(), is_cutoff: false }
     }
 
     /// Signs a plan: keeps whom it keeps, removes the machines in `trusted`, and gives back the names that
@@ -81,7 +83,8 @@ impl Roster {
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
         unless_full(next.keep(signer, &kept))?;
         if !trusted.is_empty() {
-            next.remove(signer, trusted.clone())?;
+            let remove = if plan.is_cutoff { Self::cut_off } else { Self::remove };
+            remove(&mut next, signer, trusted.clone())?;
         }
         let owners: Vec<_> = next
             .disputed_names()

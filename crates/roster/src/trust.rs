@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 use blindmesh_seal::{MachineId, ObjectId, RecordId};
 
 use crate::account::Machines;
+use crate::cutoffs::let_the_narrowest_prevail;
 use crate::graph::Graph;
 use crate::limits::DEFAULT_MONTHLY_BYTES;
 use crate::past::Index;
@@ -69,6 +70,9 @@ impl Decisions {
                 _ => {}
             }
         }
+        for (&machine, trusting) in &mut decisions.trusting {
+            let_the_narrowest_prevail(view.graph, machine, trusting);
+        }
         decisions.heeded = heeded;
         let believing = view.believing_removers();
         for &machine in view.graph.removals.keys() {
@@ -78,7 +82,11 @@ impl Decisions {
     }
 
     /// Each trusted run, with the record that says so.
-    fn said<'a>(&'a self, graph: &'a Graph, producer: MachineId) -> impl Iterator<Item = (Index, Tip)> {
+    pub(crate) fn said<'a>(
+        &'a self,
+        graph: &'a Graph,
+        producer: MachineId,
+    ) -> impl Iterator<Item = (Index, Tip)> {
         let records = self.trusting.get(&producer).into_iter().flatten();
         let whole = records.map(move |&record| (record, tips_in(graph.record(record), producer)));
         let agreed = self.agreed.get(&producer).map(|(record, tips)| (*record, tips.clone()));
@@ -197,7 +205,7 @@ pub(crate) fn allowed(producers: &[MachineId]) -> impl Iterator<Item = Option<Ma
 }
 
 /// The runs of one machine that a record names.
-fn tips_in(record: &Record, machine: MachineId) -> Vec<Tip> {
+pub(crate) fn tips_in(record: &Record, machine: MachineId) -> Vec<Tip> {
     let runs = record.deed().runs();
     runs.binary_search_by_key(&machine, |trust| trust.machine).map_or(Vec::new(), |at| runs[at].tips.to_vec())
 }

@@ -32,6 +32,7 @@ class Object:
     dot: Dot | None
     hidden: bool = True
     suspect: bool = True
+    past_cutoff: bool = True
     places: list = field(default_factory=list)
 
     @property
@@ -125,6 +126,8 @@ class Dataset:
         parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
         if any(o.ids() & self._undecided for o in [*passed_over, latest, *parts]):
             doubts.append("has data that a removed admin had retracted or brought back, which no longer counts")
+        if latest.past_cutoff:
+            doubts.append("has data that an admin chose not to trust, which no longer counts")
         return latest, doubts
 
     def _is_settled(self, version):
@@ -276,6 +279,7 @@ class Dataset:
 
     def _read_objects(self, chains, batches, places):
         found, trusted = {}, self._trusted(batches)
+        undisputed = trusted - self._past_cutoffs(batches)
         # Of an object's twins, the first that opens describes it: a trusted one, of the least era.
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
@@ -286,6 +290,8 @@ class Dataset:
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or batch.id in trusted:
                     known.suspect = False
+                if self._with_hidden or batch.id in undisputed:
+                    known.past_cutoff = False
                 if self._with_hidden or (batch.id in trusted and not self._retracted & known.ids()):
                     known.hidden = False
         return list(found.values())
@@ -310,15 +316,27 @@ class Dataset:
         trusted = {batch.id for batch in batches.values() if batch.producer not in out}
         for machine in out:
             for start, end, next_id in self.roster.tips(machine):
-                while (batch := batches.get(next_id)) and (batch.producer, batch.end) == (machine, end):
-                    if batch.first < start:
-                        break
-                    trusted.add(batch.id)
-                    end, next_id = batch.first, batch.prev
+                behind = list(_walk_back(batches, machine, start, end, next_id))
+                trusted.update(batch.id for batch in behind)
+                end = behind[-1].first if behind else end
                 if end > start:
                     name = self.roster.machines[machine].name
                     self._report(name, f"has no batch that ends at {end}, so trusted ones before it look suspect")
         return trusted
+
+    def _past_cutoffs(self, batches):
+        past = set()
+        for machine in self._producers:
+            for tips in self.roster.cutoffs(machine):
+                meant = {batch.id for tip in tips for batch in _walk_back(batches, machine, *tip)}
+                past |= {batch.id for batch in batches.values() if batch.producer == machine} - meant
+        return past
+
+
+def _walk_back(batches, machine, start, end, next_id):
+    while (batch := batches.get(next_id)) and (batch.producer, batch.end) == (machine, end) and batch.first >= start:
+        yield batch
+        end, next_id = batch.first, batch.prev
 
 
 def _has_marks(part):

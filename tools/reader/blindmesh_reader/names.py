@@ -78,10 +78,14 @@ class Names:
         def is_member(id):
             return self._state.standing(id) == "member"
 
+        def is_usurped(id):
+            was_seen = any(self._state.seen(r, it) for r in self._state.restatements for it in self._state.grants[id])
+            return was_seen and self._claim(id)[0] == VOID
+
         lines = {}
         for id in sorted(self.profiles, key=admitted):
             before = self.profiles[id].replaces
-            lines[id] = lines[before] if before in lines and self._claim(id)[0] != VOID else (id, [])
+            lines[id] = lines[before] if before in lines and not is_usurped(id) else (id, [])
             lines[id][1].append(id)
         for id, (first, line) in list(lines.items()):
             line.sort(key=is_member)
@@ -93,7 +97,11 @@ class Names:
     def _owner(self, name):
         namesakes = sorted(id for id, profile in self.profiles.items() if profile.name == name)
         winner = None if name in self._contested else self._winner(namesakes)
-        return winner and [id for id in self._lines[winner][1] if id in namesakes][-1]
+        if not winner:
+            return None
+        first, line = self._lines[winner]
+        mates = [id for id in line if id in namesakes]
+        return ([id for id in mates if id == first or self._claim(id)[0] != VOID] or mates)[-1]
 
     def _winner(self, namesakes):
         state = self._state

@@ -135,7 +135,26 @@ class State:
                     continue
                 kept = [earlier for earlier in kept if not self.seen(record, earlier)]
             kept.append(record)
-        return kept
+
+        def width(record):
+            reached = positions = 0
+            for start, end, _ in sorted(record.trusts[machine]):
+                positions, reached = positions + max(0, end - max(start, reached)), max(reached, end)
+            return positions, self.rank(record)
+
+        narrowest = min((it for it in kept if it.deed == Deed.REMOVE and it.is_wary), key=width, default=None)
+        return [it for it in kept if narrowest in (None, it) or self.seen(it, narrowest)]
+
+    def cutoffs(self, machine):
+        """Yields the tips of each cut-off that is not undone, with those of the admins in office who had seen it."""
+        for cutoff in (it for it in self._with(Deed.REMOVE) if it.is_wary and machine in it.trusts):
+            if self.standing(machine) == "member" or any(
+                self.seen(it, cutoff) and machine in it.grants for it in self.restatements
+            ):
+                continue
+            later = (it for it in self._trusting(machine) if self.seen(it, cutoff))
+            informed = (it for it in later if it.author != self.recovery or it.deed == Deed.REMOVE)
+            yield {tip for record in (cutoff, *informed) for tip in record.trusts[machine]}
 
     def tips_before(self, machine, successor, is_named):
         """`is_named(id)` says whether one of the successor's capsules names that record."""

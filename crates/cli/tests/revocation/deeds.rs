@@ -118,3 +118,77 @@ fn the_plan_names_the_deeds_that_a_thief_ended_by_removing_an_honest_admin() -> 
     assert!(plan.contains("ended these") && plan.contains(&format!("{wrong}  gateway-0/level")), "{plan}");
     Ok(())
 }
+
+/// What a read of the gateway's `level` gives, and what it warns of.
+fn read_level(analyst: &Node) -> Result<(String, String)> {
+    let read = analyst.plain_command(["get", "gateway-0/level"]).output()?;
+    Ok((String::from_utf8_lossy(&read.stdout).into(), String::from_utf8_lossy(&read.stderr).into()))
+}
+
+#[test]
+fn a_replacement_that_has_become_void_is_still_a_later_version_at_its_station() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    mesh["gateway-0"].put_replicated("level", b"older")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    mesh["analyst-1"].sync()?;
+    mesh["analyst-0"].stop();
+    crate::names::enrol_as(&mut mesh, "analyst-1", "spare", &["--replaces", "gateway-0"])?
+        .put_replicated("level", b"later")?;
+    let admin = &mesh["analyst-0"];
+    admin.remove("analyst-1", &["--sync-timeout", "0s"])?;
+    admin.sync()?;
+    let (bytes, warning) = read_level(admin)?;
+    assert!(bytes == "older" && warning.contains("later version that is suspect"), "{bytes}: {warning}");
+
+    // It may be a thief's, so removing it trusts nothing unasked.
+    admin.remove("spare", &[])?;
+    assert_eq!(read_level(admin)?.0, "older");
+    admin.output(admin.command(["vouch", "spare"]))?;
+    assert_eq!(read_level(admin)?.0, "later");
+    Ok(())
+}
+
+#[test]
+fn a_cutoff_holds_against_a_plain_removal_that_had_not_seen_it() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (hasty, careful) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+    mesh["gateway-0"].put_replicated("level", b"forged")?;
+    hasty.sync()?;
+    hasty.stop();
+    hasty.remove("gateway-0", &["--sync-timeout", "0s"])?;
+    careful.remove("gateway-0", &["--trust-through", &honest])?;
+    hasty.sync()?;
+    assert_eq!(read_level(hasty)?.0, "honest");
+    Ok(())
+}
+
+#[test]
+fn what_a_former_admins_cutoff_left_out_is_read_with_a_warning_until_an_admin_decides() -> Result<()> {
+    for decision in [&["vouch", "gateway-0"][..], &["retract", "--dismiss", "analyst-1"]] {
+        let mesh = Mesh::running(1, 3, 2)?;
+        let admin = &mesh["analyst-0"];
+        let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+        mesh["gateway-0"].put_replicated("level", b"forged")?;
+        admin.remove("gateway-0", &[])?;
+        mesh["analyst-1"].remove("gateway-0", &["--trust-through", &honest])?;
+        remove_the_laptop(admin, &[])?;
+        let (bytes, warning) = read_level(admin)?;
+        assert!(bytes == "forged" && warning.contains("chose not to trust"), "{bytes}: {warning}");
+        admin.output(admin.command(decision))?;
+        assert_eq!(read_level(admin)?, ("forged".to_owned(), String::new()));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admin_that_keeps_only_its_own_objects_trusts_all_that_has_arrived() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    mesh["analyst-0"].set_flags(["--keep", "own"]);
+    mesh.start_all()?;
+    mesh["gateway-0"].put_replicated("level", b"honest")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    mesh["analyst-1"].sync()?;
+    assert_eq!(read_level(&mesh["analyst-1"])?, ("honest".to_owned(), String::new()));
+    Ok(())
+}

@@ -41,6 +41,11 @@ impl Admin {
     /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
     pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
+        if let Some(old) = &admission.replaces {
+            let roster = self.authority.roster()?;
+            let mates = Vec::from_iter(roster.station_mates(roster.identify(old)?).iter().map(|it| it.id));
+            self.list_batches_of(&mates).await;
+        }
         self.run(move |this| {
             let mut roster = this.authority.roster()?;
             let requests = parse_requests(&admission.requests, admission.role)?;

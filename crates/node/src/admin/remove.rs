@@ -72,7 +72,8 @@ impl Admin {
         let roster = self.authority.roster()?;
         let named =
             [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
-        let whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
+        let mut whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
+        whom.is_cutoff = removal.cutoff != Cutoff::Everything;
         // Removing a machine again says afresh what is trusted, which must not happen by accident.
         let targets = if removal.cutoff == Cutoff::Everything { &whom.targets } else { &named };
         let leaving = [&targets[..], &whom.dependants].concat();
@@ -88,6 +89,7 @@ impl Admin {
             self.check_removal(&leaving, 0, removal.timeout).await?;
         }
 
+        self.list_batches_of(&leaving).await;
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {

@@ -97,12 +97,16 @@ impl Admin {
         Ok(())
     }
 
-    /// Decides against all the lapsed retractions and restorations of a former admin. No read changes, but for its warning.
+    /// Decides against all the lapsed retractions, restorations and cut-offs of a former admin. No read changes, but for its warning.
     pub async fn dismiss(&self, former_admin: &str) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
         let machine = roster.identify(former_admin)?;
         let objects = roster.undecided_by(|author| author == machine);
-        self.sign(roster, |roster, signer| roster.confirm(signer, &objects)).await?;
+        self.sign(roster, |roster, signer| {
+            roster.confirm(signer, &objects)?;
+            roster.dismiss_cutoffs(signer, |author, _| author == machine)
+        })
+        .await?;
         Ok(objects)
     }
 

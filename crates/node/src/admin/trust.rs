@@ -60,6 +60,7 @@ impl Admin {
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
+        self.list_batches_of(&[machine]).await;
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
         let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await?.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
@@ -70,6 +71,17 @@ impl Admin {
         let unlisted = self.unlisted(machine, &tips);
         let tally = self.tally(machine, &tips).await;
         Ok(Tally { suspect: tally.suspect.saturating_add(unlisted), ..tally })
+    }
+
+    /// Trust is chosen from what this laptop has listed, and one that keeps only its own objects lists nothing unasked.
+    pub(super) async fn list_batches_of(&self, producers: &[MachineId]) {
+        // A reader that cannot be opened must not hold up a removal.
+        if self.driver.is_started()
+            && self.driver.with_engine(|engine, _| engine.keeps_only_its_own())
+            && let Ok(reader) = self.reader.get()
+        {
+            reader.list_batches_of(producers.iter().copied().collect()).await;
+        }
     }
 
     /// How many objects the archives claim beyond these tips that this laptop has yet to list. They are suspect too.
@@ -226,7 +238,7 @@ impl Admin {
     pub(super) fn usual_cutoff(&self, roster: &Roster, deeds: &Deeds, machine: MachineId) -> Cutoff {
         let is_unaccounted =
             || deeds.replacements.contains(&machine) || roster.unaccounted(self.id()).contains(&machine);
-        if roster.station_of(machine).place > 0 && is_unaccounted() {
+        if roster.is_void_successor(machine) || roster.station_of(machine).place > 0 && is_unaccounted() {
             Cutoff::Nothing
         } else {
             Cutoff::Everything

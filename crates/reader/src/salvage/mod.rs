@@ -14,8 +14,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, ObjectId};
+use blindmesh_roster::{Roster, Tip};
+use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::{CutBodies, Disk, Run, scan};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
@@ -51,6 +51,8 @@ pub struct Salvage {
     catalog: Catalog,
     /// The trusted batches of machines that are out; `None` to trust them all.
     trusted: Option<BTreeSet<BatchId>>,
+    /// Those of them that lie beyond a cut-off which has not had its way.
+    past_cutoffs: BTreeSet<BatchId>,
     including: Including,
     doubts: Doubts,
     /// Last, so that it is deleted after the databases in it are closed.
@@ -101,6 +103,7 @@ impl Salvage {
             shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
             catalog: Catalog::new(scratch.path()),
             trusted: None,
+            past_cutoffs: BTreeSet::new(),
             including,
             doubts: Doubts::default(),
             roster: Arc::new(roster),
@@ -115,6 +118,9 @@ impl Salvage {
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.accounts = blindmesh_sync::signed_accounts(&*disk, salvage.roster.mesh());
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
+        if !including.suspect {
+            salvage.past_cutoffs = salvage.batches_past_cutoffs()?;
+        }
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
     }
@@ -177,7 +183,8 @@ impl Salvage {
     fn visibility(&self) -> Visibility<'_> {
         let is_suspect =
             |batch: &BatchRef| self.trusted.as_ref().is_some_and(|trusted| !trusted.contains(&batch.id));
-        let visibility = Visibility::judging(self.roster.clone(), is_suspect);
+        let visibility = Visibility::judging(self.roster.clone(), is_suspect)
+            .with_cutoffs(|batch| self.past_cutoffs.contains(&batch.id));
         if self.including.retracted { visibility.with_retracted() } else { visibility }
     }
 
@@ -241,18 +248,38 @@ impl Salvage {
     fn trusted_batches(&self) -> Result<BTreeSet<BatchId>> {
         let mut trusted = BTreeSet::new();
         for machine in self.roster.machines() {
-            for tip in self.roster.trusted(machine.id).into_iter().flatten() {
-                let mut next = Some(tip.id);
-                while let Some(batch) = next.map(|id| self.shelf.batch(id)).transpose()?.flatten() {
-                    if batch.producer() != machine.id || batch.end() <= tip.start {
-                        break;
-                    }
-                    // The tips come in order of their starts, so an earlier walk went at least as far back.
-                    next = if trusted.insert(batch.id()) { batch.prev() } else { None };
-                }
-            }
+            trusted.extend(
+                self.batches_behind(machine.id, self.roster.trusted(machine.id).unwrap_or_default())?,
+            );
         }
         Ok(trusted)
+    }
+
+    fn batches_past_cutoffs(&self) -> Result<BTreeSet<BatchId>> {
+        let mut past = BTreeSet::new();
+        for machine in self.roster.machines().map(|machine| machine.id) {
+            for (_, tips) in self.roster.overridden_cutoffs(machine) {
+                let trusted =
+                    self.batches_behind(machine, self.roster.trusted(machine).unwrap_or_default())?;
+                past.extend(&trusted - &self.batches_behind(machine, tips)?);
+            }
+        }
+        Ok(past)
+    }
+
+    fn batches_behind(&self, producer: MachineId, tips: Vec<Tip>) -> Result<BTreeSet<BatchId>> {
+        let mut behind = BTreeSet::new();
+        for tip in tips {
+            let mut next = Some(tip.id);
+            while let Some(batch) = next.map(|id| self.shelf.batch(id)).transpose()?.flatten() {
+                if batch.producer() != producer || batch.end() <= tip.start {
+                    break;
+                }
+                // The tips come in order of their starts, so an earlier walk went at least as far back.
+                next = if behind.insert(batch.id()) { batch.prev() } else { None };
+            }
+        }
+        Ok(behind)
     }
 
     /// The seeds that have been opened lately, with those that this batch needs unless they are missing or damaged.

@@ -176,6 +176,11 @@ impl Checker {
         Ok(())
     }
 
+    pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
+        let roll = self.roll_calls.call(producers.clone()).await;
+        self.fetcher.fetch_unlisted(&roll, &producers).await;
+    }
+
     pub fn write_off(&self) -> Result<u64> {
         self.indexer.forget_rotten();
         self.losses.write_off()

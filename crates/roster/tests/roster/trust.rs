@@ -81,3 +81,44 @@ fn a_removal_trusts_more_runs_than_its_record_holds() {
         with_gauge().then(|roster| roster.remove_as_planned(&signer("a"), &plan, trust("gauge", &ends)));
     assert_eq!(removed.trusted(id("gauge")).unwrap().len(), 300);
 }
+
+fn cuts_off(roster: &Roster, author: &str, end: u64) -> Roster {
+    roster.then(|roster| roster.cut_off(&signer(author), trust("gauge", &[end])))
+}
+
+#[test]
+fn the_narrowest_cutoff_prevails_over_all_that_had_not_seen_it() {
+    let plain =
+        removes_trusting(&with_gauge(), "a", 2).then(|it| it.vouch(&signer("a"), trust("gauge", &[9])));
+    let merged = plain.and(&cuts_off(&with_gauge(), "b", 5)).and(&cuts_off(&with_gauge(), "c", 7));
+    assert_eq!(merged.trusted(id("gauge")), Some(vec![tip(5)]));
+    let vouched = merged.then(|roster| roster.vouch(&signer("a"), trust("gauge", &[9])));
+    assert_eq!(vouched.trusted(id("gauge")), Some(vec![tip(5), tip(9)]));
+}
+
+#[test]
+fn a_restatement_does_not_end_the_doubt_of_a_cutoff_that_it_makes_lapse() {
+    let roster = cuts_off(&removes_trusting(&with_gauge(), "a", 9), "b", 3);
+    assert_eq!(roster.overridden_cutoffs(id("gauge")).count(), 0);
+    let restated = roster.then(|roster| roster.restate(&signer(ROOT), &[id("a"), id("c")], Vec::new()));
+    assert_eq!(Vec::from_iter(restated.overridden_cutoffs(id("gauge"))), [(id("b"), vec![tip(3)])]);
+    let partly = restated.then(|roster| roster.vouch(&signer("a"), trust("gauge", &[5])));
+    assert_eq!(Vec::from_iter(partly.overridden_cutoffs(id("gauge"))), [(id("b"), vec![tip(3), tip(5)])]);
+    for decider in ["a", ROOT] {
+        let decided = restated.then(|roster| roster.dismiss_cutoffs(&signer(decider), |_, _| true));
+        assert_eq!(decided.overridden_cutoffs(id("gauge")).count(), 0);
+        assert_eq!(decided.trusted(id("gauge")), Some(vec![tip(9)]));
+    }
+}
+
+#[test]
+fn a_void_replacement_takes_no_name_and_holds_up_no_other() {
+    let before = with_gauge().removes("a", "gauge");
+    let decoy = request_as("decoy", "gauge", Role::Gateway);
+    let thiefs = before.then(|roster| roster.replace(&signer("b"), &decoy, id("gauge")));
+    let mut roster = before.removes("a", "b").and(&thiefs);
+    assert_eq!(roster.station_of(id("decoy")).name, roster.station_of(id("gauge")).name);
+    assert!(roster.name_of(id("gauge")) == "gauge" && roster.identify("gauge").is_err());
+    roster.replace(&signer("a"), &request("spare", Role::Gateway), id("gauge")).unwrap();
+    assert_eq!(roster.station_of(id("spare")).place, 2);
+}

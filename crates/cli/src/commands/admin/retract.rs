@@ -18,7 +18,7 @@ pub struct Retract {
     /// Bring retracted objects back, or accept those that a removed admin had retracted
     #[arg(long)]
     undo: bool,
-    /// Decide that all which this removed admin retracted or brought back was a thief's doing, so that reads stop warning of it
+    /// Decide that all which this removed admin retracted, brought back or chose not to trust was a thief's doing, so that reads stop warning of it
     #[arg(long, value_name = "ADMIN", conflicts_with_all = ["objects", "undo"])]
     dismiss: Option<String>,
     #[command(flatten)]

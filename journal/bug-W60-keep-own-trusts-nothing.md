@@ -1,0 +1,11 @@
+# W60: `remove` on a laptop with `--keep own` trusted nothing
+
+**How it showed.** A tester of the operator's commands found it. With every archive in reach, the plan said "0 trusted, 0 suspect", and the gateway's whole history became suspect.
+
+**Cause.** Trust is chosen from the batches that the laptop has listed, and such a laptop lists none until it reads them.
+
+**Fix.** `remove`, `vouch`, `recover restate` and `admit --replaces` first list the batches of the machines in question, as a read would (`Admin::list_batches_of`).
+
+**Test.** `an_admin_that_keeps_only_its_own_objects_trusts_all_that_has_arrived`. Before, every version was suspect.
+
+**Cost.** Such a laptop fetches those batches, without their bodies, before it shows its plan. With no archive in reach it can still trust only what it has read, and says that it is not in step.
