@@ -177,6 +177,25 @@ fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()>
 }
 
 #[test]
+fn a_removal_does_not_count_on_copies_in_a_bucket_that_is_down() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.fleet.enrol(Role::Archive, 1)?;
+    mesh.fleet["archive-3"].start()?;
+    mesh.fleet.converge()?;
+    mesh.server.stop();
+    mesh.cold().kill();
+    mesh.cold().add_flags(["--scrub-interval", "1s"]);
+    mesh.cold().start()?;
+    mesh.fleet["analyst-0"].wait_for("the alert", |status| status.has_alert("archive_cold_store_down"))?;
+    let refusal = mesh.fleet["analyst-0"].remove("archive-1", &[]).unwrap_err().to_string();
+    assert!(refusal.contains("4 objects"), "{refusal}");
+
+    mesh.server.resume();
+    mesh.fleet["analyst-0"].wait_for("its end", |status| !status.has_alert("archive_cold_store_down"))?;
+    Ok(mesh.fleet["analyst-0"].remove("archive-1", &[])?)
+}
+
+#[test]
 fn an_outage_raises_an_alert_and_costs_no_object_and_no_receipt() -> Result<()> {
     let mut mesh = Mesh::start()?;
     mesh.server.stop();

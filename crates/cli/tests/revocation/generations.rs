@@ -40,6 +40,20 @@ fn nor_does_a_couriers_file() -> Result<()> {
 }
 
 #[test]
+fn a_laptop_that_is_not_running_hands_out_a_generation_that_it_has_seen_the_archives_take() -> Result<()> {
+    let mesh = Mesh::running(2, 3, 1)?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    [gateway, &mesh["gateway-1"]].into_iter().for_each(|node| _ = node.stop());
+    admin.remove("gateway-1", &[])?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    admin.stop();
+    admin.sync()?;
+    import(gateway, &export(&mesh, "analyst-0")?)?;
+    assert_eq!(gateway.status()?.roster.generation, admin.status()?.roster.generation);
+    Ok(())
+}
+
+#[test]
 fn what_a_laptop_saved_under_such_a_generation_travels_with_its_envelopes() -> Result<()> {
     let mesh = after_a_removal_in_the_field()?;
     let notes = write(&mesh["analyst-0"], "notes", 300)?;

@@ -5,7 +5,6 @@ use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
 use super::Side;
-use crate::limits::COPIES;
 use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -34,9 +33,9 @@ impl Engine {
 
     /// The same, with records that archives have signed receipts under, and so hand out themselves.
     pub(super) fn roster_to_hand_out_with(&mut self, heads: &[RecordId]) -> Roster {
-        let enough = self.roster.archives().len().clamp(1, COPIES);
-        if self.role == Role::Analyst && self.archives_with_our_keys() < enough {
-            self.roster.without_latest_generations(heads)
+        if self.role == Role::Analyst {
+            let spread = self.side.with_keys(|it| it.spread_records(cx!(self)));
+            self.roster.without_latest_generations(&[heads, &spread].concat())
         } else {
             self.roster.clone()
         }

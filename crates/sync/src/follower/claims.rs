@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 
 use super::HaveList;
 use super::have::{is_well_formed, is_within};
+use crate::Fault;
 use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
@@ -95,6 +96,11 @@ impl Claimant {
     /// Whether its copies count.
     pub fn counts(&self) -> bool {
         self.is_live && !self.is_discounted
+    }
+
+    /// Whether it says itself that it cannot read what it claims.
+    pub fn is_unreadable(&self) -> bool {
+        self.faults.contains(Fault::ColdStoreDown) || self.faults.contains(Fault::DiskFailed)
     }
 
     /// Since when we have been waiting for a heartbeat, over however many connections.

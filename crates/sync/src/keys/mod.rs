@@ -22,7 +22,7 @@ mod tree;
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, Subject};
+use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, RecordId, Subject};
 use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
@@ -51,6 +51,8 @@ pub(crate) struct Keys {
     envelopes: Tree,
     /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
+    /// See [`Self::spread_records`].
+    spread: Vec<RecordId>,
     /// Empty, except on an archive.
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
@@ -132,6 +134,7 @@ fn refile(tree: &mut Tree, roster: &Roster, notes: &[Note]) {
 impl Keys {
     pub fn start(&mut self, cx: &mut Cx) {
         self.load_grace(cx);
+        self.spread = cx.load_state(report::SPREAD_FILE);
         self.recount(cx);
     }
 

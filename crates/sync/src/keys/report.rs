@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, RecordId};
 
 use crate::cx::Cx;
 use crate::keys::Keys;
+use crate::limits::COPIES;
 
 use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
 use crate::{Access, ConnId};
+
+pub(super) const SPREAD_FILE: &str = "spread-records";
 
 /// What has been said on one connection.
 #[derive(Default)]
@@ -47,6 +50,22 @@ impl Keys {
     pub fn archives_in_step(&mut self, cx: &Cx) -> usize {
         let ours = self.envelopes.root();
         self.archive_reports(cx).values().filter(|(_, report)| report.envelopes == ours).count()
+    }
+
+    /// The latest records that enough archives were ever seen to have, with their envelopes.
+    pub fn spread_records(&mut self, cx: &mut Cx) -> Vec<RecordId> {
+        self.note_if_spread(cx);
+        self.spread.clone()
+    }
+
+    /// It is saved, since a laptop that runs for each command by itself exports with no connection.
+    fn note_if_spread(&mut self, cx: &mut Cx) {
+        let enough = cx.roster.archives().len().clamp(1, COPIES);
+        if cx.role == Role::Analyst && self.archives_in_step(cx) >= enough {
+            // After a flood, the heads may not lead to every generation.
+            self.spread = cx.roster.heads().iter().chain(cx.roster.current_generation()).collect();
+            cx.save_state_if_changed(SPREAD_FILE, &self.spread);
+        }
     }
 
     /// The reports that were made under our roster, each with the connection that it came by.
@@ -98,6 +117,7 @@ impl Keys {
         if self.peers.is_empty() || !self.are_durable() {
             return;
         }
+        self.note_if_spread(cx);
         let (roster, envelopes) = (cx.roster.digest().into(), self.envelopes.root());
         let report = KeyReport { roster, envelopes, rewraps: self.rewrap_report(cx) };
         let mut untold = Vec::new();
@@ -130,6 +150,7 @@ impl Keys {
 
     pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) {
         self.peers.entry(conn).or_default().received = Some(report);
+        self.note_if_spread(cx);
         self.start_pull(cx);
         cx.wake_by(cx.now);
     }

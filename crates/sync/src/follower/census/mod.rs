@@ -117,7 +117,7 @@ impl<'a> Snapshot<'a> {
         let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
         let at_risk = |producer| {
             let theirs = self.covers_by(producer, |archive| archives.contains(&archive));
-            let others = self.covers_by(producer, |archive| !archives.contains(&archive));
+            let others = self.covers_by(producer, |archive| self.keeps_copies_without(archives, archive));
             let mut at_risk = self.unlisted_resting_on(producer, archives);
             for ((run, theirs), others) in
                 self.store.runs(Shelf::Listed, producer).iter().zip(theirs).zip(others)
@@ -136,11 +136,19 @@ impl<'a> Snapshot<'a> {
         producers(self.roster).map(at_risk).filter(|(_, at_risk)| !at_risk.is_empty()).collect()
     }
 
+    fn keeps_copies_without(&self, leaving: &[MachineId], archive: MachineId) -> bool {
+        !leaving.contains(&archive) && !self.claims.get(archive).is_some_and(Claimant::is_unreadable)
+    }
+
     /// The same for what they claim beyond our list. Positions cannot tell a fork from a copy, so only an equal tip counts.
     fn unlisted_resting_on(&self, producer: MachineId, archives: &[MachineId]) -> RangeSet<u64> {
         let listed: RangeSet<_> =
             self.store.runs(Shelf::Listed, producer).iter().map(Run::positions).collect();
-        let others = || self.claims.live_runs(producer).filter(|(archive, _)| !archives.contains(archive));
+        let others = || {
+            self.claims
+                .live_runs(producer)
+                .filter(|&(archive, _)| self.keeps_copies_without(archives, archive))
+        };
         let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
         let mut at_risk = RangeSet::new();
         for run in believed.flat_map(|&archive| self.claims.runs(archive, producer)) {

@@ -1,0 +1,11 @@
+# L22: `remove` counted copies in a bucket that was down
+
+**How it showed.** A tester of the operator's commands found it. One of four archives had moved its data to a bucket, which was then emptied. With `cold_store_down` standing, `remove` of a healthy archive went ahead, and left two copies.
+
+**Cause.** The check goes by claims. Such an archive goes on claiming, and is discounted only by the counting node's own audits, which a laptop that runs for one command never makes.
+
+**Fix.** An archive that reports `cold_store_down` or `disk_failed` does not count among the copies that stay (`follower/census/mod.rs`).
+
+**Test.** `a_removal_does_not_count_on_copies_in_a_bucket_that_is_down`. Before, the removal went ahead.
+
+**Cost.** While a bucket is down, retiring another archive may take `--force`, even if all that matters is on the first one's own disk. `below_three` still waits for an audit, and `archive_cold_store_down` stands meanwhile.
