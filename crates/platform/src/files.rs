@@ -33,6 +33,11 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
     open_dir_to_sync(path)?.sync_all().map_err(lacking("fsync"))
 }
 
+/// Makes a file's bytes durable, unless its file system has no way to, as on some shares.
+pub fn sync_if_possible(file: &std::fs::File) -> io::Result<()> {
+    file.sync_all().or_else(|error| if is_unsupported(&error) { Ok(()) } else { Err(error) })
+}
+
 /// For `map_err`: if an error means that the file system has no such `feature`, says so, and what to do.
 pub fn lacking(feature: &'static str) -> impl Fn(io::Error) -> io::Error {
     move |error| {

@@ -69,11 +69,7 @@ impl WholeFile {
     /// Gives the file its name, once the disk has its bytes. A share may tell of a failed write only then, and the file
     /// that this replaces must not be lost for one that is not whole.
     pub fn commit(self) -> io::Result<()> {
-        if let Some(Err(error)) = self.as_plain_file().map(File::sync_all)
-            && !files::is_unsupported(&error)
-        {
-            return Err(error);
-        }
+        self.as_plain_file().map_or(Ok(()), files::sync_if_possible)?;
         let mut draft = match self.draft {
             Draft::Unnamed => {
                 let give_name = |path: &Path| files::give_name(&self.file, path);

@@ -67,6 +67,32 @@ fn a_watched_file_that_begins_afresh_is_named_and_one_that_grows_is_not() -> Res
 }
 
 #[test]
+fn a_copy_grows_on_a_share_that_has_no_fsync() -> Result<()> {
+    let station = Station::new()?;
+    let folder = station.mesh.root().join("copy");
+    station.watch(&[])?;
+    station.log("level.csv", "1,1.42\n")?;
+    station.wait_to_read("level.csv", "1,1.42\n")?;
+    mirror(station.analyst(), &folder, &[])?;
+    station.log("level.csv", "2,1.43\n")?;
+    station.wait_to_read("level.csv", "1,1.42\n2,1.43\n")?;
+
+    let (copy, mut strace) = (folder.join("gateway-0/level.csv"), Command::new("strace"));
+    strace
+        .args(["-o", "/dev/null", "-e", "inject=fsync,fdatasync:error=EINVAL", "-P"])
+        .arg(&copy)
+        .arg(BINARY);
+    strace.arg("--dir").arg(station.analyst().dir()).args(["get", "-r", "gateway-0/", "-o"]).arg(&folder);
+    let run = strace.output()?;
+    if run.stderr.starts_with(b"strace:") {
+        blindmesh_links::skip_test("strace cannot trace here");
+        return Ok(());
+    }
+    assert!(run.status.success() && fs::read(&copy)? == b"1,1.42\n2,1.43\n", "{run:?}");
+    Ok(())
+}
+
+#[test]
 fn rows_that_have_not_reached_the_disk_do_not_make_a_copy_current() -> Result<()> {
     let station = Station::new()?;
     let folder = station.mesh.root().join("copy");
