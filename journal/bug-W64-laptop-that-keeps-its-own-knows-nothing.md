@@ -9,3 +9,6 @@
 **Test.** `an_analyst_that_keeps_only_its_own_objects_has_the_meshs_digest_after_each_sync` saw 0 without the fix. The tester's script passes.
 
 **Cost.** One visit in each such `sync`.
+
+**Attacked.** With one, two or three archives, and with only one of three up, a tester's `sync` gave the right count. But in a mesh that had no archive yet, it now waited for ever for a visit. It no longer does.
+`an_analyst_that_keeps_only_its_own_objects_waits_for_no_visit_while_there_are_no_archives` timed out without that.

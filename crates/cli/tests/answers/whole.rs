@@ -864,6 +864,16 @@ fn an_analyst_that_keeps_only_its_own_objects_has_the_meshs_digest_after_each_sy
 }
 
 #[test]
+fn an_analyst_that_keeps_only_its_own_objects_waits_for_no_visit_while_there_are_no_archives() -> Result<()> {
+    let mesh = blindmesh_lab::harness::Fleet::found(BINARY)?;
+    let analyst = &mesh.nodes()[0];
+    analyst.set_flags(["--keep", "own"]);
+    analyst.start()?;
+    assert_eq!(exit_code(analyst, &["sync", "--timeout", "60s"])?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_backup_that_is_copied_over_a_crashed_laptop_hides_no_later_version() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst, backup) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("backup"));
