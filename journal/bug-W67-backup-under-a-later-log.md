@@ -12,3 +12,7 @@ Making the catalog again after every crash would have been simpler, but a laptop
 **Test.** `a_backup_that_is_copied_over_a_crashed_laptop_hides_no_later_version` read "old" without the fix. `a_log_goes_only_with_the_database_that_it_began_from_or_has_been_copied_into` tries the check itself. The tester's script passes.
 
 **Cost.** One more page in the log for each transaction, and a start reads the index's log once more. A wrong log passes by chance once in 65,536 times, and one that an earlier build wrote has no stamps.
+
+**Attacked.** A tester copied 64 backups, of stopped, killed and paused nodes, over a crashed laptop with pins or a crashed archive, and every answer was right.
+But all backups of an earlier build have the same stamp, none, and so went with the first log after an upgrade: `get` again gave an old version. A start now stamps such a database, and empties its log (`stamp_if_bare`).
+`a_backup_from_before_stamps_does_not_go_with_the_first_log_that_has_them` failed without that. It costs one checkpoint for each database, and is put off while the disk is full.

@@ -53,6 +53,16 @@ impl<'a> Deref for Stamped<'a> {
     }
 }
 
+/// Gives a stamp to a database that has none, and empties its log. All backups of an earlier build's database lack one alike, so
+/// a log that began from none would go with any of them.
+pub fn stamp_if_bare(db: &Connection) {
+    if db.pragma_query_value(None, "application_id", |row| row.get(0)) == Ok(0) {
+        let stamp = getrandom::u32().unwrap_or_default() % 0xffff + 1;
+        // A full disk must still be read.
+        db.execute_batch(&format!("PRAGMA application_id = {stamp}; PRAGMA wal_checkpoint(TRUNCATE)")).ok();
+    }
+}
+
 /// Nothing else that SQLite reads or writes has such a length.
 pub fn is_page(len: usize) -> bool {
     len >= 512 && len.is_power_of_two()

@@ -90,7 +90,7 @@ impl Folder {
             return Ok(db);
         }
         database::check_log(&path)?;
-        open_in(&self.path)
+        open_in(&self.path).inspect(blindmesh_store::replay::stamp_if_bare)
     }
 
     /// Puts a new database in the place of this one, with all that is kept and still intact. It has no walks.

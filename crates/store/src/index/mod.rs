@@ -90,7 +90,8 @@ impl Index {
     pub fn open(location: &IndexLocation) -> Result<Option<Self>> {
         match location {
             IndexLocation::File(path) if path.exists() && !replay::would_mix(path, 0) => {
-                Ok(Some(Self::connect(location)?).filter(|index| !index.reader.is_empty()))
+                let index = Some(Self::connect(location)?).filter(|index| !index.reader.is_empty());
+                Ok(index.inspect(|index| replay::stamp_if_bare(&index.writer.0.lock())))
             }
             _ => Ok(None),
         }
