@@ -52,6 +52,8 @@ pub(crate) enum Tag {
     Lost,
     /// Nothing: the name of the epoch of cursors.
     Epoch,
+    /// Nothing: how many envelopes a start has found damaged, and forgotten, since a scrub last said so.
+    RottenEnvelopes,
 }
 
 impl Tag {

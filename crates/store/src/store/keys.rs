@@ -214,13 +214,18 @@ impl Store {
     /// Reads the envelopes that the index names. Blocks.
     pub(super) fn load_envelopes(&mut self) -> Result<()> {
         let ids: Vec<NoteId> = self.ledger.index.values(Tag::Envelope.key(&[])).collect::<Result<_>>()?;
+        let key = Tag::RottenEnvelopes.key(&[]);
+        self.rotten_envelopes = self.rotten_envelopes.max(self.ledger.index.get(&key)?.unwrap_or(0));
         self.envelopes.clear();
         for id in ids {
             let Some(row) = self.ledger.index.get(&Kind::Envelope(id).key())? else { continue };
             match self.read_row(row)? {
                 Found::Intact(KeyRecord::Note(note)) => _ = self.envelopes.insert(id, note),
                 Found::Intact(_) | Found::Erased => {}
-                Found::Damaged => self.rotten_envelopes += 1,
+                Found::Damaged => {
+                    self.rotten_envelopes = self.rotten_envelopes.saturating_add(1);
+                    self.ledger.index.set(key.clone(), &self.rotten_envelopes);
+                }
             }
         }
         Ok(())

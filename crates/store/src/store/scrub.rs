@@ -70,6 +70,10 @@ impl Store {
     /// Checks about `max_bytes` more. What has rotted comes off the shelves, and what the index had
     /// missed goes on them. After an error, the pass goes on beyond what caused that.
     pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {
+        if self.rotten_envelopes > 0 {
+            self.ledger.index.delete(Tag::RottenEnvelopes.key(&[]));
+            self.progress.corrected();
+        }
         let mut step = ScrubStep {
             damaged: std::mem::take(&mut self.rotten_envelopes),
             rotten_indexes: std::mem::take(&mut self.rotten_indexes),

@@ -180,3 +180,22 @@ fn an_envelope_that_a_start_finds_rotten_counts_in_the_next_scrub() {
     let mut store = open(&disk, &options);
     assert_eq!([scrub(&mut store), scrub(&mut store)], [(0, 1), (0, 0)]);
 }
+
+#[test]
+fn a_rotten_envelope_counts_once_however_many_starts_come_before_the_scrub() {
+    let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+    let options = options_with_index(dir.path());
+    let (envelope, mut store) =
+        (producer.note(Subject::Envelope { recipient: producer.id() }, 0), open(&disk, &options));
+    store.put_note(&envelope).unwrap();
+    store.commit().unwrap();
+    drop(store);
+    drop(open(&disk, &options));
+    assert!(rot(&disk, envelope.bytes()));
+    (0..2).for_each(|_| _ = open(&disk, &options).commit().unwrap());
+    for damaged in [1, 0] {
+        let mut store = open(&disk, &options);
+        assert_eq!(scrub(&mut store), (0, damaged));
+        store.commit().unwrap();
+    }
+}
