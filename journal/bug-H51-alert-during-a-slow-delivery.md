@@ -9,3 +9,5 @@
 **Test.** `alerts_are_looked_at_while_a_delivery_hangs`. Without the fix the next message is written only once the delivery has timed out.
 
 **Cost.** None.
+
+**Attacked.** A tester took the fix out, and saw the test fail for the right reason: "it waited for the delivery to time out". Reading the change showed nothing more.

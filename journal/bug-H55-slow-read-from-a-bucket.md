@@ -9,3 +9,5 @@
 **Test.** `recovery_waits_for_as_long_as_the_buckets_bytes_are_arriving` failed with that error. The same change in `LocalStore::read` has no test of its own.
 
 **Cost.** None.
+
+**Attacked.** A tester only read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** In `a_gateway_that_serves_s3_starts_with_no_room_for_the_folder_of_its_uploads`, the gateway exited without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the first script again, and it passed. Reading the change showed nothing more.

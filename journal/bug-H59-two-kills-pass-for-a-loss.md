@@ -9,3 +9,5 @@
 **Test.** `nor_does_it_after_a_crash_at_any_step_of_setting_its_log_aside` counted a loss at step 7 without the fix. The tester's script no longer shows it.
 
 **Cost.** One more fsync when such a log is cleared.
+
+**Attacked.** A tester killed a gateway with a budget up to four times in a row as it started, most times at a random write, sync or rename in its outbox. In 93 such rounds no loss was counted, and every file read. Power cuts were not tried.

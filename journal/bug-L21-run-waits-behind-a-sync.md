@@ -11,3 +11,6 @@ for as long as the link was down. It watched no folder and served no S3, so thre
 **Test.** `commands_that_wait_for_dark_archives_give_way_to_a_run_and_go_on_beside_it` and `a_gateway_starts_though_a_command_waits_for_input_that_never_ends`. Without the fix neither node started. The tester's script now saves all four readings.
 
 **Cost.** A command that is cut off after those 30 s fails, and says that the node stopped. One more call on the local socket.
+
+**Attacked.** A tester started `run` under `sync`, `put --wait` and `get --follow` with every archive down, on a gateway and on a laptop. It started at once, none of them ended early, and the first two ended well once the archives were back.
+So did they in 25 races with a start. A `put -`, a `put --tar -` and a `get --raw` that were cut off after 30 s each exited 1, and the half of a file was not saved. A stand-in that is not a fork was not tried.

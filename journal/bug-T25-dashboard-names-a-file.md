@@ -9,3 +9,5 @@
 **Test.** `no_page_names_a_file_that_cannot_be_saved` failed without the fix. The tester's script passes.
 
 **Cost.** For those details, the operator runs `status` on that machine.
+
+**Attacked.** A tester put names that are too long, not UTF-8 or broken by a line's end, and a link to itself, in a watched folder. `status` named a file, and the page, `/healthz` and `/metrics` did not. By reading, no other alert has a file's name.

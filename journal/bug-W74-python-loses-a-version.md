@@ -9,3 +9,5 @@
 **Test.** `test_a_file_that_grows_while_it_is_open_ends_where_it_did` now reads the earlier version too.
 
 **Cost.** One more flag.
+
+**Attacked.** A tester read nine earlier versions of a file that grew, was rotated, grew under its new name and was rewritten. Each had the right bytes and size. An unknown id, and an id under another name, were not found.

@@ -9,3 +9,5 @@
 **Test.** `a_version_whose_clock_went_back_is_counted_when_it_is_left_out` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the first script again, and it passed. Reading the change showed nothing more.
