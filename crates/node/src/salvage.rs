@@ -41,8 +41,9 @@ impl Folder {
     pub(crate) fn report_bad_inodes(&self, alerts: &Alerts) {
         let inside =
             |folder: &PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-        let mut paths =
-            Vec::from(["lock", "run", "run/stand-in", "identity"].map(|name| self.path().join(name)));
+        let mut paths = Vec::from(
+            ["lock", "run", "run/stand-in", "identity", "monitor"].map(|name| self.path().join(name)),
+        );
         paths.extend(inside(&self.data_dir()));
         // There may be millions of large files, and the store tells of those.
         let folders = paths.iter().filter(|path| !path.ends_with("large") && !path.ends_with("cold-large"));

@@ -310,7 +310,8 @@ fn with_each_file_unreadable(
     fs::remove_file(node.dir().join("run/socket")).ok();
     let (image, mut files) = (Image::of(node)?, files_under(node.dir()));
     let folders = fs::read_dir(node.data_dir())?.flatten().map(|entry| entry.path());
-    files.extend(folders.filter(|path| path.is_dir()).chain([node.dir().join("run")]));
+    let folders = folders.chain(["run", "monitor"].map(|name| node.dir().join(name)));
+    files.extend(folders.filter(|path| path.is_dir()));
     for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
         eprintln!("with a bad inode for {}", file.display());
         image.restore(node)?;
@@ -348,6 +349,18 @@ fn a_laptop_starts_sends_reads_and_pins_whichever_other_file_has_a_bad_inode() -
         assert_eq!(analyst.sync()?.objects.unreplicated, 0);
         analyst.output(analyst.plain_command(["unpin", "--all"])).map(drop)
     })
+}
+
+#[test]
+fn a_start_names_a_bad_inode_of_the_monitors_before_that_has_anything_to_save() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    analyst.start()?;
+    wait_until("the monitor's first save", || Ok(analyst.dir().join("monitor/stations.json").exists()))?;
+    analyst.stop();
+    // It saves only while it is in touch.
+    analyst.set_flags(OFFLINE);
+    with_each_file_unreadable(analyst, |path| !path.contains("/monitor"), || Ok(()))
 }
 
 #[test]
