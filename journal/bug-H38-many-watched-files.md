@@ -41,4 +41,12 @@ So none of those runs is among the tests.
 **Attacked again.** Of a station's 2,250 versions from three lives, none was skipped or repeated by `ls --versions`, or by S3 at four sizes of page, even while more arrived. Twenty-five uploads of up to 9 MiB that each paused five times
 read back whole, but for two that were cut off, which left nothing. Of 1,500 logs that were rotated at once, and again with a kill, every file read right.
 
-**Still open.** Each large upload that is slow keeps about 300 kB, so some dozens at once take a gateway past its 32 MiB. Making them wait is what hung real clients.
+**Third fix.** Each large upload that was slow still kept about 300 kB: a block to pack, a chunk to seal, and ciphertext. Now only an upload that has one of the two turns has any of those (`s3/turns.rs`).
+The others put what their clients send in a spool on the disk, under a key that is only in memory, and ask for a turn once they have a mebibyte or all. An upload whose turn is wanted
+spools its buffers too, as soon as it would wait for its client or has saved a mebibyte. So no turn waits for a client, and both timeouts are gone. A part is itself a spool, and needs no turn.
+That left 125 kB for each connection, half of it in the buffers of `hyper`. A gateway now reads 8,000 bytes at a time, so that those never grow. A test build takes 9 MiB of its own with all 128 connections in use.
+
+`a_hundred_slow_uploads_fit_a_gateway_and_read_back_whole` allows 12 MiB, and failed without the fix.
+
+**Its cost.** While more than two uploads are under way, their bytes are written twice, though a spool is never synced, and each needs up to 1.5 MB more of the disk. A gateway makes four times as many reads
+of its S3's sockets. Neither was timed.

@@ -78,6 +78,11 @@ impl Encryptor {
         self.hasher.update(&out[start..]);
     }
 
+    /// Gives up the payload that is not sealed yet. The next [`update`](Self::update) must begin with it.
+    pub fn take_pending(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.pending)
+    }
+
     /// Appends the last of the ciphertext to `out`, and seals the label.
     pub fn finish(mut self, label: &Label, out: &mut Vec<u8>) -> Result<Sealed, Error> {
         let (start, label) = (out.len(), leaving_no_plaintext(|| label.to_bytes())?);

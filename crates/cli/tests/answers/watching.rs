@@ -690,6 +690,51 @@ list(ThreadPoolExecutor(32).map(lambda _: s3.put_object(**file, Body=body), rang
     Ok(())
 }
 
+/// All are under way at once, and each pauses at sizes of its own. Some can be packed, and some are parts.
+#[test]
+fn a_hundred_slow_uploads_fit_a_gateway_and_read_back_whole() -> Result<()> {
+    const UPLOADS: &str = "import botocore.config, http.client, random, threading
+from concurrent.futures import ThreadPoolExecutor
+config = botocore.config.Config(signature_version='s3v4', max_pool_connections=1)
+s3 = boto3.Session(keys['access_key'], keys['secret_key']).client('s3', 'us-east-1', endpoint_url=url, config=config)
+all_here, lock = threading.Barrier(100, timeout=600), threading.Lock()
+def upload(number):
+    dice, key = random.Random(number), {**file, 'Key': str(number)}
+    body = dice.randbytes(dice.randrange(500_000, 2_500_000))
+    body = body[:1000] * (len(body) // 1000) if number % 5 == 0 else body
+    with lock:
+        begun = {'UploadId': s3.create_multipart_upload(**key)['UploadId']} if number % 4 == 0 else {}
+        call = ('upload_part', {**key, **begun, 'PartNumber': 1}) if begun else ('put_object', key)
+        path = s3.generate_presigned_url(*call).removeprefix(url)
+    client = http.client.HTTPConnection(url.removeprefix('http://'))
+    cuts = [*sorted(dice.sample(range(len(body)), 3)), len(body)]
+    client.request('PUT', path, body[:cuts[0]], {'Content-Length': len(body)})
+    for start, end in zip(cuts, cuts[1:]):
+        all_here.wait()
+        client.send(body[start:end])
+    answer = client.getresponse()
+    assert answer.status == 200, answer.read()
+    client.close()
+    if begun:
+        parts = {'Parts': [{'PartNumber': 1, 'ETag': answer.headers['ETag']}]}
+        s3.complete_multipart_upload(**key, **begun, MultipartUpload=parts)
+    open(f'{folder}/{number}', 'wb').write(body)
+list(ThreadPoolExecutor(100).map(upload, range(100)))";
+    let (fleet, sent) = (mesh()?, tempfile::tempdir()?);
+    let gateway = &fleet["gateway-0"];
+    gateway.set_flags(["--s3=0"]);
+    gateway.start()?;
+    with_s3(gateway, &format!("folder = {:?}\n{UPLOADS}", sent.path()))?;
+    let own = kib_of(gateway, "VmHWM:")?.saturating_sub(kib_of(gateway, "RssFile:")?);
+    assert!(own <= 12 << 10, "they took {own} KiB");
+    gateway.sync()?;
+    for name in (0..100).map(|number| number.to_string()) {
+        let read = fleet["analyst-0"].get(&format!("gateway-0/{name}"))?;
+        assert!(read == fs::read(sent.path().join(&name))?, "{name}");
+    }
+    Ok(())
+}
+
 /// Each of the others holds its place for longer than boto waits for an answer.
 #[test]
 fn slow_uploads_and_idle_connections_keep_no_upload_from_a_gateway() -> Result<()> {

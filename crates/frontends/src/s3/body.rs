@@ -16,7 +16,6 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, TrailingHeaders, s3_error};
 
 use super::checksum::{Algorithm, Checksum, HEADER_PREFIX};
 use super::error::to_s3;
-use super::turns::Turn;
 
 /// A client that sends nothing for this long has gone.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -115,7 +114,6 @@ pub(super) struct Body {
     pub digests: Digests,
     claimed_len: Option<i64>,
     pub len: u64,
-    pub turn: Turn,
 }
 
 impl Body {
@@ -126,30 +124,20 @@ impl Body {
     ) -> S3Result<Self> {
         let (trailers, digests) = (request.trailing_headers.clone(), Digests::claimed_in(&request.headers)?);
         let stream = stream::iter(stream).flatten().map_err(|error| broken(&error.to_string())).boxed();
-        Ok(Self { stream, trailers, digests, claimed_len, len: 0, turn: Turn::default() })
+        Ok(Self { stream, trailers, digests, claimed_len, len: 0 })
     }
 
     pub fn of_file(contents: Contents) -> Self {
         let stream = contents.into_stream().map_err(to_s3).boxed();
-        Self {
-            stream,
-            trailers: None,
-            digests: Digests::default(),
-            claimed_len: None,
-            len: 0,
-            turn: Turn::default(),
-        }
+        Self { stream, trailers: None, digests: Digests::default(), claimed_len: None, len: 0 }
     }
 
-    /// It gives no bytes at the moment when its turn ends, so that its reader can free memory.
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
-        let next = tokio::time::timeout(BODY_TIMEOUT, self.stream.try_next());
-        let Some(next) = self.turn.wait_for(next).await else { return Ok(Some(Bytes::new())) };
+        let next = tokio::time::timeout(BODY_TIMEOUT, self.stream.try_next()).await;
         let bytes = next.or(Err(s3_error!(RequestTimeout)))??;
         if let Some(bytes) = &bytes {
             self.digests.update(bytes);
             self.len += bytes.len() as u64;
-            self.turn.spend(bytes.len() as u64);
         }
         Ok(bytes)
     }

@@ -10,12 +10,14 @@ use super::BUCKET;
 use super::doubt::Warnings;
 use super::multipart::Uploads;
 use super::read::target;
+use super::spool::Spools;
 use super::turns::Turns;
 
 #[derive(Clone)]
 pub(super) struct Bucket {
     pub node: Node,
     pub uploads: Arc<Uploads>,
+    pub spools: Spools,
     pub turns: Turns,
     /// The kinds of doubt for which nothing is refused.
     pub despite: Vec<String>,

@@ -21,6 +21,8 @@ mod keyed_page;
 mod list;
 mod multipart;
 mod read;
+mod socket;
+mod spool;
 mod turns;
 mod versions;
 mod write;
@@ -35,12 +37,13 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
 pub use self::doubt::REFUSED_DOUBTS;
-use self::multipart::Uploads;
+use self::socket::Socket;
+use self::spool::Spools;
 use self::turns::Turns;
 use crate::accept::{self, Queue};
 
@@ -49,10 +52,12 @@ pub const BUCKET: &str = "blindmesh";
 
 /// Each may hold a few megabytes of an upload or a read.
 const MAX_CONNECTIONS: usize = 128;
-/// A gateway has memory for only so many uploads at full speed.
+/// A gateway has memory for only so many uploads' buffers.
 const GATEWAY_TURNS: usize = 2;
 /// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
+/// Just too little to make `hyper` enlarge its buffers, of which a busy connection has two.
+const GATEWAY_READ_BYTES: usize = 8000;
 /// Enough to list the most parts that an upload may have.
 const MAX_XML_BYTES: usize = 4 << 20;
 
@@ -82,23 +87,26 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     let credentials = Credentials::of(node)?;
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
-    let uploads = Arc::new(Uploads::new(node.folder().data_dir().join("multipart"))?);
+    let (uploads, spools) = (Arc::default(), Spools::new(node.folder().data_dir().join("multipart"))?);
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
-    let turns = Turns::new(if node.role() == Role::Gateway { GATEWAY_TURNS } else { MAX_CONNECTIONS });
-    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, turns, despite });
+    let (turns, read_bytes) = match node.role() {
+        Role::Gateway => (Turns::new(GATEWAY_TURNS), GATEWAY_READ_BYTES),
+        _ => (Turns::new(MAX_CONNECTIONS), MAX_BUFFER_BYTES),
+    };
+    let mut service = S3ServiceBuilder::new(Bucket { node: node.clone(), uploads, spools, turns, despite });
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(credentials);
     service.set_access(guard::Policy { can_read: node.role() == Role::Analyst });
     let service = service.build();
     accept::spawn(node, listener, MAX_CONNECTIONS, move |socket, queue| {
-        serve(socket, queue, service.clone())
+        serve(socket::reading_at_most(read_bytes, socket), queue, service.clone())
     });
     Ok(address)
 }
 
-async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
+async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::Result<()> {
     let signed = guard::Signed::default();
     let turned_out = async {
         queue.forms().await;
@@ -111,9 +119,7 @@ async fn serve(socket: TcpStream, mut queue: Queue, service: S3Service) -> hyper
     }
 }
 
-async fn converse(socket: TcpStream, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
-    // Without this, replies are only a little slower.
-    let _ = socket.set_nodelay(true);
+async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());
         let response = match guard::screen(request.method(), request.uri(), request.headers()) {

@@ -1,6 +1,6 @@
 //! `PutObject`, and what it shares with a copy and a multipart upload.
 
-use blindmesh_node::{Meta, Node, Role, Upload};
+use blindmesh_node::{Meta, Node, Role};
 use blindmesh_seal::Label;
 use s3s::dto::{ObjectVersionId, PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Result, s3_error};
@@ -11,6 +11,7 @@ use super::checksum::{Checksum, copy_checksums, fields};
 use super::details::{Details, KeptHeaders, KeptPart, md5_tag};
 use super::error::{conditional_write, to_s3};
 use super::key;
+use super::turns::Writer;
 use crate::watch::WatchedNames;
 
 /// What is to be saved with some bytes. It has been checked, so that none are taken in vain.
@@ -70,15 +71,15 @@ impl Bucket {
     }
 
     pub(super) async fn write(&self, heading: Heading, mut body: Body) -> S3Result<Written> {
-        body.turn = self.turns.take().await;
-        let mut upload = self.node.upload().map_err(to_s3)?;
-        while let Some(bytes) = body.next().await? {
-            upload.write(&bytes).await.map_err(to_s3)?;
-            if body.turn.has_ended() && self.node.role() == Role::Gateway {
-                upload.spill().await.map_err(to_s3)?;
-            }
+        let mut upload = self.writer()?;
+        while let Some(bytes) = upload.wait_for(body.next()).await? {
+            upload.write(bytes).await?;
         }
         heading.save(&self.node, upload, body.finish()?, Vec::new()).await
+    }
+
+    pub(super) fn writer(&self) -> S3Result<Writer> {
+        Writer::new(&self.node, &self.turns, &self.spools)
     }
 }
 
@@ -86,13 +87,13 @@ impl Heading {
     pub async fn save(
         self,
         node: &Node,
-        upload: Upload,
+        upload: Writer,
         sums: Sums,
         parts: Vec<KeptPart>,
     ) -> S3Result<Written> {
         let details = Details { md5: Some(sums.md5), checksum: sums.checksum, headers: self.headers, parts };
         WatchedNames::of(node).await.note_taken(&self.meta.name).await.map_err(to_s3)?;
-        let saving = upload.finish(details.add_to(self.meta)).await.map_err(to_s3)?;
+        let saving = upload.finish(details.add_to(self.meta)).await?;
         let saved = saving.await.map_err(to_s3)?;
         Ok(Written { version: saved.id.to_string(), md5: sums.md5, checksum: details.checksum })
     }

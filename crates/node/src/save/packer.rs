@@ -28,6 +28,11 @@ impl Packer {
         self.block.len() == BLOCK_BYTES
     }
 
+    /// Gives up the present block, which is never full. The next [`fill`](Self::fill) must begin with it.
+    pub fn take_block(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.block)
+    }
+
     /// Ends the present block, and hands its payload to `take`.
     pub async fn end_block(&mut self, tasks: &Tasks, take: impl FnOnce(&[u8])) {
         if !self.block.is_empty() {

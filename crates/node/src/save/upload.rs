@@ -27,11 +27,16 @@ pub struct Upload {
     file: Spill,
     /// Stays set if a write fails or is cancelled, since the object can then no longer be finished.
     is_writing: bool,
+    /// How long each of its buffers was, while it is paused.
+    paused: Option<[usize; 3]>,
 }
 
 /// The file of a large object, once there is one.
 #[derive(Default)]
-struct Spill(Option<JoinHandle<blindmesh_store::Result<StagedWriter>>>);
+struct Spill {
+    writing: Option<JoinHandle<blindmesh_store::Result<StagedWriter>>>,
+    idle: Option<StagedWriter>,
+}
 
 impl Upload {
     pub(super) fn new(saver: Arc<Saver>, packer: Packer, encryptor: Encryptor) -> Self {
@@ -43,6 +48,7 @@ impl Upload {
             ciphertext: Vec::new(),
             file: Spill::default(),
             is_writing: false,
+            paused: None,
         }
     }
 
@@ -58,14 +64,31 @@ impl Upload {
         Ok(())
     }
 
-    /// Writes out what it can now, so as to hold less memory until more comes.
-    pub async fn spill(&mut self) -> Result<()> {
-        let least_bytes = if self.file.0.is_some() { 0 } else { LARGE_OBJECT_BYTES };
-        if self.ciphertext.len() as u64 > least_bytes {
-            self.begin_writing()?;
-            self.file.append(&self.saver, std::mem::take(&mut self.ciphertext)).await?;
-            self.is_writing = false;
+    /// Gives up its buffers, and returns what was in them, which may be plaintext. It can go on only once it has had
+    /// those bytes [back](Self::resume).
+    pub async fn pause(&mut self) -> Result<Vec<u8>> {
+        self.begin_writing()?;
+        let mut ciphertext = std::mem::take(&mut self.ciphertext);
+        self.file.flush().await?;
+        if self.file.idle.is_some() || ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
+            self.file.append(&self.saver, std::mem::take(&mut ciphertext)).await?;
+            self.file.flush().await?;
         }
+        let buffers = [ciphertext, self.encryptor.take_pending(), self.packer.take_block()];
+        self.paused = Some(buffers.each_ref().map(Vec::len));
+        Ok(buffers.concat())
+    }
+
+    /// Takes back what [`pause`](Self::pause) returned.
+    pub fn resume(&mut self, bytes: &[u8]) -> Result<()> {
+        let lens = self.paused.take().filter(|lens| lens.iter().sum::<usize>() == bytes.len());
+        let [ciphertext_len, pending_len, _] = lens.ok_or(Error::Unfinished)?;
+        let (ciphertext, rest) = bytes.split_at(ciphertext_len);
+        let (pending, mut block) = rest.split_at(pending_len);
+        self.ciphertext.extend_from_slice(ciphertext);
+        self.encryptor.update(pending, &mut self.ciphertext);
+        self.packer.fill(&mut block);
+        self.is_writing = false;
         Ok(())
     }
 
@@ -147,7 +170,7 @@ impl Spill {
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
         let (writer, outbox) = (self.take().await?, saver.outbox().clone());
         let spares = saver.spares.get().cloned();
-        self.0 = Some(tokio::task::spawn_blocking(crate::threads::counted(move || {
+        self.writing = Some(tokio::task::spawn_blocking(crate::threads::counted(move || {
             spares.inspect(|spares| spares.make_way(ciphertext.len()));
             let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
             writer.append(&ciphertext)?;
@@ -157,8 +180,14 @@ impl Spill {
     }
 
     /// Waits for the write that is under way.
+    async fn flush(&mut self) -> Result<()> {
+        if let Some(write) = self.writing.take() {
+            self.idle = Some(joined(write).await.map_err(Error::not_saved)?);
+        }
+        Ok(())
+    }
+
     async fn take(&mut self) -> Result<Option<StagedWriter>> {
-        let Some(write) = self.0.take() else { return Ok(None) };
-        joined(write).await.map(Some).map_err(Error::not_saved)
+        self.flush().await.map(|()| self.idle.take())
     }
 }

@@ -12,7 +12,7 @@ use crate::s3::body::{Digests, mismatch};
 use crate::s3::bucket::Bucket;
 use crate::s3::checksum::{Checksum, copy_checksums, fields};
 use crate::s3::details::{KeptPart, md5_tag};
-use crate::s3::error::{conditional_write, to_s3};
+use crate::s3::error::conditional_write;
 use crate::s3::write::Written;
 
 /// S3's own bound, for every part but the last.
@@ -92,11 +92,9 @@ impl Bucket {
         let mut digests = if is_claim_of_whole { Digests::claimed_in(&headers)? } else { Digests::default() };
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
-        let mut turn = self.turns.take().await;
-        let mut whole = self.node.upload().map_err(to_s3)?;
+        let mut whole = self.writer()?;
         for part in &parts {
-            part.copy_to(&self.node, &mut whole, &mut digests).await?;
-            turn.spend(part.len);
+            part.copy_to(&mut whole, &mut digests).await?;
         }
         let mut sums = digests.check(&HeaderMap::new())?;
         sums.checksum = sums.checksum.or(composite);

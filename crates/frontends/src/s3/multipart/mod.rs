@@ -8,16 +8,13 @@ mod list;
 mod part;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io};
 
 use blindmesh_seal::{Entropy, OsEntropy};
 use parking_lot::Mutex;
 use s3s::dto::*;
 use s3s::{S3Request, S3Result, s3_error};
-use tempfile::NamedTempFile;
 
 use self::complete::Completed;
 use self::part::Part;
@@ -25,15 +22,14 @@ use super::body::Body;
 use super::bucket::Bucket;
 use super::checksum::{Algorithm, copy_checksums, fields};
 use super::details::{KeptHeaders, MAX_PARTS, md5_tag};
-use super::error::to_s3;
 use super::read::signed_count;
 use super::write::Heading;
 
 const MAX_UPLOADS: usize = 256;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 
+#[derive(Default)]
 pub(super) struct Uploads {
-    folder: PathBuf,
     open: Mutex<HashMap<MultipartUploadId, Unfinished>>,
     /// The latest, oldest first, for a client that did not hear the answer and asks again.
     completed: Mutex<VecDeque<Completed>>,
@@ -58,22 +54,6 @@ struct Wanted {
 }
 
 impl Uploads {
-    /// Clears out the parts whose keys ended with the last process.
-    pub fn new(folder: PathBuf) -> io::Result<Self> {
-        if folder.exists() {
-            fs::remove_dir_all(&folder)?;
-        }
-        Ok(Self { folder, open: Mutex::default(), completed: Mutex::default() })
-    }
-
-    /// The folder is made only now, so that a full disk stops no start.
-    fn new_file(&self) -> io::Result<NamedTempFile> {
-        match fs::create_dir(&self.folder) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => NamedTempFile::new_in(&self.folder),
-        }
-    }
-
     fn with<R>(&self, id: &str, key: &str, work: impl FnOnce(&mut Unfinished) -> R) -> S3Result<R> {
         let mut open = self.open.lock();
         let upload = open.get_mut(id).filter(|upload| upload.key == key).ok_or(s3_error!(NoSuchUpload))?;
@@ -147,9 +127,7 @@ impl Bucket {
         }
         let wanted = self.uploads.with(id, key, |upload| upload.checksum)?;
         body.digests.keep(wanted.map(|wanted| wanted.algorithm));
-        body.turn = self.turns.take().await;
-        let file = self.uploads.new_file().map_err(to_s3)?;
-        let part = Arc::new(Part::write(&self.node, file, body).await?);
+        let part = Arc::new(Part::write(self.spools.begin(), body).await?);
         self.uploads.with(id, key, |upload| upload.parts.insert(number, part.clone()))?;
         Ok(part)
     }
