@@ -17,12 +17,14 @@ mod oracle;
 mod publish;
 mod record;
 
+use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use clap::Parser;
 
 use crate::history::History;
@@ -73,7 +75,8 @@ fn main() -> ExitCode {
         while let Some(seed) = take_seed() {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
             record.many_cursors = args.many_cursors;
-            match History::play(record) {
+            let played = panic::catch_unwind(AssertUnwindSafe(|| History::play(record)));
+            match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
                 Err(error) => {
                     failures.fetch_add(1, Relaxed);

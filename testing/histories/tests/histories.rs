@@ -71,6 +71,11 @@ fn a_renamed_file_that_is_saved_again_after_rot_casts_no_doubt_on_its_new_name()
     assert_pass(&[1239, 1484, 1743, 1925]);
 }
 
+#[test]
+fn a_renamed_file_warns_neither_of_what_came_after_it_nor_of_what_another_name_still_reads_as() {
+    assert_pass(&[972, 1222, 4676, 5940]);
+}
+
 macro_rules! caught {
     ($($name:ident: $bug:literal,)*) => {$(
         #[test]
