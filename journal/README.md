@@ -189,6 +189,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
 | [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
 | [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
+| [W61](bug-W61-unknown-s3-call.md) | An S3 call that the server did not know overwrote the object |
+| [W62](bug-W62-replaced-during-a-look.md) | A file that was replaced during a look was cut to the old one's length |
+| [W63](bug-W63-verify-read-the-cache.md) | `verify` read the kernel's cache |
+| [W66](bug-W66-renamed-after-a-kill.md) | After a kill in mid-save, a renamed file was a conflict |
+| [W68](bug-W68-one-failed-look.md) | One look that missed a file dropped the rows of those deleted before it |
+| [W69](bug-W69-rotation-by-copy.md) | A rotation by copying dropped the rows of deleted files |
+| [W70](bug-W70-read-error-split-a-file.md) | A read error that passed dropped deleted rows from their name |
+| [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
+| [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
+| [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
 
 ### What a thief can do
 
@@ -296,4 +306,6 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H55](bug-H55-slow-read-from-a-bucket.md) | A slow read from a bucket was given up |
 | [H56](bug-H56-dashboard-on-a-slow-line.md) | On a slow line the dashboard never refreshed |
 | [H57](bug-H57-s3-on-a-full-disk.md) | S3 stopped a start on a full disk |
+| [H58](bug-H58-rotten-copy-of-the-roster.md) | A rotten copy of the roster stopped a start |
 | [H60](bug-H60-monitors-bad-inode.md) | A start did not name a bad inode in `monitor` |
+| [H61](bug-H61-rows-before-a-long-tail.md) | Rows before a long unended tail were not saved |

@@ -46,7 +46,7 @@ The others put what their clients send in a spool on the disk, under a key that 
 spools its buffers too, as soon as it would wait for its client or has saved a mebibyte. So no turn waits for a client, and both timeouts are gone. A part is itself a spool, and needs no turn.
 That left 125 kB for each connection, half of it in the buffers of `hyper`. A gateway now reads 8,000 bytes at a time, so that those never grow. A test build takes 9 MiB of its own with all 128 connections in use.
 
-`a_hundred_slow_uploads_fit_a_gateway_and_read_back_whole` allows 12 MiB, and failed without the fix.
+`a_hundred_slow_uploads_fit_a_gateway_and_read_back_whole` allows 12 MiB, and took 33 without the fix.
 
 **Its cost.** While more than two uploads are under way, their bytes are written twice, though a spool is never synced, and each needs up to 1.5 MB more of the disk. A gateway makes four times as many reads
 of its S3's sockets. Neither was timed.

@@ -14,3 +14,9 @@ renamed afterwards. A file that another name still reads as has lost nothing.
 `a_renamed_file_warns_neither_of_what_came_after_it_nor_of_what_another_name_still_reads_as` plays four seeds. Both failed without the fix.
 
 **Cost.** A read of an unvouched file walks its machine's lives a few more times.
+
+**More histories.** About 40,000 more found W84, and no row that was lost, doubled or mixed. Two rules of the model were wrong, and were made exact:
+- It took a warning for false if one process had saved both the latest and the lost rows, even where a rival disk's file had replaced those under another name (seeds 5876 and 7242).
+- It took rows that a clone only saved again for a later write than the rows that a logger had added to them (2936 and 6172, as W32's page tells).
+
+It still objects to a few seeds in 10,000, which were read through. In 11325 a clone's logger had also begun a line that was not saved. In 12553 a part with no bytes rightly keeps the doubt of an earlier join.

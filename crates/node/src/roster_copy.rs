@@ -72,13 +72,24 @@ impl RosterCopy {
     /// A copy that has rotted is made again from the store's, so that it stops no saving.
     pub fn load(cx: Arc<Context>) -> Result<Self> {
         let (folder, mesh) = (&cx.folder, cx.signer.mesh());
-        let intact = folder.spare_roster(mesh);
-        let saved = Mutex::new(intact.as_ref().map_or(0, Roster::record_count));
-        let roster = intact.or_else(|| folder.stored_roster(mesh));
+        let (roster, is_whole) = match folder.read_spare_roster(mesh) {
+            Some((mut roster, false)) => {
+                // With no other, what is left of the copy must do.
+                folder.stored_roster_file().and_then(|file| roster.absorb_bytes(&file).ok());
+                (Some(roster), false)
+            }
+            Some((roster, true)) => (Some(roster), true),
+            None => (folder.stored_roster(mesh), false),
+        };
         let roster = roster.ok_or_else(|| folder.damaged(IdentityFile::Roster))?;
+        let saved = Mutex::new(if is_whole { roster.record_count() } else { 0 });
         // Any 32 bytes are a key. One that has rotted would have saves confirmed that no archive ever takes.
         if roster.machine(cx.signer.id()).is_none() {
-            return Err(folder.damaged(IdentityFile::MachineKey));
+            return Err(folder.damaged(if is_whole {
+                IdentityFile::MachineKey
+            } else {
+                IdentityFile::Roster
+            }));
         }
         let copy = Self { saved, snapshot: RwLock::new(Arc::new(roster)), save_failed: Notify::new(), cx };
         copy.save();
@@ -123,12 +134,24 @@ impl RosterCopy {
 impl Folder {
     /// The roster in `identity/`, if that can be read.
     pub(crate) fn spare_roster(&self, mesh: MeshId) -> Option<Roster> {
-        let mut file = self.read_identity(IdentityFile::Roster).ok()??;
-        Roster::from_buffer(mesh, &std::mem::take(&mut *file).into()).ok()
+        self.read_spare_roster(mesh).map(|(roster, _)| roster)
+    }
+
+    /// What is intact of that, and whether it is all of the file.
+    fn read_spare_roster(&self, mesh: MeshId) -> Option<(Roster, bool)> {
+        let file = std::mem::take(&mut *self.read_identity(IdentityFile::Roster).ok()??).into();
+        let roster = Roster::from_buffer(mesh, &file).ok()?;
+        let records = Vec::from_iter(roster.records().cloned());
+        let len = Roster::with_file_parts(&records, |parts| parts.iter().map(|it| it.len()).sum::<usize>());
+        Some((roster, len == file.len()))
     }
 
     /// The roster in the store, likewise.
     pub(crate) fn stored_roster(&self, mesh: MeshId) -> Option<Roster> {
-        Roster::from_bytes(mesh, &scan::file(&FsDisk::for_reading(self.data_dir()), ROSTER_FILE).ok()??).ok()
+        Roster::from_bytes(mesh, &self.stored_roster_file()?).ok()
+    }
+
+    fn stored_roster_file(&self) -> Option<bytes::Bytes> {
+        scan::file(&FsDisk::for_reading(self.data_dir()), ROSTER_FILE).ok()?
     }
 }

@@ -58,6 +58,19 @@ pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// The same for all of a folder's folders. Whatever cannot be opened is left for the check itself to find.
+///
+/// Databases are left alone, and so is the top, which has the index: closing one would drop this process's lock on it.
+pub(crate) fn drop_caches_below(data: &Path) {
+    let inside = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = inside(data).flat_map(|folder| inside(&folder.path()));
+    for entry in files.filter(|it| !it.file_name().to_string_lossy().contains(".sqlite")) {
+        if let Err(error) = File::open(entry.path()).and_then(|file| drop_cache(&file)) {
+            tracing::debug!(%error, "a file may be checked as the kernel remembers it");
+        }
+    }
+}
+
 /// Fails if the medium gives errors for the files in a folder's folders, and a byte of none. The files at its top are
 /// left alone, since closing the index would drop this process's lock on it.
 pub(crate) fn read_anything(folder: &Path) -> io::Result<()> {

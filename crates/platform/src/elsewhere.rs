@@ -4,9 +4,16 @@ use std::fs::File;
 use std::io::{self, ErrorKind::Unsupported};
 use std::path::Path;
 
+use crate::files::Stat;
+
 #[cfg(unix)]
 pub(crate) fn die_with_parent(_should: bool) -> io::Result<()> {
     Err(Unsupported.into())
+}
+
+/// There is only the device's number to go by.
+pub fn mount_of(folder: &Path) -> io::Result<[u64; 3]> {
+    Ok([Stat::at(folder)?.id.device, 0, 0])
 }
 
 /// Only a read can tell, and that might wait.

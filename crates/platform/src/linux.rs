@@ -5,13 +5,24 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxFlags};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::files::Stat;
 
 /// Has the system kill this process when its parent ends, or no longer. It lasts as long as the calling thread.
 pub(crate) fn die_with_parent(should: bool) -> io::Result<()> {
     Ok(set_parent_process_death_signal(should.then_some(Signal::KILL))?)
+}
+
+/// Numbers that change if another file system takes the place of this folder's, or if it is mounted again.
+///
+/// Before Linux 6.8 a mount's number is used again, so two cards whose file systems give no id may look alike.
+pub fn mount_of(folder: &Path) -> io::Result<[u64; 3]> {
+    const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
+    let mount = rustix::fs::statx(CWD, folder, AtFlags::empty(), MNT_ID_UNIQUE).map_or(0, |it| it.stx_mnt_id);
+    Ok([Stat::at(folder)?.id.device, mount, rustix::fs::statvfs(folder)?.f_fsid])
 }
 
 /// Exactly `len` bytes, if they can be had without waiting for the medium.

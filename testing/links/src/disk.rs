@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
@@ -95,6 +96,16 @@ impl Disk {
             tool::run(Command::new("debugfs").args(["-w", "-R", &request]).arg(image))
         })
         .map_err(during("spoil an inode"))
+    }
+
+    /// Zeroes the block that has these bytes, beneath whatever the kernel has cached of it.
+    pub fn rot_block(&self, block: &[u8]) -> Result<(), Error> {
+        let rot = || {
+            let number = fs::read(&self.image)?.chunks(block.len()).position(|it| it == block);
+            let offset = number.ok_or(io::ErrorKind::NotFound)? * block.len();
+            File::options().write(true).open(&self.image)?.write_all_at(&vec![0; block.len()], offset as u64)
+        };
+        rot().map_err(during("rot a block"))
     }
 
     /// Makes every write to the disk hang, as a dying one does, until the result is dropped.

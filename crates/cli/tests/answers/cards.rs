@@ -284,6 +284,44 @@ fn a_bad_inode_costs_its_own_file_and_stops_neither_a_node_nor_a_rescue() -> Res
 }
 
 #[test]
+fn a_rotten_copy_of_the_roster_keeps_no_backlog_from_being_sent() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.stop();
+    gateway.put("level.csv", b"1.42")?;
+    let (image, path) = (Image::of(gateway)?, gateway.dir().join("identity/roster"));
+    let intact = fs::read(&path)?;
+    for offset in (0..8).map(|eighth| intact.len() * eighth / 8) {
+        image.restore(gateway)?;
+        spoil(&path, offset as u64, 1)?;
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0, "at {offset}");
+        assert_eq!(fs::read(&path)?.len(), intact.len(), "at {offset}");
+    }
+    Ok(())
+}
+
+#[test]
+fn verify_reads_the_disk_and_not_what_the_kernel_remembers_of_it() -> Result<()> {
+    for (name, folder) in [("archive-0", "segments"), ("gateway-0", "outbox")] {
+        let fleet = mesh()?;
+        let (gateway, node, photo) = (&fleet["gateway-0"], &fleet[name], noise_bytes(0, 50_000));
+        gateway.put_replicated("photo", &photo)?;
+        fleet.nodes().iter().for_each(|node| _ = node.stop());
+        gateway.put("photo", &photo)?;
+        let Some(card) = move_to_card(node, 128 * MIB, 4096)? else { return Ok(()) };
+        assert!(Command::new("sync").arg("-f").arg(node.dir()).status()?.success());
+        assert_eq!(exit_code(node, &["verify"])?, 0);
+
+        let logs = files_under(&node.data_dir().join(folder));
+        let log =
+            logs.iter().flat_map(fs::read).find(|it| it.len() > photo.len()).expect("one has the photo");
+        card.rot_block(&log[8 * 4096..9 * 4096]).expect("it is on the disk");
+        assert_eq!(exit_code(node, &["verify"])?, UNHEALTHY, "{name}");
+    }
+    Ok(())
+}
+
+#[test]
 fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     let fleet = mesh()?;
     fleet["gateway-0"].put_replicated("level.csv", b"1.57")?;

@@ -154,6 +154,51 @@ fn a_card_inside_the_folder_that_hangs_is_an_alert_and_the_rest_is_still_saved()
 }
 
 #[test]
+fn a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing() -> Result<()> {
+    let station = Station::new()?;
+    let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.wait_to_read("level.csv", "1\n2\n")?;
+    // A blank card takes its place in one step, so that no look finds none.
+    let blank = station.mesh.root().join("blank");
+    let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
+    let read = station.log("level.csv", "3\n").and_then(|()| station.wait_to_read("level.csv", "3\n"));
+    station.gateway().kill();
+    Command::new("umount").arg(&station.logger).status()?;
+    drop((other, card));
+    assert_eq!(read?.rivals, ["1\n2\n"]);
+    Ok(())
+}
+
+#[test]
+fn a_file_that_a_look_could_not_list_goes_on_as_itself() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, folder) = (station.gateway(), station.logger.join("2027"));
+    fs::create_dir(&folder)?;
+    station.watch(&["--watch-delete"])?;
+    station.log("2027/level.csv", "1\n")?;
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "/dev/null", "-e", "inject=openat:error=EIO", "-P"]).arg(&folder);
+    strace.arg("-P").arg(folder.join("")).args(["-p", &gateway.pid().expect("it runs").to_string()]);
+    let mut strace = strace.spawn()?;
+    let is_told = || gateway.status().map(|it| it.alerts.iter().any(|alert| alert.code == "watch_unsaved"));
+    let told = wait_until("the failed look", || Ok(strace.try_wait()?.is_some() || is_told()?));
+    let has_traced = strace.try_wait()?.is_none();
+    strace.kill().and_then(|()| strace.wait())?;
+    if told.map(|()| !has_traced)? {
+        blindmesh_links::skip_test("strace cannot trace here");
+        return Ok(());
+    }
+    station.log("2027/level.csv", "2\n")?;
+    station.wait_to_read("2027/level.csv", "1\n2\n")?;
+    let versions = attempt(station.analyst(), &["--json", "ls", "--versions", "gateway-0/2027/level.csv"])?;
+    assert_eq!(String::from_utf8_lossy(&versions.stdout).lines().count(), 1);
+    Ok(())
+}
+
+#[test]
 fn a_file_that_was_away_while_its_name_was_put_is_the_latest_once_it_is_back() -> Result<()> {
     let station = Station::new()?;
     let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));
@@ -693,11 +738,15 @@ list(ThreadPoolExecutor(32).map(lambda _: s3.put_object(**file, Body=body), rang
 /// All are under way at once, and each pauses at sizes of its own. Some can be packed, and some are parts.
 #[test]
 fn a_hundred_slow_uploads_fit_a_gateway_and_read_back_whole() -> Result<()> {
-    const UPLOADS: &str = "import botocore.config, http.client, random, threading
+    const UPLOADS: &str = "import botocore.config, http.client, random, re, threading, time
 from concurrent.futures import ThreadPoolExecutor
 config = botocore.config.Config(signature_version='s3v4', max_pool_connections=1)
 s3 = boto3.Session(keys['access_key'], keys['secret_key']).client('s3', 'us-east-1', endpoint_url=url, config=config)
-all_here, lock = threading.Barrier(100, timeout=600), threading.Lock()
+def until_all_is_read():
+    port = ' 0100007F:%04X ' % int(url.rsplit(':', 1)[1])
+    while any(port in line and re.search(' 01 (?!0{8}:0{8})', line) for line in open('/proc/net/tcp')):
+        time.sleep(0.1)
+all_here, lock = threading.Barrier(100, until_all_is_read, timeout=600), threading.Lock()
 def upload(number):
     dice, key = random.Random(number), {**file, 'Key': str(number)}
     body = dice.randbytes(dice.randrange(500_000, 2_500_000))

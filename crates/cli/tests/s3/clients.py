@@ -539,6 +539,21 @@ def what_is_not_allowed_gets_a_proper_error():
     assert [line["name"] for line in blindmesh("analyst-0", "ls")] == ["analyst-0/gift", key]
 
 
+def a_call_that_is_not_known_is_not_taken_for_another():
+    gateway, analyst, key = client("gateway-0"), client("analyst-0"), "gateway-0/level.csv"
+    gateway.put_object(Bucket=BUCKET, Key=key, Body=b"1.42")
+    settle()
+    note = {"Key": key, "AnnotationName": "checked"}
+    assert refusal(gateway.rename_object, Key=key, RenameSource=f"{BUCKET}/other") == "NotImplemented"
+    assert refusal(gateway.put_object_annotation, **note, AnnotationPayload=b"by Ada") == "NotImplemented"
+    assert refusal(analyst.get_object_annotation, **note) == "NotImplemented"
+    assert refusal(analyst.get_bucket_abac) == "NotImplemented"
+    assert put_signed("level.csv?ofNextYear=", b"1.57", {"x-amz-content-sha256": "UNSIGNED-PAYLOAD"})[0] == 501
+    settle()
+    assert analyst.get_object(Bucket=BUCKET, Key=key)["Body"].read() == b"1.42"
+    assert analyst.list_objects_v2(Bucket=BUCKET, Prefix="", Delimiter="", StartAfter="")["KeyCount"] == 1
+
+
 def a_body_that_is_not_what_it_claims_is_not_saved():
     gateway, body = client("gateway-0"), {"Key": "wrong", "Body": b"1.42"}
     for header, length in [("ContentMD5", 16), ("ChecksumCRC32", 4), ("ChecksumSHA1", 20), ("ChecksumSHA256", 32)]:

@@ -16,6 +16,33 @@ const MAX_URL_LIFETIME_S: u64 = 7 * 24 * 3600;
 /// How far the date of a signed header may be from ours, as at Amazon.
 const MAX_SKEW_S: u64 = 15 * 60;
 
+/// The calls that `s3s` takes a request for if it knows nothing in its query.
+const DEFAULT_CALLS: [&str; 9] = [
+    "PutObject",
+    "CopyObject",
+    "GetObject",
+    "HeadObject",
+    "ListObjects",
+    "ListObjectsV2",
+    "ListBuckets",
+    "CreateBucket",
+    "HeadBucket",
+];
+/// How those of their parameters begin that a client may send with no value.
+const MAY_BE_EMPTY: [&str; 11] = [
+    "prefix",
+    "delimiter",
+    "marker",
+    "continuation-token",
+    "start-after",
+    "encoding-type",
+    "fetch-owner",
+    "versionId",
+    "response-",
+    "content-",
+    "x-",
+];
+
 /// Refuses, before the signature is even looked at, what `s3s` would let through.
 pub(super) fn screen(method: &Method, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
     let is_form = |value: &HeaderValue| {
@@ -98,6 +125,13 @@ fn check_lifetime(uri: &Uri) -> S3Result<()> {
     Ok(())
 }
 
+/// S3 names each further call by a parameter with no value, as in `?renameObject`.
+fn unknown_call_in(uri: &Uri) -> Option<String> {
+    let is_known = |key: &str| key.starts_with("X-") || MAY_BE_EMPTY.iter().any(|it| key.starts_with(it));
+    let mut query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    query.find(|(key, value)| value.is_empty() && !is_known(key)).map(|(key, _)| key.into())
+}
+
 /// Every such list, wherever it is, since any might be the one that is checked. A version 2 signature
 /// has none, and covers every `x-amz-` header.
 fn signed_header_lists(uri: &Uri, headers: &HeaderMap) -> Vec<String> {
@@ -142,6 +176,11 @@ impl S3Access for Policy {
         }
         if request.s3_path().get_bucket_name().is_some_and(|bucket| bucket != BUCKET) {
             return Err(s3_error!(NoSuchBucket, "The only bucket is `{BUCKET}`."));
+        }
+        if DEFAULT_CALLS.contains(&request.s3_op().name())
+            && let Some(call) = unknown_call_in(request.uri())
+        {
+            return Err(s3_error!(NotImplemented, "This bucket has no `{call}`."));
         }
         match request.s3_op().name() {
             operation if operation.starts_with("Delete") => Err(s3_error!(

@@ -39,6 +39,9 @@ pub struct Earlier {
     pub may_be_unsent: bool,
     #[cbor(n(4), default)]
     pub join: Join,
+    /// Whether the file was last started over only for what could not be read just then.
+    #[cbor(n(5), default)]
+    is_only_held_up: bool,
 }
 
 /// What the logger has been seen to do under a name.
@@ -84,7 +87,28 @@ impl Earlier {
 impl Cursor {
     /// Whether the deleted files that it continues may have rotted. Going on would leave a gap for ever.
     pub fn has_lost_its_start(&self) -> bool {
-        self.origin == Origin::Lost && self.earlier.may_be_unsent
+        self.origin == Origin::Lost && self.earlier.may_be_unsent && !self.earlier.is_only_held_up
+    }
+
+    /// Whether the outbox may have the only copy of some rows of its name.
+    pub fn has_unsent_deleted_rows(&self) -> bool {
+        self.is_deleted || self.earlier.may_be_unsent
+    }
+
+    /// Has the whole file saved again. What was saved still serves to recognise it.
+    pub fn start_over(&mut self) {
+        (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
+        self.earlier.is_only_held_up = false;
+    }
+
+    /// The same, for parts that may yet be read. The rows of deleted files stay in the name, and under suspicion.
+    pub fn start_over_for_now(&mut self) {
+        if !self.has_unsent_deleted_rows() {
+            self.start_over();
+        } else if !self.is_deleted && !self.has_lost_its_start() {
+            (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
+            self.earlier.is_only_held_up = true;
+        }
     }
 
     /// The cursor of the next file of its name, if that is to continue this one.
@@ -100,6 +124,7 @@ impl Cursor {
             is_unmarked: self.earlier.is_unmarked_up_to(self.saved.len, self.origin),
             may_be_unsent: self.unsent_until.is_some(),
             join: self.join_with(name, file, next.stamp.len)?,
+            is_only_held_up: false,
         };
         let &Self { mark, unsent_from, unsent_until, has_overwritten, .. } = self;
         let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };
@@ -134,6 +159,8 @@ impl Cursor {
         let is_shorter = stamp.len < self.saved.len;
         Ok(match self.habit {
             _ if self.is_deleted || self.has_lost_its_start() => true,
+            // Its logger never had the deleted rows, so no copy that it made of this file has them.
+            _ if self.earlier.len > 0 && self.earlier.join == Join::Sure && !self.is_renamed => true,
             Habit::Rewrites => false,
             // A logger that has a power cut of its own, or whose old card is put back, does so in plain view.
             _ if was_seen_to_go => {

@@ -12,6 +12,7 @@ use blindmesh_platform::files::{FileExt, Lease, Stat, path_from_bytes, rename_if
 use blindmesh_seal::{Label, escape_name, saturating_usize, unescape_name};
 use minicbor::{Decode, Encode};
 
+use super::pulse;
 use super::trouble::Trouble;
 
 /// Files that a logger appends lines to. TOA5 files end in `.dat`.
@@ -26,8 +27,8 @@ const DOOMED: &str = ".blindmesh-deletes-";
 /// The longest name that Linux takes.
 const MAX_NAME_BYTES: usize = 255;
 
-/// The search for the end of the last whole line goes no further back.
-const MAX_LINE_BYTES: u64 = 64 << 10;
+/// The search for the end of the last whole line goes back by this much at a time.
+const SEARCH_BYTES: u64 = 64 << 10;
 
 /// Differs whenever a file may have changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -47,8 +48,15 @@ pub struct Stamp {
 impl Stamp {
     /// Of the file or link at this path.
     pub fn at(path: &Path) -> io::Result<Self> {
-        let Stat { id, len, changed, written } = Stat::without_following(path)?;
-        Ok(Self { inode: id.inode, len, changed, written: Some(written) })
+        Stat::without_following(path).map(Self::from_stat)
+    }
+
+    pub fn of(file: &File) -> io::Result<Self> {
+        Stat::of(file).map(Self::from_stat)
+    }
+
+    fn from_stat(Stat { id, len, changed, written }: Stat) -> Self {
+        Self { inode: id.inode, len, changed, written: Some(written) }
     }
 
     /// Differs when the stamp does, for as long as this process runs.
@@ -79,8 +87,16 @@ impl Stamp {
     }
 }
 
-/// Shows each file to save to `visit`, by name. Returns the folders on which something is mounted.
-/// It does not touch the `silent` ones.
+/// What a listing found besides files.
+#[derive(Default)]
+pub struct Listed {
+    /// The folders on which something is mounted.
+    pub mounts: Vec<String>,
+    /// Whether it may have missed files through an error of the disk's.
+    pub has_failed: bool,
+}
+
+/// Shows each file to save to `visit`, by name. It does not touch the `silent` mounts.
 ///
 /// Links are not followed: whoever can write to the folder could otherwise have any file saved.
 pub fn list(
@@ -88,15 +104,18 @@ pub fn list(
     silent: &[PathBuf],
     trouble: &mut Trouble,
     visit: &mut dyn FnMut(&str, Stamp),
-) -> Vec<String> {
-    let mut listing = Listing { visit, mounts: Vec::new(), folders: vec![String::new()] };
+) -> Listed {
+    let mut listing = Listing { visit, listed: Listed::default(), folders: vec![String::new()] };
     while let Some(folder) = listing.folders.pop() {
-        let entries = trouble.attempt(&folder, fs::read_dir(path_of(root, &folder)).map(Some));
+        let entries =
+            trouble.attempt(&folder, listing.listed.note(fs::read_dir(path_of(root, &folder)).map(Some)));
         for entry in entries.into_iter().flatten() {
-            let Some(entry) = trouble.attempt(&folder, entry.map(Some)) else { continue };
+            let Some(entry) = trouble.attempt(&folder, listing.listed.note(entry.map(Some))) else {
+                continue;
+            };
             let name = escape_name(entry.file_name().as_encoded_bytes());
             if !silent.is_empty() && silent.contains(&entry.path()) {
-                listing.mounts.push(format!("{folder}{name}"));
+                listing.listed.mounts.push(format!("{folder}{name}"));
             } else if name == DOOMED {
                 trouble.attempt(&folder, listing.put_all_back(&entry, root, &folder));
             } else if let Some(own_name) = name.strip_prefix(DOOMED) {
@@ -104,16 +123,29 @@ pub fn list(
                 trouble.attempt(&name, listing.put_back(&entry.path(), root, &name));
             } else if !is_left_alone(&name) {
                 let name = format!("{folder}{name}");
-                trouble.attempt(&name, listing.add(&name, &entry));
+                let added = listing.add(&name, &entry);
+                trouble.attempt(&name, listing.listed.note(added));
             }
         }
     }
-    listing.mounts
+    listing.listed
+}
+
+impl Listed {
+    /// A name that is too long, or a folder that is not ours to read, may be there for good.
+    fn note<T>(&mut self, outcome: io::Result<T>) -> io::Result<T> {
+        use io::ErrorKind::{InvalidFilename, NotFound, PermissionDenied};
+        self.has_failed |= outcome.as_ref().is_err_and(|error| {
+            error.raw_os_error().is_some()
+                && !matches!(error.kind(), NotFound | PermissionDenied | InvalidFilename)
+        });
+        outcome
+    }
 }
 
 struct Listing<'a> {
     visit: &'a mut dyn FnMut(&str, Stamp),
-    mounts: Vec<String>,
+    listed: Listed,
     /// Those still to be read, each ending in a slash.
     folders: Vec<String>,
 }
@@ -125,7 +157,7 @@ impl Listing<'_> {
         if kind.is_dir() {
             self.folders.push(format!("{name}/"));
             if is_mount_point(&entry.path())? {
-                self.mounts.push(name.to_owned());
+                self.listed.mounts.push(name.to_owned());
             }
         } else if kind.is_file() {
             self.add_file(name, &entry.path())?;
@@ -221,9 +253,16 @@ pub fn has_lines(name: &str) -> bool {
 }
 
 /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.
-pub fn end_of_lines(file: &File, start: u64, end: u64) -> io::Result<Option<u64>> {
-    let start = start.max(end.saturating_sub(MAX_LINE_BYTES));
-    let mut tail = vec![0; saturating_usize(end.saturating_sub(start))];
-    let len = file.read_at(&mut tail, start)?;
-    Ok(tail[..len].iter().rposition(|byte| b"\n\r".contains(byte)).map(|at| start + at as u64 + 1))
+pub fn end_of_lines(file: &File, start: u64, mut end: u64) -> io::Result<Option<u64>> {
+    while start < end {
+        let from = start.max(end.saturating_sub(SEARCH_BYTES));
+        let mut tail = vec![0; saturating_usize(end - from)];
+        let len = file.read_at(&mut tail, from)?;
+        pulse::note_answer();
+        if let Some(at) = tail[..len].iter().rposition(|byte| b"\n\r".contains(byte)) {
+            return Ok(Some(from + at as u64 + 1));
+        }
+        end = from;
+    }
+    Ok(None)
 }

@@ -159,6 +159,13 @@ impl Found {
         !self.still_for.is_zero()
     }
 
+    /// Whether the listing's length still says where a piece may end, in the file that now has this stamp. Only whole
+    /// lines, and what is overdue, may be taken from one that has grown since.
+    pub fn is_still(&self, stamp: Stamp, ends_a_row: bool) -> bool {
+        let may_grow = self.has_lines && ends_a_row || self.is_overdue() && !self.holds_still();
+        stamp == self.stamp || may_grow && stamp.inode == self.stamp.inode && stamp.len >= self.stamp.len
+    }
+
     pub fn is_finished(&self) -> bool {
         self.holds_still() && self.still_for >= self.finished_after
     }

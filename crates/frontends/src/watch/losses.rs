@@ -5,7 +5,17 @@ use std::io;
 use blindmesh_node::OutboxMarks;
 use blindmesh_seal::ONE_OUTBOX;
 
-use super::cursors::{Cursor, Cursors};
+use super::cursors::{Cursor, Cursors, Losses};
+
+impl Losses {
+    fn of(outbox: OutboxMarks) -> Self {
+        Self { lost: outbox.lost, unread: outbox.unread }
+    }
+
+    fn for_good(self) -> u64 {
+        self.lost.saturating_sub(self.unread)
+    }
+}
 
 /// Starts over on the files whose last part this outbox never had.
 ///
@@ -22,8 +32,11 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     if cursors.update_unsent(u64::MAX, is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
-    if outbox.lost < cursors.losses() {
-        cursors.set_losses(outbox.lost)?;
+    let (now, before) = (Losses::of(outbox), cursors.losses());
+    let (for_good, lost) = (now.for_good().min(before.for_good()), now.lost.min(before.lost));
+    let least = Losses { lost, unread: lost - for_good };
+    if least != before {
+        cursors.set_losses(least)?;
     }
     cursors.commit()
 }
@@ -33,14 +46,18 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
 /// What rotted has lost its name. So every file is suspected that had a part in the outbox when that was last
 /// seen to have lost nothing more.
 pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
-    if outbox.lost > cursors.losses() {
+    let (now, before) = (Losses::of(outbox), cursors.losses());
+    if now.for_good() > before.for_good() {
         cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over);
+    } else if now.lost > before.lost {
+        cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over_for_now);
     }
     // The count falls when what could not be read can be again, and the next loss must still be noticed.
-    if outbox.lost != cursors.losses() {
-        cursors.set_losses(outbox.lost)?;
+    if now != before {
+        cursors.set_losses(now)?;
     }
     let note_replicated = |it: &mut Cursor| (it.unsent_until, it.earlier.may_be_unsent) = (None, false);
-    cursors.update_unsent(outbox.released, |_| true, note_replicated);
+    let is_safe = |it: &Cursor| now.unread == 0 || !it.has_unsent_deleted_rows();
+    cursors.update_unsent(outbox.released, is_safe, note_replicated);
     Ok(())
 }

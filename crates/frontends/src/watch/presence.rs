@@ -1,14 +1,15 @@
 //! Whether the watched folder is there. It may be on a card that comes and goes, even while the node is stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use blindmesh_node::replace_file;
+use blindmesh_platform::files::mount_of;
 
 use super::cursors::hash_name;
-use super::files::is_mount_point;
+use super::files::{is_mount_point, path_of};
 use super::trouble::Trouble;
 
 /// Beside the cursors: the path of the folder, once something has been seen mounted on it.
@@ -21,11 +22,13 @@ pub struct Presence {
     mounted_file: PathBuf,
     /// The node's own folders, which the watched one must keep clear of.
     own: Vec<PathBuf>,
+    /// What the folder, and each card in it, was on at the last look.
+    cards: BTreeMap<PathBuf, [u64; 3]>,
 }
 
 impl Presence {
     pub fn new(state: &Path, own: Vec<PathBuf>) -> Self {
-        Self { mounted_file: state.join(MOUNTED_FILE), own }
+        Self { mounted_file: state.join(MOUNTED_FILE), own, cards: BTreeMap::new() }
     }
 
     /// Says why the folder is not to be read, if it is not.
@@ -52,6 +55,15 @@ impl Presence {
             trouble.note(RECORD, error);
         }
         Ok(())
+    }
+
+    /// Whether any card has come or been changed since this was last asked. It does not touch the `silent` ones.
+    pub fn has_new_card(&mut self, folder: &Path, mounts: &[String], silent: &[PathBuf]) -> bool {
+        let paths = mounts.iter().map(|name| path_of(folder, name)).chain([folder.to_owned()]);
+        let paths = paths.filter(|path| !silent.contains(path));
+        let cards = paths.filter_map(|path| mount_of(&path).ok().map(|card| (path, card))).collect();
+        let before = std::mem::replace(&mut self.cards, cards);
+        self.cards.iter().any(|(path, card)| before.get(path) != Some(card))
     }
 
     /// Says so if a card that has been seen inside the folder is not among these mounts. The rest can still be read.

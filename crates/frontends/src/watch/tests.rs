@@ -351,6 +351,102 @@ fn a_file_whose_deleted_start_may_have_rotted_begins_again_and_says_so() {
     assert_eq!((logger.read("a.csv").as_str(), logger.is_unvouched("a.csv")), ("2\n", true));
 }
 
+/// Its first file has been deleted, and its logger has been seen to add to the second.
+fn with_a_continued_log() -> Logger {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", &rows("old", 10));
+    logger.pause_until_deleted("a.csv");
+    for row in ["1\n", "2\n"] {
+        logger.append("a.csv", row);
+        logger.round();
+    }
+    assert!(logger.read("a.csv") == rows("old", 10) + "1\n2\n" && !logger.is_in_doubt("a.csv"));
+    logger
+}
+
+#[test]
+fn deleted_rows_stay_in_their_name_while_the_outbox_cannot_be_read_and_leave_only_if_they_are_lost() {
+    for (is_deleted, is_lost) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut logger = with_a_continued_log();
+        if is_deleted {
+            logger.pause_until_deleted("a.csv");
+        }
+        (logger.outbox.lost, logger.outbox.unread) = (1, 1);
+        assert_eq!(logger.round(), if is_deleted { 0 } else { "1\n2\n".len() });
+        logger.outbox.released = logger.outbox.end;
+        logger.restart();
+        logger.round();
+        (logger.outbox.lost, logger.outbox.unread) = (is_lost.into(), 0);
+        logger.append("a.csv", "3\n");
+        logger.round();
+        let expected = match (is_lost, is_deleted) {
+            (false, _) => rows("old", 10) + "1\n2\n3\n",
+            (true, false) => "1\n2\n3\n".to_owned(),
+            (true, true) => "3\n".to_owned(),
+        };
+        assert_eq!(logger.read("a.csv"), expected, "{is_deleted}");
+        assert!(!is_lost || logger.is_unvouched("a.csv"));
+    }
+}
+
+#[test]
+fn a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted() {
+    let mut logger = with_a_continued_log();
+    fs::copy(logger.path("a.csv"), logger.path("a.csv.1")).unwrap();
+    fs::write(logger.path("a.csv"), "3\n").unwrap();
+    logger.round();
+    assert!(logger.is_unvouched("a.csv"));
+
+    let mut logger = with_a_continued_log();
+    for (from, to) in [("a.csv", ".away"), (".away", "a.csv")] {
+        logger.rename(from, to);
+        logger.round();
+    }
+    assert!(logger.is_unvouched("a.csv"));
+}
+
+#[test]
+fn a_file_that_was_empty_for_a_while_is_no_sign_that_its_logger_appends() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.write_at("state.txt", "", UNIX_EPOCH + HOUR);
+    logger.round();
+    logger.write_at("state.txt", "good\n", UNIX_EPOCH + 3 * HOUR);
+    logger.pause_until_deleted("state.txt");
+    logger.append("state.txt", "failed\n");
+    logger.round();
+    assert!(logger.is_in_doubt("state.txt"));
+}
+
+#[test]
+fn a_file_that_is_replaced_after_it_was_listed_is_not_cut_to_the_length_of_the_last() {
+    for (name, is_renamed) in [("latest.jpg", true), ("latest.jpg", false), ("state.txt", true)] {
+        let mut logger = Logger::new();
+        logger.append(name, "old\n");
+        for _ in 0..2 {
+            logger.now += Duration::from_secs(1);
+            logger.tracker.look(logger.now);
+        }
+        fs::write(logger.path(if is_renamed { "new.tmp" } else { name }), "new\nand more\n").unwrap();
+        if is_renamed {
+            logger.rename("new.tmp", name);
+        }
+        assert!(logger.tracker.new_pieces().is_empty(), "{name}");
+        assert_eq!(logger.round() + logger.round(), "new\nand more\n".len());
+    }
+}
+
+#[test]
+fn rows_are_saved_however_much_follows_them_that_has_not_ended() {
+    let mut logger = Logger::new();
+    let file = File::create(logger.path("a.csv")).unwrap();
+    file.set_len(1 << 20).unwrap();
+    for (row, offset) in [("1\n", 0), ("2\n", 2)] {
+        file.write_all_at(row.as_bytes(), offset).unwrap();
+        assert_eq!(logger.round(), row.len());
+    }
+    assert_eq!(logger.read("a.csv"), "1\n2\n");
+}
+
 #[test]
 fn a_file_that_is_open_under_another_name_is_not_deleted() {
     let mut logger = Logger::with(|options| options.delete = true);

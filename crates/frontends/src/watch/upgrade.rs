@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use minicbor::Decode;
 
-use super::cursors::{Cursor, Cursors, NameHash, Origin};
+use super::cursors::{Cursor, Cursors, Losses, NameHash, Origin};
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 
@@ -50,7 +50,7 @@ pub fn take_over(dir: &Path, cursors: &mut Cursors) -> io::Result<()> {
         let name = cursor.names.last().copied().filter(|name| highest[name] == number);
         cursors.insert(number, cursor.upgraded(number, name, released));
     }
-    cursors.set_losses(losses)?;
+    cursors.set_losses(Losses { lost: losses, unread: 0 })?;
     shards.into_iter().try_for_each(fs::remove_file)?;
     fs::remove_file(checked).or_else(super::files::unless_gone)?;
     blindmesh_platform::files::sync_dir(dir)

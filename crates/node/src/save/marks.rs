@@ -13,6 +13,8 @@ pub struct OutboxMarks {
     pub end: u64,
     /// How many objects have ever rotted. After a restart, the latest count only once they are found again.
     pub lost: u64,
+    /// How many of those only cannot be read for now.
+    pub unread: u64,
     /// How many of the last objects are held.
     pub held_count: u64,
     /// See [`Outbox::maybe_held_from`].
@@ -24,10 +26,12 @@ impl OutboxMarks {
     pub fn of(outbox: &Outbox) -> Self {
         // Read first, so that no loss before it can be missing from the count.
         let (released, held) = (outbox.cursor().position, outbox.held());
+        let unread = outbox.unread();
         Self {
             released,
             end: held.end,
-            lost: outbox.lost(),
+            lost: outbox.rotted() + unread,
+            unread,
             held_count: held.end - held.start,
             maybe_held_from: outbox.maybe_held_from(),
         }

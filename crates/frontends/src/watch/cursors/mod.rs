@@ -147,11 +147,6 @@ impl Cursor {
             && self.held.is_none_or(|held| held.from.len <= self.saved.len)
     }
 
-    /// Has the whole file saved again. What was saved still serves to recognise it.
-    pub fn start_over(&mut self) {
-        (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
-    }
-
     /// What its next part follows.
     pub fn next_from(&self) -> (Fingerprint, Mark) {
         if self.origin == Origin::Lost {
@@ -164,11 +159,18 @@ impl Cursor {
 
 #[derive(Encode, Decode)]
 pub enum Slot {
-    /// How many objects the outbox had lost when the cursors were last checked against it.
+    /// How many objects the outbox had lost when the cursors were last checked against it, and how many of those were only unread.
     #[n(0)]
-    Losses(#[n(0)] u64),
+    Losses(#[n(0)] u64, #[n(1)] Option<u64>),
     #[n(1)]
     Cursor(#[n(0)] u64, #[n(1)] Box<Cursor>),
+}
+
+/// As the outbox's marks give them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Losses {
+    pub lost: u64,
+    pub unread: u64,
 }
 
 /// The cursors, by the number of its file.
@@ -181,7 +183,7 @@ pub struct Cursors {
     pub resting: Resting,
     /// None rests while there are no more than this.
     pub many: usize,
-    losses: u64,
+    losses: Losses,
     free_slots: BTreeSet<u64>,
     slots: u64,
     /// The slots to write, each with its file's number if it has a cursor.
@@ -227,7 +229,9 @@ impl Cursors {
 
     fn take(&mut self, slot: u64, contents: Option<Slot>, held: &Range<u64>) {
         match (slot, contents) {
-            (0, Some(Slot::Losses(losses))) => self.losses = losses,
+            (0, Some(Slot::Losses(lost, unread))) => {
+                self.losses = Losses { lost, unread: unread.unwrap_or(0) }
+            }
             (0, _) => {}
             (_, Some(Slot::Cursor(number, cursor))) => {
                 // A power cut can leave a cursor in the slot that it once had, too.
@@ -292,12 +296,12 @@ impl Cursors {
         }
     }
 
-    pub fn losses(&self) -> u64 {
+    pub fn losses(&self) -> Losses {
         self.losses
     }
 
     /// Records that all changes so far allow for this many losses.
-    pub fn set_losses(&mut self, losses: u64) -> io::Result<()> {
+    pub fn set_losses(&mut self, losses: Losses) -> io::Result<()> {
         self.sync_soon();
         self.commit()?;
         self.losses = losses;
@@ -352,7 +356,7 @@ impl Cursors {
     fn bytes_of(&self, slot: u64, number: Option<u64>) -> io::Result<[u8; SLOT_BYTES]> {
         match number.and_then(|number| Some((number, self.get(number)?))) {
             Some((number, cursor)) => Slot::Cursor(number, cursor.clone().into()).encode(),
-            None if slot == 0 => Slot::Losses(self.losses).encode(),
+            None if slot == 0 => Slot::Losses(self.losses.lost, Some(self.losses.unread)).encode(),
             None => Ok([0; SLOT_BYTES]),
         }
     }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use super::{Tracker, is_saved};
 use crate::watch::cursors::hash_name;
 use crate::watch::cursors::resting::{Key, key_of};
-use crate::watch::files::{self, Stamp};
+use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
 
 /// One listing, as it goes.
@@ -37,28 +37,28 @@ impl Tracker {
         });
     }
 
-    /// Lists the folder into `found`, and wakes the cursors that are needed. Returns the folders that are mounts.
+    /// Lists the folder into `found`, and wakes the cursors that are needed.
     pub(super) fn take_in(
         &mut self,
         mut before: BTreeMap<String, Found>,
         silent: &[PathBuf],
         now: Instant,
-    ) -> Vec<String> {
+    ) -> Listed {
         before.append(&mut self.shelved);
         let names = self.cursors.iter().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         let inodes = self.cursors.iter().map(|(_, cursor)| cursor.stamp.inode).collect();
         let mut intake = Intake { now, before, names, inodes, room: self.room() };
         let (folder, mut trouble) = (self.options.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
-        let mounts = files::list(&folder, silent, &mut trouble, &mut |name, stamp| {
+        let listed = files::list(&folder, silent, &mut trouble, &mut |name, stamp| {
             self.consider(&mut intake, name, stamp)
         });
         self.trouble = trouble;
         intake.before.retain(|name, _| silent.iter().any(|card| self.path_of(name).starts_with(card)));
         self.shelved = intake.before;
         self.left_unsaved.clear();
-        self.wake_missing(self.has_deferred || !silent.is_empty(), now);
-        mounts
+        self.wake_missing(self.has_deferred || !silent.is_empty(), listed.has_failed, now);
+        listed
     }
 
     #[cfg(test)]
@@ -100,12 +100,12 @@ impl Tracker {
     }
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
-    fn wake_missing(&mut self, is_partial: bool, now: Instant) {
+    fn wake_missing(&mut self, is_partial: bool, has_failed: bool, now: Instant) {
         let inodes: HashSet<_> = self.found.values().map(|found| found.stamp.short_inode()).collect();
         let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_deleted).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
-        let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
+        let mut room = if is_partial || has_failed { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         for (key, rest) in self.cursors.resting.iter_mut() {
             if std::mem::take(&mut rest.is_listed) {
@@ -114,7 +114,7 @@ impl Tracker {
             if room > 0 || inodes.contains(&rest.inode) {
                 room = room.saturating_sub(1);
                 wanted.push(key);
-            } else if !std::mem::replace(&mut rest.is_missing, true) {
+            } else if !std::mem::replace(&mut rest.is_missing, true) && !has_failed {
                 self.matcher.note_gone(key);
             }
         }

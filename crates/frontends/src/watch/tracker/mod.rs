@@ -17,7 +17,7 @@ use super::cards::Cards;
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
 use super::emptying::{self, Opening};
-use super::files;
+use super::files::{self, Listed, Stamp};
 use super::found::Found;
 use super::matching::{Matcher, Scan, random};
 use super::piece::Piece;
@@ -293,12 +293,12 @@ impl Tracker {
         }
         self.cards.try_all(folder);
         let silent = self.cards.silent();
-        let mounts = self.take_in(before, &silent, now);
+        let Listed { mounts, has_failed } = self.take_in(before, &silent, now);
         let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
         self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
         self.trouble.gone = self.trouble.gone.take().or_else(|| self.cards.complaint());
         let is_out_of_sight = self.trouble.gone.is_some() || !silent.is_empty();
-        if is_out_of_sight {
+        if self.presence.has_new_card(folder, &mounts, &silent) || is_out_of_sight {
             self.matcher.lose_sight();
         }
         let mut scan = Scan {
@@ -308,7 +308,7 @@ impl Tracker {
             entropy: &mut *self.entropy,
             now,
             is_partial: self.has_deferred,
-            has_silent_card: !silent.is_empty(),
+            may_lack_files: has_failed || !silent.is_empty(),
             has_displaced: false,
         };
         self.matcher.assign(&mut scan, &mut self.found);
@@ -322,7 +322,7 @@ impl Tracker {
         }
     }
 
-    fn new_pieces(&mut self) -> Vec<Piece> {
+    pub(super) fn new_pieces(&mut self) -> Vec<Piece> {
         let mut pieces = Vec::new();
         self.has_backlog = false;
         let mut all = std::mem::take(&mut self.found);
@@ -370,7 +370,11 @@ impl Tracker {
         let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
         let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
-        Ok(from.extend(&file, end)?.map(|to| Piece {
+        let to = from.extend(&file, end)?;
+        if !found.is_still(Stamp::of(&file)?, ends_a_row || end == from.len) {
+            return Ok(None);
+        }
+        Ok(to.map(|to| Piece {
             path,
             name,
             number,
