@@ -199,6 +199,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
 | [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
 | [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
+| [W54](bug-W54-removal-forgets-a-loss.md) | Removing a gateway forgot the loss that it had signed |
+| [W55](bug-W55-rescue-ignores-a-reported-loss.md) | `recover read` ignored a loss at the end of a log |
+| [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
+| [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
+| [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
+| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
+| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 
 ### What a thief can do
 

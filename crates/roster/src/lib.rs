@@ -41,10 +41,12 @@
 mod account;
 mod addresses;
 mod appointments;
+mod archives;
 mod armor;
 mod arrivals;
 mod author;
 mod cbor;
+mod cutoffs;
 mod deeds;
 mod error;
 mod first_release;

@@ -5,7 +5,6 @@ use blindmesh_seal::{Heads, RecordId};
 use bytes::Bytes;
 
 use super::Side;
-use crate::limits::COPIES;
 use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -34,9 +33,9 @@ impl Engine {
 
     /// The same, with records that archives have signed receipts under, and so hand out themselves.
     pub(super) fn roster_to_hand_out_with(&mut self, heads: &[RecordId]) -> Roster {
-        let enough = self.roster.archives().len().clamp(1, COPIES);
-        if self.role == Role::Analyst && self.archives_with_our_keys() < enough {
-            self.roster.without_latest_generations(heads)
+        if self.role == Role::Analyst {
+            let spread = self.side.with_keys(|it| it.spread_records(cx!(self)));
+            self.roster.without_latest_generations(&[heads, &spread].concat())
         } else {
             self.roster.clone()
         }
@@ -76,9 +75,10 @@ impl Engine {
     /// What must be done before anything more is sent.
     pub(super) fn on_roster_grew(&mut self, roster: Roster) {
         self.roster = roster;
-        self.conns.on_roster_changed();
+        self.conns.tabs.on_roster_changed(&self.roster);
         self.follower.on_roster_changed(cx!(self));
         self.dialler.on_roster_changed(cx!(self));
+        self.side.with_holder(|it| it.newcomers.on_roster_changed(cx!(self)));
         // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.
         self.side.with_publisher(|it| it.on_roster_changed(cx!(self)));
         self.membership.on_roster_grew(cx!(self));
@@ -106,6 +106,9 @@ impl Engine {
         let Some(open) = self.conns.get_mut(conn) else { return };
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
+        if open.is_archive() {
+            self.side.with_holder(|it| it.newcomers.review(cx!(self)));
+        }
         self.sightings.sight(cx!(self), peer, heads);
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }

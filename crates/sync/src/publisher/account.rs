@@ -1,5 +1,7 @@
 //! What a producer says of the holes in its log. Only it can know whether one is on its way, held up, or lost.
 
+use blindmesh_seal::MachineId;
+
 use super::Publisher;
 use crate::cx::Cx;
 use crate::wire::{LostObject, Report, Span, Takeover, Unused};
@@ -36,10 +38,24 @@ impl Publisher {
         self.sign_report(cx, self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word))
     }
 
+    /// Keeps what another machine has signed of its holes, for the next archive that this gateway visits.
+    pub fn carry_report(&mut self, cx: &mut Cx, author: MachineId, report: Report) {
+        self.carried_reports.add(cx, author, report);
+        self.tell_carried_reports(cx);
+        self.stir(cx);
+    }
+
+    pub(super) fn tell_carried_reports(&mut self, cx: &mut Cx) -> Option<u64> {
+        self.carried_reports.tell(cx, self.session.as_ref()?.conn())
+    }
+
     fn sign_report(&self, cx: &Cx, report: Report) -> Report {
-        let lost = self.flights.lineage().last_loss();
-        let lost = lost.map(|(position, after)| LostObject::sign(cx.signer, position, after));
-        Report { lost, ..report }.signed(cx.signer)
+        let sign = |object, is_kept| {
+            Some(LostObject::sign(cx.signer, self.flights.lineage().in_log(object?)?, is_kept))
+        };
+        let lost = sign(self.outbox().last_loss(), false);
+        let unread = sign(report.kept.and(self.outbox().last_unread()), true);
+        Report { lost, unread, ..report }.signed(cx.signer)
     }
 
     pub(super) fn report(&mut self, cx: &Cx) -> Option<Report> {
