@@ -778,7 +778,7 @@ list(ThreadPoolExecutor(100).map(upload, range(100)))";
     assert!(own <= 12 << 10, "they took {own} KiB");
     gateway.sync()?;
     for name in (0..100).map(|number| number.to_string()) {
-        let read = fleet["analyst-0"].get(&format!("gateway-0/{name}"))?;
+        let read = fleet["analyst-0"].get(format!("gateway-0/{name}"))?;
         assert!(read == fs::read(sent.path().join(&name))?, "{name}");
     }
     Ok(())
