@@ -1,8 +1,8 @@
 //! Rule 5: whom an admin can account for.
 //!
 //! A thief's second key that removes the stolen laptop looks just like an honest admin that removes a
-//! stolen founder. No rule can tell them apart, so each admin judges from where it stands: it trusts itself
-//! and the recovery key, then whom those admitted, and so on, but never through an admin that is out.
+//! stolen founder. No rule can tell them apart, so each admin judges from where it stands: it trusts itself,
+//! whoever brought it in, and the recovery key, then whom those admitted, and so on, but never through an admin that is out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,6 +90,18 @@ impl Roster {
     }
 
     pub(crate) fn accounted_for(&self, admin: MachineId) -> Machines {
-        Admissions::of(self).accounted_for(&[admin], |key| self.member(key).is_some())
+        // Each has seen the last one's admission, so this ends.
+        let sponsors = Vec::from_iter(std::iter::successors(Some(admin), |&it| self.sponsor_of(it)));
+        Admissions::of(self).accounted_for(&sponsors, |key| self.member(key).is_some())
+    }
+
+    /// The member that brought a machine in. A thief can admit that again, but only beside or after the true admission.
+    fn sponsor_of(&self, machine: MachineId) -> Option<MachineId> {
+        let graph = self.graph();
+        let first = graph.grants_to(machine).min_by_key(|grant| graph.rank(grant.record))?;
+        let is_undisputed = graph
+            .grants_to(machine)
+            .all(|it| it.record == first.record || graph.saw(it.record, first.record));
+        Some(graph.admitter(first)).filter(|&it| is_undisputed && self.member(it).is_some())
     }
 }

@@ -75,6 +75,16 @@ pub(crate) fn weight(view: &View<'_>, grant: &Grant) -> (Role, bool) {
 fn describe(view: &View<'_>, machine: MachineId) -> Option<Entry> {
     let (graph, grants) = (view.graph, telling_grants(view, machine));
     let chosen = grants.iter().max_by_key(|grant| (weight(view, grant), graph.rank(grant.profile.0)))?;
+    // One admin may have known whose place a gateway takes, while another did not. Without that, its station would
+    // read as the earlier gateway left it.
+    let says_more = |grant: &&&Grant| {
+        let (theirs, ours) = (graph.profile(grant), graph.profile(chosen));
+        (theirs.replaces.is_some() && ours.replaces.is_none() && theirs.name == ours.name)
+            && weight(view, grant) == weight(view, chosen)
+            && !graph.saw(chosen.profile.0, grant.profile.0)
+    };
+    let chosen =
+        grants.iter().filter(says_more).max_by_key(|grant| graph.rank(grant.profile.0)).unwrap_or(chosen);
     // Later admissions as the same machine may have moved its address.
     let same = grants.iter().filter(|grant| graph.profile(grant).is_same_machine(graph.profile(chosen)));
     let grant = **same.max_by_key(|grant| graph.rank(grant.profile.0))?;

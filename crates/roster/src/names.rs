@@ -85,12 +85,12 @@ struct Ownership<'a> {
 impl Names {
     /// Adds a suffix to the name of each entry that does not own it.
     pub fn give(view: &View<'_>, entries: &mut [Entry]) -> Self {
-        let mut stations = Stations::of(view, entries);
+        let (mut stations, settlements) = (Stations::of(view, entries), settlements(view, entries));
+        stations.settle(view, entries, &settlements);
         let mut disputes = BTreeMap::<String, Dispute>::new();
         for (first, gateways) in stations.split_contested(entries) {
             disputes.entry(entries[first].member.name.to_string()).or_default().machines.extend(gateways);
         }
-        let settlements = settlements(view, entries);
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
         let in_use = LazyCell::new(|| BTreeSet::from_iter(members.map(|entry| entry.member.name.as_str())));
         for (at, entry) in entries.iter().enumerate().filter(|(at, _)| !settlements.contains_key(at)) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::Standing;
 use crate::membership::{Entry, position};
 use crate::names::Entitlement;
+use crate::past::Index;
 use crate::view::View;
 
 /// The stations that have had more than one gateway. Machines are given by their places among the entries.
@@ -70,6 +71,32 @@ impl Stations {
 
     pub fn place(&self, at: usize) -> usize {
         self.gateways(at).iter().position(|&other| other == at).unwrap_or(0)
+    }
+
+    /// Where the last settlement for any of a station's members names one alone, and has seen them all and every
+    /// settlement for another, that one keeps the station. The other members get stations of their own.
+    pub fn settle(&mut self, view: &View<'_>, entries: &[Entry], settlements: &BTreeMap<usize, Vec<Index>>) {
+        let graph = view.graph;
+        for gateways in self.by_first.values_mut() {
+            let members = Vec::from_iter(
+                gateways.iter().copied().filter(|&at| entries[at].standing == Standing::Member),
+            );
+            let in_favour = |&at: &usize| settlements.get(&at).into_iter().flatten().map(move |&it| (it, at));
+            let mut all = members.iter().flat_map(in_favour);
+            let Some((last, winner)) = all.clone().max_by_key(|&(record, _)| graph.rank(record)) else {
+                continue;
+            };
+            let is_known =
+                |&at: &usize| view.grants_to(entries[at].member.id).any(|it| graph.saw(last, it.record));
+            // The first gateway has no other station to go to.
+            let can_leave = |at: &usize| *at == winner || self.firsts.contains_key(at);
+            if members.iter().all(|at| is_known(at) && can_leave(at))
+                && all.all(|(other, at)| at == winner || graph.saw(last, other))
+            {
+                gateways.retain(|&at| at == winner || entries[at].standing != Standing::Member);
+                members.iter().filter(|&&at| at != winner).for_each(|at| _ = self.firsts.remove(at));
+            }
+        }
     }
 
     /// Takes apart each station that has two members, and returns the first gateway of each, and all of them.

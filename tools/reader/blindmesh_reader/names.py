@@ -12,8 +12,8 @@ class Names:
         self._state, self._contested = state, set()
         self._described = {id: self._describe(id) for id in state.grants}
         self.profiles = {id: record.grants[id].profile for id, record in self._described.items()}
-        self._lines = self._find_lines()
         self._settlements = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
+        self._lines = self._find_lines()
         members = {id for id in self.profiles if state.standing(id) == "member"}
         in_use = {self.profiles[id].name for id in members}
         for id in set(self.profiles).difference(*(record.machines for record in self._settlements)):
@@ -44,6 +44,14 @@ class Names:
 
         grants = self._telling_grants(id)
         chosen = max(grants, key=lambda record: (self._weight(record.grants[id]), rank(record))).grants[id]
+
+        def says_more(grant):
+            is_alike = grant.profile.name == chosen.profile.name and self._weight(grant) == self._weight(chosen)
+            is_unseen = not self._state.seen(chosen.admission, grant.admission)
+            return grant.profile.replaces and not chosen.profile.replaces and is_alike and is_unseen
+
+        if fuller := [record for record in grants if says_more(record.grants[id])]:
+            chosen = max(fuller, key=rank).grants[id]
         return max((record for record in grants if record.grants[id].profile == chosen.profile), key=rank)
 
     def _rival_names(self, id):
@@ -87,12 +95,27 @@ class Names:
             before = self.profiles[id].replaces
             lines[id] = lines[before] if before in lines and not is_usurped(id) else (id, [])
             lines[id][1].append(id)
+        for first, line in [entry for id, entry in lines.items() if entry[0] == id]:
+            for loser in self._settled_out(first, list(filter(is_member, line))):
+                line.remove(loser)
+                lines[loser] = (loser, [loser])
         for id, (first, line) in list(lines.items()):
             line.sort(key=is_member)
             if sum(map(is_member, line)) > 1:
                 self._contested.add(self.profiles[first].name)
                 lines[id] = (id, [id])
         return lines
+
+    def _settled_out(self, first, members):
+        state = self._state
+        settled = [(record, id) for id in members for record in self._settlements if id in record.machines]
+        if not settled:
+            return []
+        last, winner = max(settled, key=lambda pair: state.rank(pair[0]))
+        losers = [id for id in members if id != winner]
+        knows_all = all(any(state.seen(last, grant) for grant in state.grants[id]) for id in members)
+        is_last = all(id == winner or state.seen(last, other) for other, id in settled)
+        return losers if knows_all and is_last and first not in losers else []
 
     def _owner(self, name):
         namesakes = sorted(id for id, profile in self.profiles.items() if profile.name == name)

@@ -192,3 +192,25 @@ fn an_admin_that_keeps_only_its_own_objects_trusts_all_that_has_arrived() -> Res
     assert_eq!(read_level(&mesh["analyst-1"])?, ("honest".to_owned(), String::new()));
     Ok(())
 }
+
+#[test]
+fn a_rescue_says_that_a_station_is_contested() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    mesh["gateway-0"].put_replicated("level", b"older")?;
+    mesh["analyst-0"].remove("gateway-0", &[])?;
+    let admins = ["analyst-0", "analyst-1"];
+    admins.iter().try_for_each(|admin| mesh[*admin].sync().map(|_| _ = mesh[*admin].stop()))?;
+    for (admin, name) in admins.into_iter().zip(["new", "spare"]) {
+        crate::names::enrol_as(&mut mesh, admin, name, &["--replaces", "gateway-0", OFFLINE])?;
+    }
+    admins.iter().try_for_each(|admin| mesh[*admin].sync().map(drop))?;
+    mesh.await_roster_of("analyst-1", "archive-0")?;
+    let (archive, out) = (&mesh["archive-0"], mesh.root().join("rescued").display().to_string());
+    archive.stop();
+    let from = archive.dir().display().to_string();
+    let args = ["read", "gateway-0/", "--from", &from, "--output", &out];
+    let rescue = with_phrase(&mesh, archive, mesh.recovery_phrase(), &args).output()?;
+    let said = String::from_utf8_lossy(&rescue.stderr);
+    assert!(said.contains("is contested") && !rescue.status.success(), "{said}");
+    Ok(())
+}

@@ -127,7 +127,9 @@ impl Salvage {
 
     /// What the folder lacks of the names that start with `prefix`.
     pub fn check(&self, prefix: &str) -> Doubts {
-        self.doubts.under(&[prefix])
+        let mut doubts = self.doubts.under(&[prefix]);
+        doubts.extend(crate::whole::contest_over(&self.roster, prefix));
+        doubts
     }
 
     /// Visits every name that starts with `prefix`, in order: first its latest version, and then the others.

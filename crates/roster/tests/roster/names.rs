@@ -110,3 +110,29 @@ fn a_station_with_two_members_is_contested_until_one_is_removed() {
     let station = both.expels("a", "two").station_of(id("one"));
     assert_eq!((station.name.as_str(), station.place), ("weir", 2));
 }
+
+#[test]
+fn a_settlement_gives_a_station_to_one_of_two_replacements() {
+    let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let replaces = |admin, new| {
+        before.then(|roster| roster.replace(&signer(admin), &request(new, Role::Gateway), id("gauge")))
+    };
+    let both = replaces("a", "new").and(&replaces("b", "spare"));
+    assert!(!both.contestants("gauge").is_empty());
+    let settled = both.then(|roster| roster.settle(&signer("a"), &[id("new")]));
+    let prefix = |name| settled.station_of(id(name)).name.prefix();
+    assert_eq!(["gauge", "new", "spare"].map(prefix), ["gauge/", "gauge/", "spare/"]);
+    assert!(settled.contestants("gauge").is_empty());
+    let rival = both.then(|roster| roster.settle(&signer("b"), &[id("spare")]));
+    assert!(!settled.and(&rival).contestants("gauge").is_empty());
+}
+
+#[test]
+fn a_gateway_that_two_admins_admitted_at_once_replaces_whom_either_said() {
+    let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let new = request("new", Role::Gateway);
+    let replacing = before.then(|roster| roster.replace(&signer("a"), &new, id("gauge")));
+    // It has seen more, and so has the higher rank.
+    let plain = before.mints("b").enrols("b", Role::Gateway, "new");
+    assert_eq!(replacing.and(&plain).station_of(id("new")).name.prefix(), "gauge/");
+}

@@ -105,3 +105,20 @@ fn an_allowance_is_the_latest_by_an_admin_who_is_still_one() {
     assert_eq!([roster.allowance(id("c")), roster.allowance(id("d"))], [7, 0]);
     assert_eq!(roster.removes("a", "b").allowance(id("d")), 5);
 }
+
+#[test]
+fn a_later_admin_accounts_for_what_its_admitter_has_kept() {
+    let retired = founded().admits("a", "ben").enrols("a", Role::Gateway, "gauge").removes("ben", "a");
+    let kept = retired.then(|roster| roster.keep(&signer("ben"), &[id("gauge")])).admits("ben", "cara");
+    assert_eq!(kept.unaccounted(id("cara")), []);
+}
+
+#[test]
+fn a_thiefs_second_key_is_not_accounted_for_by_admitting_an_honest_admin_again() {
+    let stolen = founded().admits("a", "second");
+    let honest = stolen.admits("b", "cara");
+    let again = honest.then(|roster| roster.keep(&signer("second"), &[id("cara")]));
+    for thiefs in [again, stolen.admits("second", "cara")] {
+        assert_eq!(honest.and(&thiefs).removes("b", "a").unaccounted(id("cara")), [id("second")]);
+    }
+}
