@@ -46,6 +46,7 @@ mod armor;
 mod arrivals;
 mod author;
 mod cbor;
+mod cutoffs;
 mod deeds;
 mod error;
 mod first_release;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::Standing;
 use crate::membership::{Entry, position};
 use crate::names::Entitlement;
+use crate::past::Index;
 use crate::view::View;
 
 /// The stations that have had more than one gateway. Machines are given by their places among the entries.
@@ -14,6 +15,8 @@ pub(crate) struct Stations {
     firsts: BTreeMap<usize, usize>,
     /// By its first gateway, all of a station's in their order: a member last, and the rest as admitted.
     by_first: BTreeMap<usize, Vec<usize>>,
+    /// Those that replaced another by a void admission. What they wrote is suspect, but it may be the station's latest.
+    void: BTreeSet<usize>,
 }
 
 impl Stations {
@@ -27,9 +30,13 @@ impl Stations {
             .map(|at| (at, Entitlement::of(view, &entries[at])))
             .collect();
         let admitted = |at: usize| (entitlements[&at].first_admission, at);
-        let mut successors: Vec<_> = (0..entries.len())
-            .filter(|&at| replaced_at(at).is_some() && !entitlements[&at].is_void())
-            .collect();
+        // A thief must not move the history of a gateway that a restatement has left out, by admitting it again.
+        let is_usurped = |at: usize| {
+            let was_seen = |record| view.graph.restatements.iter().any(|&it| view.graph.saw(it, record));
+            entitlements[&at].is_void() && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record))
+        };
+        let mut successors: Vec<_> =
+            (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !is_usurped(at)).collect();
         successors.sort_by_key(|&at| admitted(at));
 
         let mut stations = Self::default();
@@ -38,6 +45,7 @@ impl Stations {
             let before = replaced_at(at).filter(|&it| admitted(it) < admitted(at));
             if let Some(first) = before.map(|before| stations.first(before)) {
                 stations.firsts.insert(at, first);
+                stations.void.extend(entitlements[&at].is_void().then_some(at));
                 stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
             }
         }
@@ -57,8 +65,38 @@ impl Stations {
         self.by_first.get(&self.first(at)).map_or(&[], Vec::as_slice)
     }
 
+    pub fn is_void(&self, at: usize) -> bool {
+        self.void.contains(&at)
+    }
+
     pub fn place(&self, at: usize) -> usize {
         self.gateways(at).iter().position(|&other| other == at).unwrap_or(0)
+    }
+
+    /// Where the last settlement for any of a station's members names one alone, and has seen them all and every
+    /// settlement for another, that one keeps the station. The other members get stations of their own.
+    pub fn settle(&mut self, view: &View<'_>, entries: &[Entry], settlements: &BTreeMap<usize, Vec<Index>>) {
+        let graph = view.graph;
+        for gateways in self.by_first.values_mut() {
+            let members = Vec::from_iter(
+                gateways.iter().copied().filter(|&at| entries[at].standing == Standing::Member),
+            );
+            let in_favour = |&at: &usize| settlements.get(&at).into_iter().flatten().map(move |&it| (it, at));
+            let mut all = members.iter().flat_map(in_favour);
+            let Some((last, winner)) = all.clone().max_by_key(|&(record, _)| graph.rank(record)) else {
+                continue;
+            };
+            let is_known =
+                |&at: &usize| view.grants_to(entries[at].member.id).any(|it| graph.saw(last, it.record));
+            // The first gateway has no other station to go to.
+            let can_leave = |at: &usize| *at == winner || self.firsts.contains_key(at);
+            if members.iter().all(|at| is_known(at) && can_leave(at))
+                && all.all(|(other, at)| at == winner || graph.saw(last, other))
+            {
+                gateways.retain(|&at| at == winner || entries[at].standing != Standing::Member);
+                members.iter().filter(|&&at| at != winner).for_each(|at| _ = self.firsts.remove(at));
+            }
+        }
     }
 
     /// Takes apart each station that has two members, and returns the first gateway of each, and all of them.
