@@ -23,11 +23,24 @@ use crate::segment::{LARGE, SEGMENTS, UNCOMMITTED, has_bad_inode, large_path, re
 use crate::{Disk, Error, Result};
 
 const INDEX_VERSION: u8 = 1;
+/// How many fsyncs may fail at a start. A process leaves few logs unsynced.
+const FAILURES_FORGIVEN: usize = 4;
 
 impl Store {
     /// Opens the store on a disk, or starts an empty one. All that it then lists is there and durable,
     /// whatever has happened to the disk or the index since it was last open.
     pub fn open(disk: Arc<dyn Disk>, mesh: MeshId, options: Options) -> Result<Self> {
+        // A file's first fsync is told of a write that the disk dropped before this start. It is then read again, as it really is.
+        for _ in 0..FAILURES_FORGIVEN {
+            match Self::try_open(disk.clone(), mesh, options.clone()) {
+                Err(Error::Failed) => {}
+                opened => return opened,
+            }
+        }
+        Self::try_open(disk, mesh, options)
+    }
+
+    fn try_open(disk: Arc<dyn Disk>, mesh: MeshId, options: Options) -> Result<Self> {
         let mut store = Self::unread(disk, mesh, options, Index::create(&IndexLocation::Memory)?)?;
         // A process that was killed may have left names that are not durable.
         store.disk.sync_dir(LARGE)?;

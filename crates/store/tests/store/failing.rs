@@ -256,3 +256,16 @@ fn an_erasure_that_a_power_cut_kept_from_the_index_is_not_damage() {
     std::fs::write(&index, before).unwrap();
     assert_eq!(scrub(&mut open(&disk, &options)), (3, 0));
 }
+
+#[test]
+fn a_write_that_the_disk_dropped_before_a_kill_stops_no_start() {
+    let (disk, producer) = (MemDisk::new(), Producer::new(0));
+    let (mut store, log) = (open(&disk, &options()), producer.small_log(2));
+    producer.fill(&mut store, &log[..1]);
+    log[1].put(&mut store).unwrap();
+    disk.files().iter().for_each(|(path, _)| disk.refuse_next_sync(path));
+    disk.revive();
+    let mut store = open(&disk, &options());
+    log[0].assert_readable(&mut store);
+    assert!(!store.contains(Shelf::Held, &log[1].reference()));
+}

@@ -374,6 +374,14 @@ fn a_trail_that_a_failed_fsync_dropped_is_written_again_before_its_log_goes() {
 }
 
 #[test]
+fn a_write_that_the_disk_dropped_before_a_kill_stops_no_start() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[10]).unwrap();
+    producer.disk.refuse_next_sync(&producer.log_path());
+    assert_eq!(producer.restart(1).ids(), ids);
+}
+
+#[test]
 fn a_note_is_durable_though_another_threads_fsync_was_told_of_its_failure() {
     let producer = Producer::new();
     let notes = &producer.outbox.notes;
