@@ -8,7 +8,7 @@
 A start always writes what it has read, since that may be in the cache only.
 
 **The other files that are overwritten in place.** The watcher's cursors go to a new file after any failure. A log that fails an fsync is cut back, and takes no more. A store whose commit fails takes no more until it is opened again.
-One case is left, from reading only: after a failed fsync and a restart with no reboot, the cache may show a seal as overwritten that the disk still has. That costs no data and no answer.
+Every failed fsync drops that file's cache, so the next start sees what the disk really has.
 
 **Test.** `a_trail_that_a_failed_fsync_dropped_is_written_again_before_its_log_goes` and `a_note_is_durable_though_another_threads_fsync_was_told_of_its_failure` failed without the fix. The tester's script passes.
 

@@ -12,5 +12,6 @@ It passes on no more until it has all three (`holder/relay.rs`). A gateway that 
 An archive of an earlier build still adds receipts up.
 
 **Test.** `a_receipt_whose_signer_may_have_lost_its_disk_before_the_third_signed_is_asked_for_again` failed without the fix. The script with real archives now passes.
+`a_batch_that_the_next_archive_cannot_pull_is_sent_to_it_and_replicated` counted the receipt from before the upload. It now checks that this one does not count until it is given again.
 
 **Cost.** A batch whose third receipt takes more than 2 s needs one more round trip between archives, and each partner reads it back. Its gateway may be sent two receipts twice.

@@ -153,10 +153,9 @@ fn a_receipt_whose_signer_may_have_lost_its_disk_before_the_third_signed_is_aske
         scene.hear_receipt(late);
         let third = if has_hung_up { scene.pushed()[0] } else { early };
         scene.call(|holder, cx, view| holder.housekeeping(cx, view));
-        assert!(
-            scene.kit.sent(scene.gateway.conn).is_empty(),
-            "the gateway would add these to an earlier two"
-        );
+        let has_receipts =
+            scene.kit.sent(scene.gateway.conn).iter().any(|it| matches!(it, Message::Receipts { .. }));
+        assert!(!has_receipts, "the gateway would add these to an earlier two");
 
         scene.hear_receipt(third);
         let sent = scene.kit.sent(scene.gateway.conn);
