@@ -161,6 +161,36 @@ fn the_phrase_does_not_take_a_segment_that_the_bucket_has_lost_for_an_empty_one(
     Ok(())
 }
 
+/// Rescues an archive whose newest object has not moved, after something has happened to its bucket.
+fn assert_the_phrase_recovers_what_is_local(spoil: impl FnOnce(&mut Server)) -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.put(500)?;
+    mesh.fleet.nodes().iter().for_each(|node| node.kill());
+    spoil(&mut mesh.server);
+    let (phrase, output) = (mesh.fleet.root().join("phrase"), mesh.fleet.root().join("recovered"));
+    fs::write(&phrase, mesh.fleet.recovery_phrase())?;
+    let mut recover = mesh.cold().plain_command(["recover", "read"]);
+    recover.arg("--phrase-file").arg(phrase).arg("--from").arg(mesh.cold().dir()).arg("-o").arg(&output);
+    let run = recover.output()?;
+    assert_eq!(run.status.code(), Some(3), "{run:?}");
+    assert!(String::from_utf8_lossy(&run.stderr).contains("bucket"), "{run:?}");
+    let (saved, bytes) = mesh.objects.last().unwrap();
+    assert!(fs::read(output.join("gateway-0").join(&saved.name))? == *bytes);
+    Ok(())
+}
+
+#[test]
+fn the_phrase_recovers_what_is_local_when_the_bucket_is_gone() -> Result<()> {
+    assert_the_phrase_recovers_what_is_local(|server| {
+        files_under(&server.folder()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    })
+}
+
+#[test]
+fn the_phrase_recovers_what_is_local_when_the_bucket_is_down() -> Result<()> {
+    assert_the_phrase_recovers_what_is_local(Server::stop)
+}
+
 #[test]
 fn the_phrase_recovers_everything_from_the_folder_and_its_bucket() -> Result<()> {
     let mesh = Mesh::start()?;

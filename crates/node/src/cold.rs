@@ -71,6 +71,10 @@ impl Bucket {
         self.0.is_some()
     }
 
+    pub fn why_skipped(&self) -> Option<String> {
+        self.0.as_ref()?.why_skipped()
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.0.as_ref().is_some_and(|tier| tier.is_fetching())
     }
@@ -93,10 +97,11 @@ impl Bucket {
 }
 
 impl Folder {
-    /// The folder's data, for reading it without a node. Reads of what has moved to a bucket block.
-    pub fn data(&self) -> Result<Arc<dyn Disk>> {
+    /// The folder's data, for reading it without a node. Reads of what has moved to a bucket block, and what the bucket
+    /// does not give reads as lost.
+    pub(crate) fn data(&self) -> Result<(Arc<dyn Disk>, Bucket)> {
         self.check_version()?;
         let options = tier::Options { read_timeout: RECOVERY_TIMEOUT, ..Default::default() };
-        Ok(Bucket::over(Arc::new(FsDisk::for_reading(self.data_dir())), options)?.0)
+        Bucket::over(Arc::new(FsDisk::for_reading(self.data_dir())), options)
     }
 }

@@ -27,6 +27,10 @@ impl Bucket {
         false
     }
 
+    pub fn why_skipped(&self) -> Option<String> {
+        None
+    }
+
     pub fn is_fetching(&self) -> bool {
         false
     }
@@ -46,8 +50,8 @@ fn without_bucket(local: impl Disk + 'static) -> Result<Arc<dyn Disk>> {
 
 impl Folder {
     /// The folder's data, for reading it without a node.
-    pub fn data(&self) -> Result<Arc<dyn Disk>> {
+    pub(crate) fn data(&self) -> Result<(Arc<dyn Disk>, Bucket)> {
         self.check_version()?;
-        without_bucket(FsDisk::for_reading(self.data_dir()))
+        Ok((without_bucket(FsDisk::for_reading(self.data_dir()))?, Bucket))
     }
 }

@@ -99,6 +99,11 @@ impl Bucket {
         self.size(LANDMARK).await.map(drop)
     }
 
+    /// Whether the server answers at all, even if only to say that it has nothing.
+    pub async fn answers(&self) -> bool {
+        self.size_if_there(LANDMARK).await.is_ok()
+    }
+
     /// Reads a range. It comes back short, or empty, only if the bucket has surely lost those bytes.
     pub async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let error = match self.get(path, range.clone()).await {

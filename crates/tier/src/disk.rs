@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -30,7 +32,8 @@ pub struct Options {
     /// Finished files move, oldest first, until no more than this much of them is local. With `None`
     /// nothing moves.
     pub local_bytes: Option<u64>,
-    /// How long a read may wait for a bucket that is failing. One that is only slow is waited for. A running node must leave this at zero.
+    /// How long a read may wait for a bucket that is failing, after which the bytes read as lost. One that is only slow is
+    /// waited for. A running node must leave this at zero, since it must never take an outage for a loss.
     pub read_timeout: Duration,
     /// Settings of `object_store`'s S3 client, such as `endpoint`, that override the `AWS_*` variables.
     pub settings: Vec<(String, String)>,
@@ -63,6 +66,10 @@ pub(crate) struct Tier {
     /// The same, for readers that do not.
     fetched: Notify,
     outage: Mutex<Option<String>>,
+    /// A recovery has waited in vain for the whole bucket, and does not wait again for each file.
+    is_given_up: AtomicBool,
+    /// Why a recovery last went on without some bytes.
+    why_skipped: Mutex<Option<String>>,
     runtime: Handle,
 }
 
@@ -94,6 +101,8 @@ impl TieredDisk {
             fetch_ended: Condvar::new(),
             fetched: Notify::new(),
             outage: Mutex::default(),
+            is_given_up: AtomicBool::new(false),
+            why_skipped: Mutex::default(),
             runtime: runtime.handle().clone(),
         });
         runtime.spawn(mover::run(tier.clone()));
@@ -111,6 +120,11 @@ impl TieredDisk {
         let outage = self.tier.outage.lock().clone();
         let queue = self.tier.queue.lock();
         Status { local_bytes: queue.bytes(), outage: outage.or_else(|| queue.trouble()) }
+    }
+
+    /// Why some bytes have read as lost though the bucket may have them, if any have. See [`Options::read_timeout`].
+    pub fn why_skipped(&self) -> Option<String> {
+        self.tier.why_skipped.lock().clone()
     }
 
     /// Whether bytes are on their way from a bucket that is not failing.
@@ -229,13 +243,38 @@ impl Tier {
 
     async fn fetch(self: Arc<Self>, block: Block, size: u64) {
         let start = block.1 * BLOCK_BYTES;
-        let bytes = self.note(self.bucket.read(&block.0, start..size.min(start + BLOCK_BYTES)).await);
+        let range = start..size.min(start + BLOCK_BYTES);
+        let bytes = if self.options.read_timeout.is_zero() {
+            self.note(self.bucket.read(&block.0, range).await)
+        } else {
+            Some(self.read_or_give_up(&block.0, range).await.unwrap_or_default())
+        };
         if bytes.is_none() {
             tokio::time::sleep(RETRY_AFTER).await;
         }
         self.cache.lock().end_fetch(block, bytes);
         self.fetch_ended.notify_all();
         self.fetched.notify_one();
+    }
+
+    /// For a recovery, which changes nothing and must go on to what it can read.
+    async fn read_or_give_up(&self, path: &str, range: Range<u64>) -> Option<Bytes> {
+        let deadline = Instant::now() + self.options.read_timeout;
+        while !self.is_given_up.load(Relaxed) {
+            let error = match self.bucket.read(path, range.clone()).await {
+                Ok(bytes) => return Some(bytes),
+                Err(error) => error,
+            };
+            let is_gone = matches!(error, object_store::Error::NotFound { .. });
+            if is_gone || Instant::now() >= deadline {
+                *self.why_skipped.lock() = Some(error.to_string());
+                // One file that fails must not cost the others.
+                self.is_given_up.fetch_or(!is_gone && !self.bucket.answers().await, Relaxed);
+                break;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        None
     }
 }
 
@@ -262,7 +301,6 @@ impl MovedFile {
     }
 
     fn wait_for_blocks(&self, numbers: RangeInclusive<u64>) -> io::Result<Vec<Bytes>> {
-        let deadline = Instant::now() + self.tier.options.read_timeout;
         let mut cache = self.tier.cache.lock();
         loop {
             if let Some(blocks) = self.blocks(&mut cache, numbers.clone()) {
@@ -273,12 +311,6 @@ impl MovedFile {
             }
             // Every fetch ends once its bytes have stopped arriving.
             self.tier.fetch_ended.wait(&mut cache);
-            if let Some(why) = self.tier.outage.lock().as_ref().filter(|_| Instant::now() >= deadline) {
-                return Err(io::Error::new(
-                    ErrorKind::TimedOut,
-                    format!("cannot read from the bucket: {why}"),
-                ));
-            }
         }
     }
 }

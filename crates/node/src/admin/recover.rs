@@ -35,15 +35,19 @@ pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
 }
 
 /// Lists an archive's folder for reading, with no node. Its catalog is kept under `scratch`.
+///
+/// The function says why some of what had moved to a bucket has been left out so far, if any has.
 pub fn salvage(
     archive: &Folder,
     recovery: RecoveryKey,
     scratch: &Path,
     including: super::Including,
-) -> Result<Salvage> {
+) -> Result<(Salvage, impl Fn() -> Option<String> + use<>)> {
     let roster = roster_in(archive, &recovery)?;
     fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
-    Ok(Salvage::open(archive.data()?, &archive.index_path(), roster, recovery, scratch, including)?)
+    let (disk, bucket) = archive.data()?;
+    let salvage = Salvage::open(disk, &archive.index_path(), roster, recovery, scratch, including)?;
+    Ok((salvage, move || bucket.why_skipped()))
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh

@@ -271,7 +271,9 @@ fn recovery_waits_for_the_bucket_and_says_so_if_it_is_down() {
     let bodies: Result<_> = recover(&archive, Duration::from_secs(120));
     assert!(bodies.unwrap().iter().eq(archive.log.iter().map(|parcel| &parcel.bodies)));
     archive.server.stop();
-    assert!(matches!(recover(&archive, Duration::from_millis(100)), Err(Error::Io(_))));
+    let disk = archive.disk(Options { read_timeout: Duration::from_millis(100), ..Options::default() });
+    let damaged: Result<_> = scan::batches(&*disk, MESH, |_| panic!("nothing can be read"));
+    assert!(damaged.unwrap() > 0 && disk.why_skipped().is_some());
 }
 
 #[test]

@@ -57,7 +57,8 @@ impl Read {
     pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
         let spinner = output::spinner("Listing the archive");
         let including = Including { suspect: self.suspect, retracted: self.retracted };
-        let salvage = admin::salvage(&Folder::new(&self.from), recovery, &self.output, including)?;
+        let (salvage, why_skipped) =
+            admin::salvage(&Folder::new(&self.from), recovery, &self.output, including)?;
         drop(spinner);
 
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
@@ -95,6 +96,12 @@ impl Read {
             remark(format!(
                 "Left out {}. To read such data too, add --suspect or --retracted.",
                 count(hidden, "suspect or retracted version")
+            ))?;
+        }
+        if let Some(why) = why_skipped() {
+            remark(format!(
+                "Left out what the archive's bucket did not give. Check the AWS_* variables, and run this again when it is back: {}",
+                printable(&why)
             ))?;
         }
         doubts.iter().try_for_each(remark)?;
