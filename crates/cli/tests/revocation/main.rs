@@ -7,6 +7,7 @@ mod couriers;
 mod cutoffs;
 mod deeds;
 mod eclipse;
+mod envelopes;
 #[allow(dead_code, unused_imports, reason = "it is shared with other tests")]
 #[path = "../answers/field.rs"]
 mod field;

@@ -23,6 +23,9 @@ use crate::{Fault, Folder, IdentityFile, Result};
 /// The secrets of some generations.
 pub(super) type Secrets = BTreeMap<GenerationId, OpeningKey>;
 
+/// One honest generation in this many has an id so low that as many draws find none lower.
+const MAX_DRAWS: usize = 4096;
+
 /// Held while the file of envelopes is read and replaced.
 static REWRITING: Mutex<()> = Mutex::new(());
 
@@ -74,13 +77,37 @@ impl Authority {
         // A plan's roster may be hours old, and the generation must be closed to whoever has been removed since.
         let mut roster = Roster::clone(&self.driver.roster());
         roster.absorb(signed)?;
-        let (generation, envelopes) = mint(&mut roster, signer)?;
+        let minted = mint(&mut roster, signer)?;
+        self.enact_generation(&roster, minted)
+    }
+
+    /// Mints a generation that gateways seal to in place of the current one, which stays usable. `None` if none was found.
+    ///
+    /// The lowest id is current, so it draws until it has a lower one. Only a thief's is likely to be too low for that.
+    pub(super) fn supersede_current(&self, signer: &Signer) -> Result<Option<GenerationId>> {
+        let before = self.driver.roster();
+        for _ in 0..MAX_DRAWS {
+            let (mut roster, secret) = (Roster::clone(&before), OpeningKey::generate(&mut OsEntropy));
+            let record = roster.mint(signer, secret.sealing_key())?;
+            if before.current_generation().is_none_or(|current| record.id() < current) {
+                let envelopes = envelopes_of(&roster, signer, (record.id(), secret));
+                return self.enact_generation(&roster, (record, envelopes)).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    fn enact_generation(
+        &self,
+        roster: &Roster,
+        (generation, envelopes): (Record, Vec<Note>),
+    ) -> Result<GenerationId> {
         // The secret first: after a crash in between, gateways would seal to a key that nobody has.
-        keep_envelopes(&self.cx.folder, &roster, self.cx.signer.id(), &envelopes)?;
-        // For the same reason they leave first. But a full disk must not hold up a removal.
-        let posted = self.post(&envelopes);
-        self.enact(&roster)?;
-        posted?;
+        // Those of the other analysts too, since after a restart the record leaves before any could be granted.
+        keep_all(&self.cx.folder, roster.mesh(), envelopes.iter())?;
+        // For the same reason they leave first.
+        self.post_kept(&envelopes);
+        self.enact(roster)?;
         Ok(generation.id())
     }
 
@@ -105,8 +132,18 @@ impl Authority {
         }
         let mut envelopes = parse_envelopes(self.cx.signer.mesh(), &lines);
         envelopes.retain(|envelope| roster.may_sign(envelope));
-        // A full disk must not stop the node from opening, and the next start tries again.
-        self.cx.alerts.track_about(Fault::KeysStuck, "storing envelopes", self.post(&envelopes));
+        let stay = [self.cx.signer.id(), roster.recovery_id()];
+        let stay = Vec::from_iter(roster.analysts().map(|analyst| analyst.id).chain(stay));
+        envelopes.retain(|envelope| stay.iter().any(|&recipient| is_for(envelope, recipient)));
+        self.post_kept(&envelopes);
+    }
+
+    /// Posts envelopes that are safe in `identity/`. A full store must hold up neither a removal nor a start: the engine
+    /// sends them all the same, stores them when it can, and has an alert until then.
+    fn post_kept(&self, envelopes: &[Note]) {
+        if let Err(error) = self.post(envelopes) {
+            tracing::debug!(%error, "envelopes wait for the store");
+        }
     }
 
     /// Stores envelopes, and passes them on to the archives.
@@ -130,9 +167,13 @@ impl Authority {
 pub(super) fn mint(roster: &mut Roster, signer: &Signer) -> Result<(Record, Vec<Note>)> {
     let secret = OpeningKey::generate(&mut OsEntropy);
     let record = roster.mint(signer, secret.sealing_key())?;
-    let recipients = [roster.recovery_id()].into_iter().chain(roster.analysts().map(|analyst| analyst.id));
-    let envelopes = grant(roster, signer, &Secrets::from([(record.id(), secret)]), recipients);
+    let envelopes = envelopes_of(roster, signer, (record.id(), secret));
     Ok((record, envelopes))
+}
+
+fn envelopes_of(roster: &Roster, signer: &Signer, generation: (GenerationId, OpeningKey)) -> Vec<Note> {
+    let recipients = [roster.recovery_id()].into_iter().chain(roster.analysts().map(|analyst| analyst.id));
+    grant(roster, signer, &Secrets::from([generation]), recipients)
 }
 
 /// An envelope of each secret for each of the recipients that may have it.
@@ -167,16 +208,21 @@ pub(super) fn keep_envelopes(
     owner: MachineId,
     envelopes: &[Note],
 ) -> Result<()> {
+    let is_wanted = |envelope: &&Note| is_for(envelope, owner) || is_for(envelope, roster.recovery_id());
+    keep_all(folder, roster.mesh(), envelopes.iter().filter(is_wanted))
+}
+
+fn keep_all<'a>(folder: &Folder, mesh: MeshId, envelopes: impl Iterator<Item = &'a Note>) -> Result<()> {
     let _rewriting = REWRITING.lock();
     let (lines, is_whole) = folder.salvage_identity(IdentityFile::Envelopes);
     if !is_whole {
         folder.set_identity_aside(IdentityFile::Envelopes)?;
     }
-    let mut kept = parse_envelopes(roster.mesh(), &lines);
+    let mut kept = parse_envelopes(mesh, &lines);
     kept.sort_by_key(Note::id);
     kept.dedup();
     for envelope in envelopes {
-        if (is_for(envelope, owner) || is_for(envelope, roster.recovery_id())) && !kept.contains(envelope) {
+        if !kept.contains(envelope) {
             kept.push(envelope.clone());
         }
     }

@@ -93,4 +93,8 @@ pub enum AdminError {
         .0.join(", ")
     )]
     WouldReturn(Vec<String>),
+    #[error(
+        "what was saved so far is recovered, but gateways still seal to a key that {0} made and nobody has: remove {0}, and run this again"
+    )]
+    KeyOfNobody(MachineName),
 }

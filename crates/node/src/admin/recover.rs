@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use blindmesh_reader::{Rewrapped, Salvage};
-use blindmesh_roster::{Role, Roster, Ticket};
+use blindmesh_roster::{MachineName, Role, Roster, Ticket};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
 
@@ -67,13 +67,17 @@ impl Admin {
     pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<Recovered> {
         self.check_recovery(recovery)?;
         let key = recovery.clone();
-        let generations = self.run(move |this| this.recover_generations(&key)).await?;
+        let (generations, unheld) = self.run(move |this| this.recover_generations(&key)).await?;
         let Rewrapped { capsules, missed } = self.reader.get()?.rewrap_with(recovery).await?;
+        if let Some(minter) = unheld {
+            return Err(AdminError::KeyOfNobody(minter).into());
+        }
         Ok(Recovered { generations, capsules, missed })
     }
 
     /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.
-    fn recover_generations(&self, recovery: &RecoveryKey) -> Result<u64> {
+    /// Returns how many, and who minted the current generation if gateways must go on sealing to one that nobody holds.
+    fn recover_generations(&self, recovery: &RecoveryKey) -> Result<(u64, Option<MachineName>)> {
         let held = self.authority.own_secrets()?;
         let mut lacking = self.authority.secrets_of(recovery.id(), recovery.opening_key())?;
         lacking.retain(|generation, _| !held.contains_key(generation));
@@ -82,15 +86,15 @@ impl Admin {
         let envelopes = authority::grant(&roster, &self.cx.signer, &lacking, [self.id()].into_iter());
         authority::keep_envelopes(&self.cx.folder, &roster, self.id(), &envelopes)?;
         self.authority.post(&envelopes)?;
-        // The rewrap needs a usable generation, and the last admin may have left none.
+        // The last admin may have left no usable generation, or one whose envelopes were lost with its laptop.
         let is_held = |generation| held.contains_key(&generation) || lacking.contains_key(&generation);
-        if !roster
-            .generations()
-            .any(|(generation, _)| roster.is_usable_generation(generation) && is_held(generation))
-        {
+        let (current, mut unheld) = (roster.current_generation(), None);
+        if !current.is_some_and(is_held) && self.authority.supersede_current(&recovery.signer())?.is_none() {
+            // The rewrap needs one all the same.
             self.authority.mint_on(&roster, &recovery.signer())?;
+            unheld = current.and_then(|id| roster.record(&id)).map(|record| roster.name_of(record.author()));
         }
-        Ok(lacking.len() as u64)
+        Ok((lacking.len() as u64, unheld))
     }
 
     /// Whether this machine can use this recovery key.

@@ -186,7 +186,8 @@ impl KeyDuties {
         count
     }
 
-    /// The capsules of these batches that were not `seen` before, less those known to be under a usable generation.
+    /// The capsules of these batches that were not `seen` before, less those known to be under a usable generation
+    /// that is held here.
     fn stale_capsules_of(
         &self,
         batches_here: &dyn Store,
@@ -194,13 +195,14 @@ impl KeyDuties {
         seen: &mut BTreeSet<CapsuleId>,
     ) -> Result<Vec<CapsuleId>> {
         let (roster, mut stale) = (self.store.roster(), Vec::new());
+        let is_open = |id| roster.is_usable_generation(id) && self.keyring.key(id).is_some();
         for batch in batches {
             for id in batches_here.batch(batch)?.capsules() {
                 if !seen.insert(id) {
                     continue;
                 }
                 let generation = self.store.capsule(&id)?.and_then(|capsule| capsule.generation());
-                if !generation.is_some_and(|generation| roster.is_usable_generation(generation)) {
+                if !generation.is_some_and(is_open) {
                     stale.push(id);
                 }
             }

@@ -139,7 +139,7 @@ faults! {
         "Run `blindmesh recover keys` on an admin's laptop.";
     KeysStuck = 27, "keys_stuck",
         "this analyst cannot make or pass on keys, so others may be unable to read",
-        "Check that the disk has room and can be written, and restart the node.";
+        "Check that the disk has room and can be written. If the alert then stays, restart the node.";
     PinsBehind = 39, "pins_behind",
         "some of what is pinned has not been fetched, so it cannot be read offline yet",
         "Run `blindmesh sync` while you have a network, and check that the disk has room.";

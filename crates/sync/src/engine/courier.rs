@@ -23,7 +23,7 @@ impl Engine {
             self.side.with_publisher(|it| Some(Box::new(it.report_for_courier(cx!(self), faults))));
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
-        let mut envelopes = self.store.envelopes().unwrap_or_default();
+        let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
         envelopes.retain(|envelope| !roster.contains(&envelope.generation()));
         let bytes: usize = envelopes.iter().map(|envelope| envelope.bytes().len()).sum();
         if (1..=EARLY_ENVELOPE_BYTES).contains(&bytes) {

@@ -72,6 +72,7 @@ impl Engine {
     }
 
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
+    /// After an error they are sent all the same, and wait in memory until the store takes them.
     pub fn add_notes(&mut self, now: Now, notes: &[Note]) -> blindmesh_store::Result<()> {
         self.now = now;
         match &mut self.side {

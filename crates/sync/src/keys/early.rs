@@ -20,8 +20,7 @@ impl Keys {
     pub fn send_envelopes_ahead(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) {
         if cx.conns.get(conn).is_some_and(Conn::is_archive) {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
-            // If they cannot be read now, the archive pulls them once it has the records.
-            let mut envelopes = cx.store.envelopes().unwrap_or_default();
+            let mut envelopes = self.envelopes_at_hand(cx);
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));
             self.push_notes(cx, &[conn], &envelopes);
         }

@@ -4,13 +4,14 @@
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
-//! - `early` and `relay` keep a generation's envelopes with its record.
+//! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
 mod early;
 mod inbox;
 mod pull;
+mod refused;
 mod relay;
 mod report;
 mod retire;
@@ -27,6 +28,7 @@ use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
+use self::refused::Refused;
 pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
@@ -49,6 +51,9 @@ const WRITES: Writes = Writes(());
 pub(crate) struct Keys {
     is_caught_up: bool,
     envelopes: Tree,
+    /// The stored envelopes, for while the index is being rebuilt.
+    last_read: Vec<Note>,
+    refused: Refused,
     /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
     /// See [`Self::spread_records`].
@@ -81,6 +86,10 @@ impl Keys {
             Topic::Rewraps => &mut self.rewraps,
         }
     }
+}
+
+fn is_envelope(note: &Note) -> bool {
+    matches!(note.subject(), Subject::Envelope { .. })
 }
 
 /// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
@@ -208,6 +217,7 @@ impl Keys {
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
+        self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);
         self.send_reports(cx);
@@ -246,6 +256,9 @@ impl Keys {
         let envelopes = cx.store.envelopes().unwrap_or_default();
         refile(&mut self.envelopes, cx.roster, &envelopes);
         self.lacks_envelopes = relay::are_any_lacking(cx.roster, &envelopes);
+        if !envelopes.is_empty() {
+            self.last_read = envelopes;
+        }
     }
 
     fn are_durable(&self) -> bool {

@@ -122,7 +122,7 @@ impl Keys {
         {
             return Vec::new();
         }
-        let envelopes = cx.store.envelopes().unwrap_or_default();
+        let envelopes = self.envelopes_at_hand(cx);
         let shared =
             envelopes.iter().filter(|it| is_shared(it.generation()) && is_by_a_member(cx.roster, it));
         shared.map(|envelope| envelope.bytes().clone()).take(RELAYED_ENVELOPES).collect()

@@ -48,6 +48,10 @@ impl Keys {
 
     /// How many have.
     pub fn archives_in_step(&mut self, cx: &Cx) -> usize {
+        // Reports do not cover what a store has refused.
+        if !self.refused.is_empty() {
+            return 0;
+        }
         let ours = self.envelopes.root();
         self.archive_reports(cx).values().filter(|(_, report)| report.envelopes == ours).count()
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::WRITES;
 
-use super::{are_trustworthy, is_live, slot};
+use super::{are_trustworthy, is_envelope, is_live, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
@@ -40,11 +40,16 @@ pub(crate) enum NoteSource {
 
 impl Keys {
     /// Stores envelopes that this machine made or was handed, and sends the new ones to the archives.
+    /// After an error they are sent all the same, and wait in memory until the store takes them.
     pub fn add_notes(&mut self, cx: &mut Cx, notes: &[Note]) -> Stored<()> {
-        let new = self.store_notes(cx, notes.to_vec())?;
+        let stored = self.store_notes(cx, notes.to_vec());
+        let new = match &stored {
+            Ok(new) => new,
+            Err(error) => &self.refused.keep(cx, notes, error, usize::MAX),
+        };
         cx.commit_now();
-        self.push_notes(cx, &cx.conns.archive_ids(), &new);
-        Ok(())
+        self.push_notes(cx, &cx.conns.archive_ids(), new);
+        stored.map(drop)
     }
 
     /// Sends rewraps to one archive, which passes them on. An analyst keeps none.
@@ -102,8 +107,10 @@ impl Keys {
 
     pub(super) fn store_live_notes(&mut self, cx: &mut Cx, mut notes: Vec<Note>) -> Vec<Note> {
         notes.retain(|note| is_live(cx.roster, note));
+        let envelopes = Vec::from_iter(notes.iter().filter(|note| is_envelope(note)).cloned());
         // A disk that is full or has failed is reported where that is found out.
-        self.store_notes(cx, notes).unwrap_or_default()
+        let stored = self.store_notes(cx, notes);
+        stored.inspect_err(|error| self.refused.keep_some(cx, &envelopes, error)).unwrap_or_default()
     }
 
     /// Stores, on an archive, a capsule that a signed batch has named. A stale seal, rewrap or reseal that came with it is kept
@@ -176,7 +183,7 @@ impl Keys {
         arriving == Some(capsule) || matches!(cx.store.capsule_summary(&capsule), Ok(Some(_)))
     }
 
-    fn store_notes(&mut self, cx: &mut Cx, notes: Vec<Note>) -> Stored<Vec<Note>> {
+    pub(super) fn store_notes(&mut self, cx: &mut Cx, notes: Vec<Note>) -> Stored<Vec<Note>> {
         let mut by_capsule = BTreeMap::<_, Vec<_>>::new();
         for note in notes {
             match note.subject() {

@@ -97,6 +97,27 @@ fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
     assert!(second.store.has_note(&envelope.id()));
 }
 
+#[test]
+fn an_archive_with_no_room_for_envelopes_passes_them_on_and_stores_them_later() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let (generation, subject) =
+        (kit.roster.current_generation().unwrap(), Subject::Envelope { recipient: id(ADMIN) });
+    let payload = vec![0; subject.payload_len()];
+    let envelope = Note::sign(&signer(ADMIN), kit.roster.heads(), generation, subject, &payload).unwrap();
+    kit.disk.set_capacity(Some(0));
+    keys.take_pushed_notes(&mut kit.cx(), vec![envelope.clone()]).unwrap();
+    keys.keep_house(&mut kit.cx());
+    assert!(!kit.store.has_note(&envelope.id()));
+
+    let (conn, records) = (kit.connect(ARCHIVES[1]), Vec::from_iter(kit.roster.records().cloned()));
+    keys.send_envelopes_ahead(&mut kit.cx(), conn, &records);
+    let sent = kit.sent(conn);
+    assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Push(it))] if it[..] == [envelope.bytes()]));
+    kit.disk.set_capacity(None);
+    keys.keep_house(&mut kit.cx());
+    assert!(kit.store.has_note(&envelope.id()));
+}
+
 /// Lets an analyst's garbage rewrap stand for a grace period, and gives the capsule's reseals.
 fn retire_on(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -> Vec<Note> {
     keys.on_roster_changed(&mut kit.cx());

@@ -1,0 +1,20 @@
+# L23: a removal just after a full disk spread a generation with no envelopes
+
+**How it showed.** A tester who checked a record of clients' requests found it. An admin made room on her running laptop's disk, and at once ran `remove`. It said that the disk was full, yet the removal
+and its generation spread. What gateways then saved was called replicated, and opened to no laptop, with no alert, until her node restarted. With her laptop gone, `recover keys` did not help.
+
+**Cause.** The roster is written into room that was set aside, and envelopes into the store. When the store refused them they were dropped, and the record left alone, against the rule of [L08](bug-L08-generation-without-envelopes.md).
+Only a start posted them again. An archive with a full disk dropped them in the same way. `recover keys` took every capsule under a usable generation to be open, though nobody held that one. It did mint
+another, but the lowest id is current, so half of the time gateways went on with the old one.
+
+**Fix.** Envelopes that the store refuses now wait in memory (`sync/keys/refused.rs`), on a laptop and on an archive. They leave with their record all the same, and are stored once there is room. A laptop
+has the alert `keys_stuck` until then, and does not take its generation to have spread. `identity/envelopes` keeps every envelope of a generation that was minted there, so that holds after a restart too.
+Holding the generation back was the other choice, but a restart on a full disk would have needed a second rule.
+
+`recover keys` rewraps whatever is under a generation that the laptop does not hold. If that is the current one, it draws new ones until one has a lower id, and enacts only that.
+
+**Test.** The three tests of `revocation/envelopes.rs`: without the fix the other laptop never read the object. `an_archive_with_no_room_for_envelopes_passes_them_on_and_stores_them_later` covers the archives, and was not
+run without the fix. The tester's script failed five times in six, and now passed four times in four.
+
+**Cost.** 1.3 kB in `identity/envelopes` for each analyst and generation, on the laptop that minted it. Up to 1 MiB of memory on an archive whose disk is full. Once in about 4,000 times `recover keys` finds no lower id. It then
+recovers what there is, fails, and says to remove the laptop that minted the generation.
