@@ -284,6 +284,44 @@ fn a_bad_inode_costs_its_own_file_and_stops_neither_a_node_nor_a_rescue() -> Res
 }
 
 #[test]
+fn a_rotten_copy_of_the_roster_keeps_no_backlog_from_being_sent() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.stop();
+    gateway.put("level.csv", b"1.42")?;
+    let (image, path) = (Image::of(gateway)?, gateway.dir().join("identity/roster"));
+    let intact = fs::read(&path)?;
+    for offset in (0..8).map(|eighth| intact.len() * eighth / 8) {
+        image.restore(gateway)?;
+        spoil(&path, offset as u64, 1)?;
+        assert_eq!(gateway.sync()?.objects.unreplicated, 0, "at {offset}");
+        assert_eq!(fs::read(&path)?.len(), intact.len(), "at {offset}");
+    }
+    Ok(())
+}
+
+#[test]
+fn verify_reads_the_disk_and_not_what_the_kernel_remembers_of_it() -> Result<()> {
+    for (name, folder) in [("archive-0", "segments"), ("gateway-0", "outbox")] {
+        let fleet = mesh()?;
+        let (gateway, node, photo) = (&fleet["gateway-0"], &fleet[name], noise_bytes(0, 50_000));
+        gateway.put_replicated("photo", &photo)?;
+        fleet.nodes().iter().for_each(|node| _ = node.stop());
+        gateway.put("photo", &photo)?;
+        let Some(card) = move_to_card(node, 128 * MIB, 4096)? else { return Ok(()) };
+        assert!(Command::new("sync").arg("-f").arg(node.dir()).status()?.success());
+        assert_eq!(exit_code(node, &["verify"])?, 0);
+
+        let logs = files_under(&node.data_dir().join(folder));
+        let log =
+            logs.iter().flat_map(fs::read).find(|it| it.len() > photo.len()).expect("one has the photo");
+        card.rot_block(&log[8 * 4096..9 * 4096]).expect("it is on the disk");
+        assert_eq!(exit_code(node, &["verify"])?, UNHEALTHY, "{name}");
+    }
+    Ok(())
+}
+
+#[test]
 fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     let fleet = mesh()?;
     fleet["gateway-0"].put_replicated("level.csv", b"1.57")?;
@@ -310,7 +348,8 @@ fn with_each_file_unreadable(
     fs::remove_file(node.dir().join("run/socket")).ok();
     let (image, mut files) = (Image::of(node)?, files_under(node.dir()));
     let folders = fs::read_dir(node.data_dir())?.flatten().map(|entry| entry.path());
-    files.extend(folders.filter(|path| path.is_dir()).chain([node.dir().join("run")]));
+    let folders = folders.chain(["run", "monitor"].map(|name| node.dir().join(name)));
+    files.extend(folders.filter(|path| path.is_dir()));
     for file in files.iter().filter(|file| !is_left_out(&file.to_string_lossy())) {
         eprintln!("with a bad inode for {}", file.display());
         image.restore(node)?;
@@ -348,6 +387,18 @@ fn a_laptop_starts_sends_reads_and_pins_whichever_other_file_has_a_bad_inode() -
         assert_eq!(analyst.sync()?.objects.unreplicated, 0);
         analyst.output(analyst.plain_command(["unpin", "--all"])).map(drop)
     })
+}
+
+#[test]
+fn a_start_names_a_bad_inode_of_the_monitors_before_that_has_anything_to_save() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    analyst.start()?;
+    wait_until("the monitor's first save", || Ok(analyst.dir().join("monitor/stations.json").exists()))?;
+    analyst.stop();
+    // It saves only while it is in touch.
+    analyst.set_flags(OFFLINE);
+    with_each_file_unreadable(analyst, |path| !path.contains("/monitor"), || Ok(()))
 }
 
 #[test]
