@@ -22,9 +22,21 @@ Catalogs are rebuilt once. They gain an index, and each batch costs a look at it
 An image that sends what its original lost publishes the same. A read now warns in both (`sent_by_later_disk`), and the next write of the name ends that. The Python reader does the same.
 `a_version_that_only_a_later_card_sends_is_a_conflict_though_its_link_is_the_earlier` got a plain answer without it. It costs a conflict for each name that an image sends late, and one more look for each name that has several versions.
 
-**Still open.** If the copy publishes in no later era than its original, as when it exports before it has heard, the read is still silent. One process that saves the name twice, and sends the first late, publishes the same links at the same positions in one era.
-That is every backlog that goes newest first, so no reader can warn on today's batches. It does not prove that there is no fix: a batch could commit to all the earlier objects of its life, in a tree of hashes,
-and a late object could bring its path. That is a new format for every batch, with more bytes on the radio, and was not built.
+**The copy can often tell.** It wakes in the past, and then its clock is put right, by the hypervisor or by NTP. So a save now begins a new life if the clock has moved by more than a second against the time since boot (`save/clock.rs`).
+The copy then uses none of its original's links, whatever either of them loses and however it publishes, and the read warns. No format changes, and no honest backlog warns.
+`a_snapshot_whose_clock_is_put_right_saves_nothing_that_passes_for_earlier_than_its_originals` got the older version, with no word, without it. The script had stopped the clock for one save and then let it jump. It now lets it run on, so that it shows what is left.
+
+It costs one capsule, about 2.4 kB on the radio, at the first save after a clock has been set. On Linux a suspend costs nothing. On macOS it costs one.
+
+**Still open.** The read is still silent if all of these hold: the copy's clock shows no such jump before it saves; its original never published the links that it uses; and it publishes in no later era, as when it exports before it has heard.
+One process that saves the name twice, and sends the first late, publishes the same links at the same positions in one era. That is every backlog that goes newest first, so no reader can warn on today's batches. These were weighed, and not built:
+
+- *Each object names the one before it, or has bytes from the kernel.* That shows nothing across a gap, and the bug needs a gap.
+- *The batch after a gap names the last of the backlog.* It does already. But a removal, rot or a courier's other cut gives an honest backlog other ids, and those would warn.
+- *A late batch proves that its signer had the newer object,* by a path in a tree of hashes or by a new era at each jump. An honest batch can be exported before the newer object is saved, and be imported after it. It can prove nothing of that object.
+
+So in that last history only the newer batch can tell the true object from a copy's, and it must do so for each object that it overtook. That is no proof that there is no fix. It would take some bytes for each overtaken object, ahead of the newest reading,
+in a new format of batch, which is the wait that sending the newest first exists to avoid.
 
 The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was never published looks like none. A thief with the key signs what its gateway could have. The first release never let its time go back on one disk,
 so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.

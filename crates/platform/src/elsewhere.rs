@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::io::{self, ErrorKind::Unsupported};
 use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 #[cfg(unix)]
 pub(crate) fn die_with_parent(_should: bool) -> io::Result<()> {
@@ -12,6 +14,12 @@ pub(crate) fn die_with_parent(_should: bool) -> io::Result<()> {
 /// Only a read can tell, and that might wait.
 pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None
+}
+
+/// It may stand still while the machine sleeps.
+pub fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
 }
 
 /// The caller writes zeros instead.

@@ -20,5 +20,6 @@ mod system;
 #[cfg_attr(not(target_os = "linux"), path = "elsewhere.rs")]
 mod linux;
 
+pub use linux::uptime;
 pub use system::{fork, local, process};
 pub use whole_file::WholeFile;

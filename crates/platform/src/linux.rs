@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags};
 use rustix::io::ReadWriteFlags;
@@ -68,6 +69,18 @@ impl Lease {
         let answer = unsafe { libc::fcntl(self.0.as_raw_fd(), command, argument) };
         if answer < 0 { Err(io::Error::last_os_error()) } else { Ok(answer) }
     }
+}
+
+/// A clock that nobody can set, and that runs on while the machine is suspended.
+#[allow(unsafe_code, reason = "`Instant` stands still in a suspend, and `SystemTime` too asks the C library")]
+pub fn uptime() -> Duration {
+    // SAFETY: all zeros is a time, and the call writes only to that.
+    let time = unsafe {
+        let mut time: libc::timespec = std::mem::zeroed();
+        libc::clock_gettime(libc::CLOCK_BOOTTIME, &raw mut time);
+        time
+    };
+    Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec.try_into().unwrap_or(0))
 }
 
 /// Renames a file, unless the new name is taken.

@@ -1,9 +1,9 @@
-"""A running gateway is put back from a snapshot that has its memory, and saves a name again. Its original had saved one
-object, which rotted, and then that name. The copy exports before it has heard of its original.
+"""A running gateway is put back from a snapshot that has its memory, and nothing puts its clock right. It saves a name again.
+Its original had saved one object, which rotted, and then that name. The copy exports before it has heard of its original.
 A read gives the original's older bytes, with exit 0 and no word.
 
 Right: the later bytes, or a warning. Two processes are given one chain here, as a snapshot would, by giving both the
-same random bytes and time for their first save only. (--control: they are not. )
+same random bytes and clocks for their first save only. The clocks run on from there. (--control: they are not.)
 """
 
 import os
@@ -23,8 +23,14 @@ SHIM = r"""
 #include <time.h>
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *at) {
-    if (clock || access(getenv("SAME_WHILE"), F_OK)) return syscall(SYS_clock_gettime, clock, at);
-    *at = (struct timespec){atol(getenv("SAME_TIME"))};
+    static long then;
+    if (clock != CLOCK_REALTIME && clock != CLOCK_BOOTTIME) return syscall(SYS_clock_gettime, clock, at);
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, at);
+    long now = at->tv_sec * 1000000000 + at->tv_nsec;
+    if (!then || !access(getenv("SAME_WHILE"), F_OK)) then = now;
+    long since = now > then ? now - then : 0;
+    *at = (struct timespec){since / 1000000000, since % 1000000000};
+    if (clock == CLOCK_REALTIME) at->tv_sec += atol(getenv("SAME_TIME"));
     return 0;
 }
 ssize_t getrandom(void *bytes, size_t len, unsigned flags) {

@@ -324,3 +324,78 @@ fn an_image_does_not_bring_back_the_alert_about_a_clone_that_has_gone() -> Resul
     assert!(!gateway.sync()?.has_alert("cloned"));
     Ok(())
 }
+
+/// Gives two processes one memory, as a snapshot would: the same random bytes and clocks, for as long as a file is there.
+/// The clocks run on from that moment, and the time is put right once another file is there.
+const SNAPSHOT: &str = r#"
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *at) {
+    static long then;
+    if (clock != CLOCK_REALTIME && clock != CLOCK_BOOTTIME) return syscall(SYS_clock_gettime, clock, at);
+    syscall(SYS_clock_gettime, CLOCK_MONOTONIC, at);
+    long now = at->tv_sec * 1000000000 + at->tv_nsec;
+    if (!then || !access(getenv("SAME_WHILE"), F_OK)) then = now;
+    long since = now > then ? now - then : 0;
+    *at = (struct timespec){since / 1000000000, since % 1000000000};
+    if (clock == CLOCK_REALTIME) at->tv_sec += atol(getenv("SAME_TIME")) + (access(getenv("SET_WHILE"), F_OK) ? 0 : 600);
+    return 0;
+}
+ssize_t getrandom(void *bytes, size_t len, unsigned flags) {
+    if (access(getenv("SAME_WHILE"), F_OK)) return syscall(SYS_getrandom, bytes, len, flags);
+    memset(bytes, 7, len);
+    return len;
+}
+"#;
+
+#[test]
+fn a_snapshot_whose_clock_is_put_right_saves_nothing_that_passes_for_earlier_than_its_originals() -> Result<()>
+{
+    let fleet = mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let [source, library, same, set] = ["same.c", "same.so", "same", "set"].map(|it| fleet.root().join(it));
+    fs::write(&source, SNAPSHOT)?;
+    let mut cc = std::process::Command::new("cc");
+    assert!(cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?.success());
+    gateway.put_replicated("first", b"")?;
+    let image = Image::of(gateway)?;
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 600;
+    gateway.set_env("SAME_TIME", &time.to_string());
+    gateway.set_env("SAME_WHILE", &same.to_string_lossy());
+    gateway.set_env("SET_WHILE", &set.to_string_lossy());
+    let come_to_the_snapshot = || -> Result<()> {
+        gateway.set_env("LD_PRELOAD", &library.to_string_lossy());
+        gateway.set_flags(OFFLINE);
+        gateway.start()?;
+        fs::write(&same, [])?;
+        gateway.put("before", b"before the snapshot")?;
+        Ok(fs::remove_file(&same)?)
+    };
+
+    // The original loses what it saves next, so no link has two objects.
+    come_to_the_snapshot()?;
+    gateway.put("photo", &noise_bytes(0, 50_000))?;
+    gateway.put("rating.txt", b"older")?;
+    gateway.stop();
+    spoil(&outbox_log(gateway), 30_000, 16)?;
+    gateway.unset_env("LD_PRELOAD");
+    gateway.set_flags([""; 0]);
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+    gateway.sync()?;
+
+    image.restore(gateway)?;
+    come_to_the_snapshot()?;
+    fs::write(&set, [])?;
+    gateway.put("rating.txt", b"later")?;
+    carry(gateway, analyst)?;
+    let read = attempt(analyst, &["get", "gateway-0/rating.txt"])?;
+    assert!(
+        read.stdout == b"later" || String::from_utf8_lossy(&read.stderr).contains("conflict"),
+        "{read:?}"
+    );
+    Ok(())
+}
