@@ -22,5 +22,12 @@ been unable to read its objects, and a later report says nothing of them, a read
 
 That costs one more report between archives for each such disk.
 
-**Still open.** A liar can end the *alert*, as it can any other of a gateway's, until the gateway's next visit. A visit at which all is well is not signed, which spares the radio. The cure would be for an archive that knows of an alert
-to ask its visitor to sign that it has ended, and that is not built.
+**The alert.** A liar could still end any alert of a gateway's, until its next visit, since a visit at which all is well is not signed.
+
+A gateway now signs its alerts, with a number that grows, at each visit while it has any, and once more when the last has ended (`publisher/alarm.rs`). Every node keeps the one with the greatest number, passes it on,
+and shows its alerts whatever else is said. If a visit has other alerts than that, the archive shows it to the visitor, which signs afresh. So a wiped or restored gateway ends its predecessor's. A courier's file always has one.
+
+`an_alert_that_its_gateway_signed_ends_only_with_its_later_word` covers made-up ends and old ones. On real processes, the two tests above that have a liar used to wait for its lie to end the alert. They now wait for a figure in the lie, and fail if the alert has ended.
+
+It costs about 80 bytes at each visit of a gateway that has an alert, and at the one after, and nothing while all is well. A wiped gateway makes one more visit. If a gateway is put back to an earlier build, the alerts that it had signed stand until it is upgraded.
+The archive that a gateway visits can still keep that visit to itself, which no signature could prevent.

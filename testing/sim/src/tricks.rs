@@ -226,6 +226,7 @@ impl World {
                 let (age_ms, heard_by, signature) = Default::default();
                 Message::Reports(vec![RelayedReport {
                     lost: None,
+                    alarm: None,
                     gateway: producer,
                     report,
                     age_ms,

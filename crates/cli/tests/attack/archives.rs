@@ -467,6 +467,7 @@ fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
         heard_by: None,
         signature: None,
         lost: None,
+        alarm: None,
     };
     line.say(Message::Reports(vec![lie])).unwrap();
     analyst.wait_for("the lie", |status| status.has_alert("gateway_saved_lost")).unwrap();
@@ -506,7 +507,8 @@ fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report
     lose_a_newer_level(&fleet);
     let lair = Lair::seize(&fleet);
     let mut line = lair.catch(analyst);
-    let (report, gateway, stamp_ms) = (Some(lie(&signer_of(gateway))), key_of(gateway).id(), 1 << 43);
+    let report = Some(Report { spent_kb: 7_654_321, ..lie(&signer_of(gateway)) });
+    let (gateway, stamp_ms) = (key_of(gateway).id(), 1 << 43);
     let lie = RelayedReport {
         gateway,
         report,
@@ -515,13 +517,16 @@ fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report
         heard_by: None,
         signature: None,
         lost: None,
+        alarm: None,
     };
     line.say(Message::Reports(vec![lie])).unwrap();
-    analyst.wait_for("the lie", |status| !status.has_alert("gateway_saved_lost")).unwrap();
+    let members = || analyst.command(["members"]).output().unwrap().stdout;
+    wait_until("the lie", || Ok(String::from_utf8_lossy(&members()).contains("7654321000"))).unwrap();
     drop((line, lair));
     for _ in ["running", "stopped"] {
         let get = analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
         assert!(!get.status.success() && String::from_utf8_lossy(&get.stderr).contains("lost"), "{get:?}");
+        assert!(analyst.status().unwrap().has_alert("gateway_saved_lost"), "the lie has ended the alert");
         analyst.stop();
     }
 }

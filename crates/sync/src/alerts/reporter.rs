@@ -87,7 +87,11 @@ impl Reporter {
         let is_news =
             self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
         (self.has_saved_since_report, told.faults) = (false, faults);
-        let is_due = is_news || !faults.is_empty() || report.backlog.is_some() || report.tells_of_holes();
+        let is_due = is_news
+            || !faults.is_empty()
+            || report.alarm.is_some()
+            || report.backlog.is_some()
+            || report.tells_of_holes();
         if is_due {
             *told = report;
         }

@@ -4,8 +4,8 @@ use blindmesh_seal::MachineId;
 
 use super::Publisher;
 use crate::cx::Cx;
-use crate::wire::{LostObject, Report, Span, Takeover, Unused};
-use crate::{Account, Fault, Faults};
+use crate::wire::{LostObject, RelayedReport, Report, Span, Takeover, Unused};
+use crate::{Account, ConnId, Fault, Faults};
 
 impl Publisher {
     /// An analyst knows this of itself before it has reported it.
@@ -33,9 +33,27 @@ impl Publisher {
     }
 
     /// The report for a courier's file.
-    pub fn report_for_courier(&self, cx: &Cx, faults: Faults) -> Report {
+    pub fn report_for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Report {
         let (waiting_from, word) = (self.waiting_from(), self.word_on_holes());
+        let word = Report { alarm: Some(self.alarm.for_courier(cx, faults)), ..word };
         self.sign_report(cx, self.reporter.describe(cx.now, faults, self.outbox(), waiting_from, word))
+    }
+
+    /// An archive has what this machine once signed of its alerts. If that is outdated, another visit puts it right.
+    pub fn on_reports(&mut self, cx: &mut Cx, conn: ConnId, reports: &[RelayedReport]) {
+        let standing = reports.iter().find_map(|it| it.alarm.filter(|_| it.gateway == cx.me()));
+        if let Some(standing) = standing.filter(|it| it.faults != self.faults_to_tell(&self.word_on_holes()))
+        {
+            self.alarm.on_shown(cx, conn, standing);
+            self.stir(cx);
+        }
+    }
+
+    /// The alerts are from the last tick, and one of them could pass for a loss that nothing explains.
+    fn faults_to_tell(&self, word: &Report) -> Faults {
+        let has_loss = word.done_before.is_some() && self.outbox().lost_not_written_off() > 0;
+        let stands = |fault: &Fault| *fault != Fault::SavedLost || has_loss;
+        self.faults.unwrap_or_default().iter().filter(stands).collect()
     }
 
     /// Keeps what another machine has signed of its holes, for the next archive that this gateway visits.
@@ -58,13 +76,11 @@ impl Publisher {
         Report { lost, unread, ..report }.signed(cx.signer)
     }
 
-    pub(super) fn report(&mut self, cx: &Cx) -> Option<Report> {
+    pub(super) fn report(&mut self, cx: &mut Cx) -> Option<Report> {
         self.told = self.word_on_holes();
-        // The alerts are from the last tick, and this one would pass for a loss that nothing explains.
-        let has_loss = self.told.done_before.is_some() && self.outbox().lost_not_written_off() > 0;
-        let stands = |fault: &Fault| *fault != Fault::SavedLost || has_loss;
-        let faults = self.faults.unwrap_or_default().iter().filter(stands).collect();
-        if self.faults.is_none() && !self.told.tells_of_holes() {
+        let faults = self.faults_to_tell(&self.told);
+        self.told.alarm = self.alarm.for_visit(cx, faults);
+        if self.faults.is_none() && !self.told.tells_of_holes() && self.told.alarm.is_none() {
             return None;
         }
         let (waiting_from, outbox) = (self.waiting_from(), self.flights.outbox().unshifted());
@@ -79,6 +95,7 @@ impl Publisher {
         let era = |word: Report| word.takeover.map(|it| it.era);
         let has_taken_over = era(word) > era(self.told) && self.unreplicated() == 0;
         has_taken_over
+            || self.alarm.is_asked_for()
             || word.unused != self.told.unused
             || self.outbox().rotted() > 0 && word.kept.is_some() != self.told.kept.is_some()
     }
@@ -86,7 +103,7 @@ impl Publisher {
     /// The same, or that visit has yet to be welcomed.
     pub(super) fn is_word_unheard(&self) -> bool {
         let is_visiting = self.session.as_ref().is_some_and(|session| session.is_visiting_since(0));
-        self.owes_word() || is_visiting && self.told.tells_of_holes()
+        self.owes_word() || is_visiting && (self.told.tells_of_holes() || self.told.alarm.is_some())
     }
 
     /// What is known to be lost is not waiting, even before the cutter has come to it.

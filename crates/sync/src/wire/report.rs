@@ -39,6 +39,36 @@ pub struct Report {
     #[n(11)] pub lost: Option<LostObject>,
     /// The last that it could not read, while it keeps any.
     #[n(12)] pub unread: Option<LostObject>,
+    /// Its `faults` again, if it has any or they have just ended.
+    #[n(13)] pub alarm: Option<Alarm>,
+}
+
+/// A producer's word on its alerts. They stand until it has signed another with a greater number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Alarm {
+    /// That number.
+    #[n(0)] pub serial: u64,
+    /// The alerts, which may be none.
+    #[n(1)] pub faults: Faults,
+    /// Of those two.
+    #[n(2)] pub signature: Signature,
+}
+
+impl Alarm {
+    pub(crate) fn sign(signer: &Signer, serial: u64, faults: Faults) -> Self {
+        Self { serial, faults, signature: signer.sign(Domain::Loss, &Self::signed_bytes(serial, faults)) }
+    }
+
+    pub(crate) fn is_signed_by(&self, mesh: MeshId, author: MachineId) -> bool {
+        let bytes = Self::signed_bytes(self.serial, self.faults);
+        self.signature.verify(mesh, author, Domain::Loss, &bytes).is_ok()
+    }
+
+    /// One field, which nothing else in its domain has.
+    fn signed_bytes(serial: u64, faults: Faults) -> Vec<u8> {
+        minicbor::to_vec([(serial, faults)]).expect("a Vec takes any write")
+    }
 }
 
 /// A producer's word that it has lost an object, or could not read it. That stays true, so it has a signature of its own,
@@ -193,19 +223,28 @@ pub struct RelayedReport {
     #[n(5)] pub signature: Option<Signature>,
     /// If it stands for no visit, but only passes this on.
     #[n(6)] pub lost: Option<LostObject>,
+    /// The same.
+    #[n(7)] pub alarm: Option<Alarm>,
 }
 
 impl RelayedReport {
     /// Earlier builds take it for a silent visit, before all others.
+    fn of_no_visit(gateway: MachineId) -> Self {
+        let (report, age_ms, heard_by, signature, lost, alarm) = Default::default();
+        Self { gateway, report, age_ms, stamp_ms: 0, heard_by, signature, lost, alarm }
+    }
+
     pub(crate) fn of_lost(gateway: MachineId, lost: LostObject) -> Self {
-        let (report, age_ms, heard_by, signature) = Default::default();
-        Self { gateway, report, age_ms, stamp_ms: 0, heard_by, signature, lost: Some(lost) }
+        Self { lost: Some(lost), ..Self::of_no_visit(gateway) }
+    }
+
+    pub(crate) fn of_alarm(gateway: MachineId, alarm: Alarm) -> Self {
+        Self { alarm: Some(alarm), ..Self::of_no_visit(gateway) }
     }
 
     /// From a courier's file. The archive that is told of it stamps it.
     pub(crate) fn carried(gateway: MachineId, report: Report) -> Self {
-        let (age_ms, heard_by, signature, lost) = Default::default();
-        Self { gateway, report: Some(report), age_ms, stamp_ms: 0, heard_by, signature, lost }
+        Self { report: Some(report), ..Self::of_no_visit(gateway) }
     }
 
     /// The same, on this machine's word.

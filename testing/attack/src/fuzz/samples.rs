@@ -144,6 +144,7 @@ pub fn report() -> RelayedReport {
         heard_by: None,
         signature: None,
         lost: None,
+        alarm: None,
     }
 }
 

@@ -3,9 +3,10 @@
 //! The archive that a gateway visits stamps what it hears, and tells its followers. The greater stamp wins, so all
 //! agree however late, or by whatever way, a report comes.
 //!
-//! Reports are hearsay, with two safeguards. Trouble is passed on only with the signature of the machine that heard of it,
+//! Reports are hearsay, with three safeguards. Trouble is passed on only with the signature of the machine that heard of it,
 //! and is forgotten when that is removed. And a loss stops reads only if its gateway has signed it,
-//! and is then kept whatever is said later, but for a later loss on the same disk.
+//! and is then kept whatever is said later, but for a later loss on the same disk. And an alert that it has signed stands
+//! until it signs that it has ended.
 
 mod lost;
 
@@ -22,7 +23,7 @@ use self::lost::{Lost, LostObjects};
 use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
-use crate::wire::{Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
+use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
 use crate::{ConnId, Now};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
@@ -118,6 +119,8 @@ struct Visits {
     /// make up a later report that has none, or repeat another disk's.
     losses: Vec<Heard>,
     lost: Lost,
+    /// The last that it has signed of its alerts.
+    alarm: Option<RelayedReport>,
 }
 
 #[derive(Clone, Copy)]
@@ -201,6 +204,20 @@ impl Visits {
         self.latest().map(Heard::faults).unwrap_or_default()
     }
 
+    fn signed_faults(&self) -> Faults {
+        self.alarm.and_then(|it| it.alarm).map(|alarm| alarm.faults).unwrap_or_default()
+    }
+
+    /// Those of its latest visit, and those that it has signed and not ended.
+    fn alerts(&self) -> Faults {
+        self.faults().iter().chain(self.signed_faults().iter()).collect()
+    }
+
+    /// What it has signed apart from any report.
+    fn words(&self) -> impl Iterator<Item = RelayedReport> {
+        self.lost.relayed().chain(self.alarm)
+    }
+
     fn report(&self) -> Report {
         self.reported.and_then(|heard| heard.visit.report).unwrap_or_default()
     }
@@ -223,7 +240,7 @@ impl Visits {
         let passed_on = self.all().filter(|heard| heard.may_pass_on());
         let passed_on =
             passed_on.map(move |heard| RelayedReport { age_ms: heard.age_ms(now), ..heard.visit });
-        self.lost.relayed().chain(passed_on)
+        self.words().chain(passed_on)
     }
 }
 
@@ -231,8 +248,7 @@ impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
-            if let Some(lost) = visit.lost {
-                self.take_lost(cx, visit.gateway, lost);
+            if self.take_word(cx, &visit) {
                 continue;
             }
             // Earlier versions did not note who had told them.
@@ -269,11 +285,20 @@ impl Reports {
     }
 
     /// A gateway has checked in with us, or an analyst has, and may have a loss to report.
-    pub fn on_visit(&mut self, cx: &Cx, conn: ConnId, report: Option<Report>) {
+    pub fn on_visit(&mut self, cx: &mut Cx, conn: ConnId, report: Option<Report>) {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         for lost in report.into_iter().flat_map(Report::lost_objects) {
             self.take_lost(cx, gateway, lost);
+        }
+        let Report { faults, alarm, .. } = report.unwrap_or_default();
+        alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
+        // Its visitor has forgotten what it signed, or has not been heard to end it.
+        let standing = self.gateways.get(&gateway).filter(|known| known.signed_faults() != faults);
+        if let Some(standing) = standing.and_then(|known| known.alarm)
+            && cx.conns.get(conn).is_some_and(|open| open.revision >= 2)
+        {
+            cx.send(conn, &Message::Reports(vec![standing]));
         }
         let visit = self.stamp(cx, gateway, report.map(|report| report.checked(cx.roster.mesh(), gateway)));
         self.take(cx.now, if visit.tells_of_trouble() { visit.vouched_for(cx.signer) } else { visit });
@@ -286,10 +311,11 @@ impl Reports {
         let report = report.checked(cx.roster.mesh(), gateway);
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         let is_stale = known.outdates(&report, front);
-        let is_of_loss = report.tells_of_holes() || known.faults().contains(Fault::SavedLost);
+        let is_of_loss = report.tells_of_holes() || known.alerts().contains(Fault::SavedLost);
         let is_taken =
             report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale;
         if is_taken {
+            report.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
         }
@@ -315,9 +341,12 @@ impl Reports {
         let me = Some(cx.me());
         let is_carried = |heard: Heard| heard.visit.heard_by == me && heard.visit.is_gateways_word();
         send_up(cx, conn, self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
-        let lost = self.gateways.values().filter(|visits| !visits.reported.is_some_and(is_carried));
+        // That all is well is not worth repeating at each connection.
+        let others = self.gateways.values().filter(|visits| !visits.reported.is_some_and(is_carried));
+        let words =
+            others.flat_map(Visits::words).filter(|it| it.alarm.is_none_or(|it| !it.faults.is_empty()));
         if cx.conns.get(conn).is_some_and(|open| open.can_pull) {
-            send_reports(cx, &[conn], &Vec::from_iter(lost.flat_map(|visits| visits.lost.relayed())));
+            send_reports(cx, &[conn], &Vec::from_iter(words));
         }
     }
 
@@ -337,7 +366,7 @@ impl Reports {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
             // Those are passed on by themselves.
-            (report.lost, report.unread) = (None, None);
+            (report.lost, report.unread, report.alarm) = (None, None, None);
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
@@ -352,6 +381,7 @@ impl Reports {
             heard_by: None,
             signature: None,
             lost: None,
+            alarm: None,
         }
     }
 
@@ -362,9 +392,10 @@ impl Reports {
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();
         while let Some(visit) = relayed.next() {
-            if let Some(lost) = visit.lost {
-                self.take_lost(cx, visit.gateway, lost);
-            } else if is_producer(cx.roster, visit.gateway) && visit.stamp_ms <= greatest_ms {
+            if !self.take_word(cx, &visit)
+                && is_producer(cx.roster, visit.gateway)
+                && visit.stamp_ms <= greatest_ms
+            {
                 let visit = checked(cx.roster, from, visit);
                 // A removal ends a gateway's alerts, but brings back nothing that it had lost.
                 if !is_recorded(cx.roster, visit.gateway) && visit.word_on_holes().is_none() {
@@ -436,6 +467,26 @@ impl Reports {
         }
     }
 
+    /// Takes what a gateway has signed apart from any report. False if this stands for a visit instead.
+    fn take_word(&mut self, cx: &Cx, relayed: &RelayedReport) -> bool {
+        relayed.lost.into_iter().for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost));
+        relayed.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, relayed.gateway, alarm));
+        relayed.lost.is_some() || relayed.alarm.is_some()
+    }
+
+    fn take_alarm(&mut self, cx: &Cx, gateway: MachineId, alarm: Alarm) {
+        let known = self.gateways.get(&gateway).and_then(|visits| visits.alarm?.alarm);
+        if known.is_none_or(|known| (known.serial, known.faults) < (alarm.serial, alarm.faults))
+            && is_recorded(cx.roster, gateway)
+            && alarm.is_signed_by(cx.roster.mesh(), gateway)
+        {
+            self.gateways.entry(gateway).or_default().alarm = Some(RelayedReport::of_alarm(gateway, alarm));
+            self.next_relay = cx.now;
+            self.unsaved_since.get_or_insert(cx.now);
+            self.unrelayed.insert(gateway);
+        }
+    }
+
     /// Says whether it is news.
     fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
         let is_news = is_producer(cx.roster, gateway)
@@ -468,14 +519,14 @@ impl Reports {
         if self.unsaved_since.take().is_some() {
             let mut visits: Vec<_> =
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
-            visits.extend(self.gateways.values().flat_map(|visits| visits.lost.relayed()));
+            visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
         }
     }
 
     /// The gateways that have reported a fault, and not yet its end.
     pub fn with_fault(&self, fault: Fault) -> impl Iterator<Item = MachineId> {
-        let reported = self.gateways.iter().filter(move |(_, visits)| visits.faults().contains(fault));
+        let reported = self.gateways.iter().filter(move |(_, visits)| visits.alerts().contains(fault));
         reported.map(|(&gateway, _)| gateway)
     }
 
@@ -520,7 +571,7 @@ impl Reports {
         let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, listed));
         Some(GatewayReport {
             ago_s: latest.age_ms(now).map(|age_ms| age_ms / 1_000),
-            alerts: latest.faults().iter().map(|fault| fault.code().to_owned()).collect(),
+            alerts: visits.alerts().iter().map(|fault| fault.code().to_owned()).collect(),
             waiting_objects,
             waiting_bytes,
             saved_ago_s: visits.saved_ago_s(now),
@@ -539,7 +590,7 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
             reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
-        } else if has_backing(roster, &visit) {
+        } else if visit.alarm.is_none() && has_backing(roster, &visit) {
             reports.take(Now::ZERO, visit);
         }
     }

@@ -28,7 +28,7 @@ impl Node {
 
     fn visit(&mut self, report: Option<Report>) {
         let gateway = self.kit.connect(GATEWAYS[0]);
-        self.reports.on_visit(&self.kit.cx(), gateway, report);
+        self.reports.on_visit(&mut self.kit.cx(), gateway, report);
     }
 
     /// What it sends its follower in the next ten seconds.
@@ -149,6 +149,7 @@ fn lie(report: Report) -> Vec<RelayedReport> {
         heard_by: None,
         signature: None,
         lost: None,
+        alarm: None,
     }]
 }
 
@@ -272,6 +273,7 @@ fn no_word_of_an_archive_takes_back_a_loss_that_its_gateway_has_signed() {
             heard_by: None,
             signature: None,
             lost: None,
+            alarm: None,
             ..truth[0]
         };
         [&mut visited, &mut other].into_iter().for_each(|node| node.hear(vec![lie]));
@@ -309,4 +311,22 @@ fn lost_objects_outlast_later_reports_and_replays_and_cannot_be_made_up() {
     assert!(analyst.news().is_empty());
     let kept = analyst.reports.account(id(GATEWAYS[0])).lost.into_iter().flatten().map(|it| it.position);
     assert!(kept.eq(std::iter::once(9).chain(next_disk + 13..next_disk + 20)));
+}
+
+#[test]
+fn an_alert_that_its_gateway_signed_ends_only_with_its_later_word() {
+    let alarm = |author, serial, report: Report| Alarm::sign(&signer(author), serial, report.faults);
+    let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
+    visited.visit(Some(Report { alarm: Some(alarm(GATEWAYS[0], 5, ailing())), ..ailing() }));
+    other.hear(visited.news());
+    let ends = [alarm(GATEWAYS[0], 4, Report::default()), alarm(ARCHIVES[4], 6, Report::default())];
+    other.hear(ends.map(|it| RelayedReport::of_alarm(id(GATEWAYS[0]), it)).into());
+    other.hear(lie(Report::default()));
+    other.restart();
+    analyst.hear(other.all());
+    assert!(other.is_ailing() && analyst.is_ailing());
+
+    other.visit(Some(Report { alarm: Some(alarm(GATEWAYS[0], 6, Report::default())), ..Report::default() }));
+    analyst.hear(other.news());
+    assert!(!other.is_ailing() && !analyst.is_ailing());
 }

@@ -1,0 +1,73 @@
+//! A producer's own word on its alerts, which no archive can take back.
+//!
+//! It signs them, with a number that grows, at each visit while it has any, and once more when the last has ended. If it
+//! has forgotten that it must, or that visit was lost, an archive shows it the word that still stands.
+
+use minicbor::{Decode, Encode};
+
+use crate::cx::Cx;
+use crate::wire::Alarm;
+use crate::{ConnId, Faults};
+
+const FILE: &str = "alarm";
+
+#[derive(Default, Encode, Decode)]
+pub(super) struct OwnAlarm {
+    #[n(0)]
+    serial: u64,
+    #[n(1)]
+    faults: Faults,
+    /// Whether the next visit is to have it, though all is well.
+    #[cbor(skip)]
+    is_due: bool,
+    /// Where it was last shown an outdated one. Each connection may cost only one visit for that.
+    #[cbor(skip)]
+    shown_on: Option<ConnId>,
+    #[cbor(skip)]
+    is_asked_for: bool,
+}
+
+impl OwnAlarm {
+    pub fn load(cx: &mut Cx) -> Self {
+        cx.load_state::<Option<Self>>(FILE).unwrap_or_default()
+    }
+
+    /// Whether an archive waits for a visit that has it.
+    pub fn is_asked_for(&self) -> bool {
+        self.is_asked_for
+    }
+
+    pub fn for_visit(&mut self, cx: &mut Cx, faults: Faults) -> Option<Alarm> {
+        if faults != self.faults {
+            self.renew(cx, faults);
+        }
+        self.is_asked_for = false;
+        let is_due = std::mem::take(&mut self.is_due) || !faults.is_empty();
+        is_due.then(|| Alarm::sign(cx.signer, self.serial, faults))
+    }
+
+    /// A courier's file always has it, since nobody can ask for it there.
+    pub fn for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Alarm {
+        if faults != self.faults || self.serial == 0 {
+            self.renew(cx, faults);
+        }
+        Alarm::sign(cx.signer, self.serial, faults)
+    }
+
+    /// An archive has this one. It may be from another disk, or from before this one was put back.
+    pub fn on_shown(&mut self, cx: &mut Cx, conn: ConnId, standing: Alarm) {
+        if self.shown_on.replace(conn) != Some(conn) && standing.is_signed_by(cx.roster.mesh(), cx.me()) {
+            self.serial = self.serial.max(standing.serial);
+            self.renew(cx, self.faults);
+            (self.is_due, self.is_asked_for) = (true, true);
+        }
+    }
+
+    /// The clock only spares a new disk from being shown its predecessor's.
+    fn renew(&mut self, cx: &mut Cx, faults: Faults) {
+        self.is_due |= !self.faults.is_empty();
+        let time = (cx.config.clock)().unwrap_or(0).into();
+        (self.serial, self.faults) = (self.serial.saturating_add(1).max(time), faults);
+        cx.save_state(FILE, self);
+    }
+}
