@@ -194,6 +194,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
 | [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
+| [W72](bug-W72-laptop-that-keeps-its-own-hears-of-no-loss.md) | A laptop that keeps only its own never heard of a reported loss |
 
 ### What a thief can do
 

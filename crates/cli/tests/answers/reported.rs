@@ -41,6 +41,15 @@ fn the_first_read_of_a_laptop_that_was_shut_stops_for_a_reported_loss() -> Resul
 }
 
 #[test]
+fn a_laptop_that_keeps_only_its_own_stops_for_a_reported_loss() -> Result<()> {
+    let fleet = after_a_loss()?;
+    fleet["analyst-1"].set_flags(["--keep", "own"]);
+    fleet["analyst-1"].start()?;
+    assert_eq!(exit_code(&fleet["analyst-1"], &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
 fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result<()> {
     let fleet = after_a_loss()?;
     assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);

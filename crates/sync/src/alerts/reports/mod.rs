@@ -515,6 +515,12 @@ impl Reports {
         send(cx, &[conn], self.gateways.values());
     }
 
+    /// Tells a laptop that follows nobody of these producers, ahead of their runs, if they have ever signed for a loss.
+    pub fn share_losses(&self, cx: &mut Cx, conn: ConnId, producers: &[MachineId]) {
+        let asked = BTreeSet::from_iter(producers).into_iter().filter_map(|it| self.gateways.get(it));
+        send(cx, &[conn], asked.filter(|it| !it.losses.is_empty() || it.lost.relayed().next().is_some()));
+    }
+
     pub fn save(&mut self, cx: &mut Cx) {
         if self.unsaved_since.take().is_some() {
             let mut visits: Vec<_> =
