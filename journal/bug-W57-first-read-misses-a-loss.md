@@ -9,3 +9,6 @@
 **Test.** `the_first_read_of_a_laptop_that_was_shut_stops_for_a_reported_loss` failed without the fix. The tester's script finds all well with it.
 
 **Cost.** One more round trip for such a read.
+
+**What it had hidden.** A gap that a gateway had reported as held up, and then found unused, went on warning of a rumoured loss. `a_gap_that_a_start_had_to_leave_stops_no_read_once_the_card_reads_again` had passed on a first read, and now failed.
+An earlier report is now read with the gaps that the latest calls unused (`a_gap_that_was_reported_as_held_up_is_no_loss_once_it_turns_out_unused`).

@@ -138,8 +138,10 @@ impl Heard {
         (self.faults(), self.visit.report.unwrap_or_default().of_holes())
     }
 
-    fn signed_loss(&self) -> Option<SignedLoss> {
+    /// `unused` is what has turned out since to have had no object.
+    fn signed_loss(&self, unused: Option<Unused>) -> Option<SignedLoss> {
         let report = self.visit.word_on_holes()?;
+        let report = Report { unused: report.unused.or(unused), ..report };
         let Account { done_before, kept, takeover, .. } = Account::of(&report, false, true);
         let unshown_era = takeover.filter(|_| report.faults.contains(Fault::SavedLost)).map(|it| it.era);
         Some(SignedLoss { done_before: done_before?, is_sure: kept.is_none(), unshown_era })
@@ -552,7 +554,8 @@ impl Reports {
         let (has_alert, is_signed) = (visits.faults().contains(Fault::SavedLost), self.is_signed(gateway));
         let (latest, loss) = (visits.report(), visits.losses.last().and_then(|heard| heard.visit.report));
         let is_overruled = |it: &&Heard| !is_signed || it.signed_end() != latest.done_before;
-        let mut overruled = visits.losses.iter().filter(is_overruled).filter_map(Heard::signed_loss);
+        let mut overruled =
+            visits.losses.iter().filter(is_overruled).filter_map(|it| it.signed_loss(latest.unused));
         let account = match loss.filter(|loss| !is_signed || loss.done_before != latest.done_before) {
             // A disk that has had a loss makes no silent visit.
             None => {

@@ -330,3 +330,13 @@ fn an_alert_that_its_gateway_signed_ends_only_with_its_later_word() {
     analyst.hear(other.news());
     assert!(!other.is_ailing() && !analyst.is_ailing());
 }
+
+#[test]
+fn a_gap_that_was_reported_as_held_up_is_no_loss_once_it_turns_out_unused() {
+    let mut archive = Node::new(ARCHIVES[0]);
+    let held_up = Report { done_before: Some(90), kept: Some((10..90).into()), ..Report::default() };
+    let cured = Report { unused: Some([11..90, 0..0, 0..0, 0..0].map(Span::from)), ..Report::default() };
+    [held_up, cured].into_iter().for_each(|report| archive.visit(Some(report.signed(&signer(GATEWAYS[0])))));
+    let account = archive.reports.account(id(GATEWAYS[0]));
+    assert_eq!((account.done_before, account.overruled[0].map(|it| it.done_before)), (Some(11), Some(11)));
+}
