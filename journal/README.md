@@ -195,6 +195,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
 | [W72](bug-W72-laptop-that-keeps-its-own-hears-of-no-loss.md) | A laptop that keeps only its own never heard of a reported loss |
+| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
+| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 
 ### What a thief can do
 
