@@ -304,3 +304,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H55](bug-H55-slow-read-from-a-bucket.md) | A slow read from a bucket was given up |
 | [H56](bug-H56-dashboard-on-a-slow-line.md) | On a slow line the dashboard never refreshed |
 | [H57](bug-H57-s3-on-a-full-disk.md) | S3 stopped a start on a full disk |
+| [H66](bug-H66-ended-alert-comes-back.md) | An alert that had ended came back when every archive crashed |

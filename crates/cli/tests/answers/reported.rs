@@ -114,3 +114,20 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
     }
     Ok(())
 }
+
+#[test]
+fn what_a_gateway_has_told_of_a_loss_outlasts_a_crash_of_every_archive() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, archives) = (&fleet["gateway-0"], || fleet.of(Role::Archive));
+    let crash = || {
+        archives().for_each(|archive| archive.kill());
+        archives().try_for_each(|archive| archive.start())
+    };
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    crash()?;
+    archives().try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, 0]);
+    crash()?;
+    archives().try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
+}

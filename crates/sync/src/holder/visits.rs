@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_u32};
+use blindmesh_store::WriteNumber;
 
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
@@ -23,7 +24,7 @@ const SHORT_WAIT: Duration = Duration::from_millis(3_200);
 #[derive(Default)]
 pub(super) struct Visits {
     visitors: BTreeMap<ConnId, Visitor>,
-    /// Visits that wait for us to have a quorum, then for their frontier, and then for their `Welcome`.
+    /// Visits that wait for us to have a quorum, then for their report to be durable and for their frontier, and then for their `Welcome`.
     ungreeted: BTreeMap<ConnId, usize>,
     unshown: BTreeMap<ConnId, usize>,
     unwelcomed: BTreeMap<ConnId, usize>,
@@ -50,7 +51,11 @@ impl Visits {
             let Some((open, visitor)) = cx.conns.get(conn).zip(self.visitors.get_mut(&conn)) else {
                 continue;
             };
-            let is_shown = visitor.frontier.show(cx, view.claims, conn, open.peer);
+            // A disk that can store nothing must not keep gateways from hearing of the mesh.
+            let is_awaited =
+                |write| cx.store.durable() < write && cx.store.can_commit() && !cx.store.is_full();
+            let is_shown = !visitor.report_write.is_some_and(is_awaited)
+                && visitor.frontier.show(cx, view.claims, conn, open.peer);
             let waiting = if is_shown { &mut self.unwelcomed } else { &mut self.unshown };
             *waiting.entry(conn).or_default() += visits;
         }
@@ -63,6 +68,8 @@ pub(super) struct Visitor {
     /// Its batches that we are relaying.
     pub relays: usize,
     has_visited: bool,
+    /// The write that has what it last reported, if that was news.
+    report_write: Option<WriteNumber>,
     challenge: Option<Gathering>,
     frontier: Frontier,
     /// We have told it which archives are fast.
@@ -98,6 +105,13 @@ impl Holder {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));
         }
         *self.visits.ungreeted.entry(conn).or_default() += 1;
+    }
+
+    /// Holds a visitor's welcome back until all that is written now is durable.
+    pub fn welcome_once_durable(&mut self, cx: &Cx, conn: ConnId) {
+        if let Some(visitor) = self.visits.visitor(cx, conn) {
+            visitor.report_write = Some(cx.store.written());
+        }
     }
 
     /// Begins to answer the visits that are waiting, and says whether a [`welcome`](Self::welcome) is due.

@@ -286,8 +286,21 @@ impl Reports {
         }
     }
 
-    /// A gateway has checked in with us, or an analyst has, and may have a loss to report.
-    pub fn on_visit(&mut self, cx: &mut Cx, conn: ConnId, report: Option<Report>) {
+    /// A gateway has checked in with us, or an analyst has, and may have a loss to report. If its alerts or losses have
+    /// changed, they are saved at once, and this says so.
+    pub fn on_visit(&mut self, cx: &mut Cx, conn: ConnId, report: Option<Report>) -> bool {
+        let unsaved_since = self.unsaved_since.take();
+        self.take_visit(cx, conn, report);
+        let has_changed = self.unsaved_since.is_some();
+        if has_changed {
+            self.save(cx);
+        } else {
+            self.unsaved_since = unsaved_since;
+        }
+        has_changed
+    }
+
+    fn take_visit(&mut self, cx: &mut Cx, conn: ConnId, report: Option<Report>) {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         for lost in report.into_iter().flat_map(Report::lost_objects) {
