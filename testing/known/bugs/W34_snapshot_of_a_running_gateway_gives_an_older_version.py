@@ -1,6 +1,6 @@
-"""A running gateway is put back from a snapshot that has its memory, and nothing puts its clock right. It saves a name again.
-Its original had saved one object, which rotted, and then that name. The copy exports before it has heard of its original.
-A read gives the original's older bytes, with exit 0 and no word.
+"""A running gateway is put back from a snapshot that has its memory, and nothing puts its clock right. It saves a name
+again. Its original had saved one object, which rotted, and then that name. The copy exports before it has heard of
+its original. A read gives the original's older bytes, with exit 0 and no word.
 
 Right: the later bytes, or a warning. Two processes are given one chain here, as a snapshot would, by giving both the
 same random bytes and clocks for their first save only. The clocks run on from there. (--control: they are not.)
