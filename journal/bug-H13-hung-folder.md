@@ -17,3 +17,6 @@ after 15 s that is `watch_gone`. No cursor is erased meanwhile. `a_card_inside_t
 **Its cost.** One process and one flush of the card at each scan, for each card inside the folder.
 
 **Still open.** A card that begins to hang after its trial, and before that scan has ended, stops the watcher as before, with its alert. So does any on a machine that has no `sync`. A restart now gets round the first.
+
+**Looked at again,** and not changed. The stuck thread has the cursors, and may wake at any time, so a second watcher could not safely take them over, and a gateway has no thread for one.
+It would take a process that does all of a card's listing and reading.

@@ -24,3 +24,6 @@ On a disk that is merely slow, each new index would have been given up in its tu
 **Still open.** If all three of those threads are busy or hung just then, the gateway asks in place, and a hang silences it. To do better, the index would have to answer "cold".
 
 **Attacked again.** A gateway with `--keep all`, a watched folder and S3 had four clients save, list and verify at once for 25 s. It never ran more than four threads, and all that they saved was replicated.
+
+**Looked at again,** and not changed. Waiting for a thread would hold the lock that its job may need. Giving the index up whenever no thread is free would rebuild it on every busy gateway. Reads that do not wait
+(`RWF_NOWAIT`) would take a hook in SQLite, and not every file system has them.

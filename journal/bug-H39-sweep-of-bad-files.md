@@ -75,3 +75,14 @@ still save new readings somewhere, if only `outbox` or `data` is bad.
 
 The upgrade to version 4 held, for each role's folder of bdbcb7d, 313f794 and 30c94f91: with a kill at each of the first fsyncs, with a power cut at twelve of them on a real ext4,
 and on a full disk. A laptop on a full disk cannot make its catalog again, and refuses to read until it has room.
+
+**S3's leftovers.** A bad inode for a part that a killed gateway had left in `data/multipart` stopped every start with `--s3`. Reading the code found it. That folder is now cleared as far as it can be,
+and has a stand-in. `a_gateway_takes_uploads_whichever_of_their_leftovers_has_a_bad_inode` did not start without the fix.
+
+**Why the three folders have none.** Each was thought through again, and none was built.
+- An empty `data` or `outbox` would reuse no position, since a new outbox starts at random. But the gateway would then report no backlog, and readers would be given older files with no warning,
+  where now its station falls silent and is an alert. If the error passed, there would be two outboxes, of which a node can send only one. Merging them is what lost an object.
+- An archive's `data` is often a disk of its own, and a stand-in would fill the system's. If the old one came back, it would have seals that a rewrap has since erased elsewhere.
+- A spare of `identity` would be a copy of the keys outside the one folder that users are told to guard, to back up and to destroy.
+
+Meanwhile no save is confirmed, and a logger's files stay where they are. A node that could send a second outbox would make a stand-in safe for that folder.

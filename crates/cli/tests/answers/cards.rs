@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use crate::field::*;
+use crate::watching::with_s3;
 
 #[test]
 fn copies_of_what_is_replicated_make_way_for_new_readings() -> Result<()> {
@@ -399,6 +400,23 @@ fn a_start_names_a_bad_inode_of_the_monitors_before_that_has_anything_to_save() 
     // It saves only while it is in touch.
     analyst.set_flags(OFFLINE);
     with_each_file_unreadable(analyst, |path| !path.contains("/monitor"), || Ok(()))
+}
+
+#[test]
+fn a_gateway_takes_uploads_whichever_of_their_leftovers_has_a_bad_inode() -> Result<()> {
+    const PART: &str = "upload = s3.create_multipart_upload(**file)['UploadId']
+s3.upload_part(**file, UploadId=upload, PartNumber=1, Body=b'1.42')";
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.set_flags(["--s3=0"]);
+    gateway.start()?;
+    with_s3(gateway, PART)?;
+    gateway.kill();
+    with_each_file_unreadable(
+        gateway,
+        |path| !path.contains("/multipart"),
+        || with_s3(gateway, PART).map(drop),
+    )
 }
 
 #[test]

@@ -232,7 +232,7 @@ fn a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_bac
 }
 
 /// What these Python statements print. They are given a client as `s3`, and the address of `level.csv` as `file`.
-fn with_s3(node: &Node, statements: &str) -> Result<String> {
+pub fn with_s3(node: &Node, statements: &str) -> Result<String> {
     const CLIENT: &str = "import boto3, json, sys
 url, keys = sys.argv[1], json.loads(sys.argv[2])
 s3 = boto3.Session(keys['access_key'], keys['secret_key']).client('s3', 'us-east-1', endpoint_url=url)

@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_node::blocking;
 use blindmesh_platform::files::FileExt;
+use blindmesh_platform::stand_in;
 use blindmesh_seal::object::TAG_BYTES;
 use blindmesh_seal::{OsEntropy, ScratchKey, saturating_usize};
 use tempfile::{NamedTempFile, TempPath};
@@ -40,11 +41,10 @@ pub(super) struct Reader<'a> {
 
 impl Spools {
     /// Clears out those whose keys ended with the last process.
-    pub fn new(folder: PathBuf) -> io::Result<Self> {
-        if folder.exists() {
-            fs::remove_dir_all(&folder)?;
-        }
-        Ok(Self(folder.into()))
+    pub fn new(folder: &Path) -> Self {
+        // What the disk keeps is of no use to anyone, and a bad inode has its own alert.
+        stand_in::all(folder).iter().for_each(|old| _ = fs::remove_dir_all(old));
+        Self(stand_in::in_use(folder, stand_in::has_bad_inode).into())
     }
 
     pub fn begin(&self) -> Spool {
