@@ -15,8 +15,8 @@ renamed afterwards. A file that another name still reads as has lost nothing.
 
 **Cost.** A read of an unvouched file walks its machine's lives a few more times.
 
-**More histories.** About 40,000 more found W84, and no row that was lost, doubled or mixed. Two rules of the model were wrong, and were made exact:
+**More histories.** About 30,000 more found W84, and no row that was lost, doubled or mixed. Two rules of the model were wrong, and were made exact:
 - It took a warning for false if one process had saved both the latest and the lost rows, even where a rival disk's file had replaced those under another name (seeds 5876 and 7242).
 - It took rows that a clone only saved again for a later write than the rows that a logger had added to them (2936 and 6172, as W32's page tells).
 
-It still objects to a few seeds in 10,000, which were read through. In 11325 a clone's logger had also begun a line that was not saved. In 9118 and 12553 a part with no bytes rightly keeps the doubt of an earlier join.
+It still objects to a few seeds in 10,000, which were read through. In 11325 a clone's logger had also begun a line that was not saved. In 9118, 12553 and two more, a part with no bytes rightly keeps the doubt of an earlier join.
