@@ -307,3 +307,25 @@ fn a_reseal_to_a_generation_that_a_laptop_removed_meanwhile_has_is_closed_to_it_
     assert_eq!(opened(), 0);
     await_reads(far, &history)
 }
+
+#[test]
+fn a_laptop_with_no_archive_in_reach_does_not_say_that_a_rewrap_is_done_until_it_has_heard_so() -> Result<()>
+{
+    let mesh = Mesh::running(1, 3, 2)?;
+    let admin = &mesh["analyst-0"];
+    publish(&mesh["gateway-0"], "before")?;
+    [admin, &mesh["analyst-1"]].into_iter().for_each(|laptop| _ = laptop.stop());
+    admin.remove("analyst-1", &[OFFLINE])?;
+    assert!(admin.status()?.access.to_rewrap > 0);
+
+    admin.start()?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    admin.wait_for("the rewrap", |status| status.access.to_rewrap == 0 && status.access.to_erase > 0)?;
+    for name in ["archive-0", "archive-1", "archive-2"] {
+        mesh[name].wait_for("the rewrap", |status| status.access.to_rewrap == 0)?;
+    }
+    admin.wait_for("the last report", |status| status.access.to_rewrap == 0)?;
+    admin.stop();
+    assert_eq!(admin.status()?.access.to_rewrap, 0);
+    Ok(())
+}

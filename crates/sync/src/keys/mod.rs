@@ -58,6 +58,8 @@ pub(crate) struct Keys {
     lacks_envelopes: bool,
     /// See [`Self::spread_records`].
     spread: Vec<RecordId>,
+    /// What an analyst last heard was left to rewrap and to erase, and the generation that was current then.
+    heard: Option<(GenerationId, u64, u64)>,
     /// Empty, except on an archive.
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
@@ -144,6 +146,7 @@ impl Keys {
     pub fn start(&mut self, cx: &mut Cx) {
         self.load_grace(cx);
         self.spread = cx.load_state(report::SPREAD_FILE);
+        self.heard = cx.load_state(report::HEARD_FILE);
         self.recount(cx);
     }
 
@@ -220,6 +223,7 @@ impl Keys {
         self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);
+        self.save_heard(cx);
         self.send_reports(cx);
         self.send_diallers(cx);
         self.tick_pulls(cx);
@@ -238,7 +242,10 @@ impl Keys {
             NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
 
             NoteMessage::Report(report) => self.on_report(cx, conn, report),
-            NoteMessage::Diallers(reports) => self.peers.entry(conn).or_default().diallers = reports,
+            NoteMessage::Diallers(reports) => {
+                self.peers.entry(conn).or_default().diallers = reports;
+                self.note_access(cx);
+            }
             NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes)?,
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
             NoteMessage::Explore { step, topic, subtrees } => {

@@ -13,6 +13,7 @@ use crate::wire::{Digest, KeyReport, Message, NoteMessage, RewrapReport};
 use crate::{Access, ConnId};
 
 pub(super) const SPREAD_FILE: &str = "spread-records";
+pub(super) const HEARD_FILE: &str = "rewrap-heard";
 
 /// What has been said on one connection.
 #[derive(Default)]
@@ -89,20 +90,42 @@ impl Keys {
         found
     }
 
-    /// An archive counts its own capsules. An analyst gives the most that any archive reports.
+    /// An archive counts its own capsules. An analyst gives the most that any archive reports, or with none in reach, the
+    /// most when it last heard.
     pub fn access(&mut self, cx: &mut Cx) -> Access {
         if cx.role == Role::Archive {
             return self.own_access(cx);
         }
+        let last = self.heard.filter(|(generation, ..)| {
+            cx.conns.archives().next().is_none() && cx.roster.current_generation() == Some(*generation)
+        });
+        // Archives that have yet to speak of our roster may well have work to do.
+        let unheard = || Access { to_rewrap: self.has_stale_generation(cx).into(), to_erase: 0 };
+        let last = last.map(|(_, to_rewrap, to_erase)| Access { to_rewrap, to_erase });
+        self.reported_access(cx).or(last).unwrap_or_else(unheard)
+    }
+
+    fn reported_access(&self, cx: &Cx) -> Option<Access> {
         let reports = self.rewrap_reports(cx);
         let most = |count: fn(&RewrapReport) -> u64| reports.iter().map(|(_, report)| count(report)).max();
-        // Archives that have yet to speak of our roster may well have work to do.
-        let unheard =
-            cx.role == Role::Analyst && cx.conns.archives().next().is_some() && self.has_stale_generation(cx);
-        Access {
-            to_rewrap: most(|report| report.to_rewrap).unwrap_or(unheard.into()),
-            to_erase: most(|report| report.to_erase).unwrap_or(0),
+        Some(Access { to_rewrap: most(|it| it.to_rewrap)?, to_erase: most(|it| it.to_erase)? })
+    }
+
+    /// A count that has only moved waits for [`Self::save_heard`], since reports come thick and fast during a rewrap.
+    pub(super) fn note_access(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Analyst
+            && self.has_stale_generation(cx)
+            && let Some((generation, access)) = cx.roster.current_generation().zip(self.reported_access(cx))
+        {
+            let before = self.heard.replace((generation, access.to_rewrap, access.to_erase));
+            if before.is_none_or(|it| (it.0, it.1 == 0) != (generation, access.to_rewrap == 0)) {
+                self.save_heard(cx);
+            }
         }
+    }
+
+    pub(super) fn save_heard(&self, cx: &mut Cx) {
+        cx.save_state_if_changed(HEARD_FILE, &self.heard);
     }
 
     pub(super) fn has_stale_generation(&self, cx: &Cx) -> bool {
@@ -155,6 +178,7 @@ impl Keys {
     pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) {
         self.peers.entry(conn).or_default().received = Some(report);
         self.note_if_spread(cx);
+        self.note_access(cx);
         self.start_pull(cx);
         cx.wake_by(cx.now);
     }
