@@ -204,6 +204,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
 | [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
+| [W72](bug-W72-laptop-that-keeps-its-own-hears-of-no-loss.md) | A laptop that keeps only its own never heard of a reported loss |
 | [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
 | [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 
@@ -316,3 +317,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H58](bug-H58-rotten-copy-of-the-roster.md) | A rotten copy of the roster stopped a start |
 | [H60](bug-H60-monitors-bad-inode.md) | A start did not name a bad inode in `monitor` |
 | [H61](bug-H61-rows-before-a-long-tail.md) | Rows before a long unended tail were not saved |
+| [H66](bug-H66-ended-alert-comes-back.md) | An alert that had ended came back when every archive crashed |

@@ -41,6 +41,15 @@ fn the_first_read_of_a_laptop_that_was_shut_stops_for_a_reported_loss() -> Resul
 }
 
 #[test]
+fn a_laptop_that_keeps_only_its_own_stops_for_a_reported_loss() -> Result<()> {
+    let fleet = after_a_loss()?;
+    fleet["analyst-1"].set_flags(["--keep", "own"]);
+    fleet["analyst-1"].start()?;
+    assert_eq!(exit_code(&fleet["analyst-1"], &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
 fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result<()> {
     let fleet = after_a_loss()?;
     assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);
@@ -104,4 +113,21 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
         assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY, "{has_objects}");
     }
     Ok(())
+}
+
+#[test]
+fn what_a_gateway_has_told_of_a_loss_outlasts_a_crash_of_every_archive() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, archives) = (&fleet["gateway-0"], || fleet.of(Role::Archive));
+    let crash = || {
+        archives().for_each(|archive| archive.kill());
+        archives().try_for_each(|archive| archive.start())
+    };
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    crash()?;
+    archives().try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, 0]);
+    crash()?;
+    archives().try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
 }
