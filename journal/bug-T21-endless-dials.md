@@ -21,9 +21,17 @@ A power cut between the two steps still left them. So the log is now named `spen
 `a_crash_at_any_step_of_deleting_or_replacing_a_log_leaves_no_seal_and_loses_nothing` found seals without that. It costs one more fsync for each gathering. The overwriting also no longer spins on a disk that fails every read.
 A card's own controller may keep any old block, which no program can reach.
 
-**Still open.** Every envelope is kept in memory, and only the roster's room bounds an admin's generations. A bound on them has to be the same on every node, or the keys would not converge, and we have not built one.
-We thought through three. A bound for each author fails, since a thief can appoint a thousand. Keeping the first so many in some order lets a thief erase what was granted before the theft. Refusing any beyond a number leaves the archives' digests apart for good.
-A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
+**Envelopes.** Every envelope is kept in memory, and a thief can sign one for each of its generations, analysts and authors. A bound has to be the same on every node, or the digests would stay apart.
+One for each author fails, since a thief can appoint a thousand. Keeping the first so many in some order lets a thief erase what was granted before the theft. So a node now keeps two sets, of 32 MiB each (`keys/room.rs`).
+What spreads, and counts in the digest, is the first in an order that follows from the roster: the current generation's, each minter's for the phrase, the members', and the rest. The other set is what reached this node first, which no thief can precede.
+A laptop also keeps its own first envelope of each generation. All else is erased. Analysts grant only while there is room, and leave half of it free when they grant the generations of minters who are out.
+No more than 1 MiB of envelopes is sent ahead of a group of records, which is all that the peer would hold.
+
+`a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart` found 102 MB stored before. The bound on an analyst's grants has no test of its own.
+It costs nothing below about 24,000 envelopes for the analysts of the day, which is 2,600 removals with eight of them, or 370 with 64. Beyond that, an analyst that lacks an old generation may need a ticket or the phrase for it.
+While a thief is a member, its flood can keep honest envelopes from spreading. Erased envelopes still take room in the key logs.
+
+**Still open.** A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
 
 **Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
 All 274 files read back, with no alert. Power cuts were not tried.

@@ -213,6 +213,8 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 pub const NOTES_PER_MESSAGE: usize = 128;
 /// Notes from one archive that wait to be checked.
 pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
+/// The envelopes that spread: about 24,000. A node keeps at most as many others.
+pub const ENVELOPE_BYTES: usize = 32 * MIB;
 /// Envelopes held for one connection until their generation's record arrives.
 pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 /// Twigs of a tree of notes that one message asks about.

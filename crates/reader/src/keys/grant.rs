@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{GenerationId, MachineId, Note, OsEntropy, Signer, Subject};
-use blindmesh_sync::Fault;
+use blindmesh_sync::limits::ENVELOPE_BYTES;
+use blindmesh_sync::{Fault, room_for_grants};
 use blindmesh_unseal::OpeningKey;
 
 use super::KeyDuties;
 use super::{TURN, Turn};
+
+/// An envelope takes less, unless it names many heads.
+const GRANT_BYTES: usize = 2 << 10;
 
 /// An envelope that should exist.
 struct Grant {
@@ -91,10 +95,19 @@ impl KeyDuties {
             |note: &&Note| roster.member(note.author()).is_some() || note.author() == roster.recovery_id();
         let granted: BTreeSet<_> =
             envelopes.iter().filter(is_trusted).map(|note| (note.generation(), note.subject())).collect();
-        let mut grants = Vec::new();
-        for (generation, secret) in self.keyring.keys() {
+        let (mut grants, mut room) = (Vec::new(), room_for_grants(roster, &envelopes));
+        // In the order in which they came, so that a thief's thousands come after those from before the theft.
+        for (generation, _) in roster.generations() {
+            let Some(secret) = self.keyring.key(generation) else { continue };
+            // Those must leave room for the mesh's future.
+            let is_minter_out = roster.record(&generation).is_some_and(|it| {
+                roster.member(it.author()).is_none() && it.author() != roster.recovery_id()
+            });
+            let kept_free = if is_minter_out { ENVELOPE_BYTES / 2 } else { 0 };
             for recipient in roster.analysts().map(|analyst| analyst.id).chain([roster.recovery_id()]) {
-                if !granted.contains(&(generation, Subject::Envelope { recipient })) {
+                let fits = room >= kept_free + GRANT_BYTES || roster.current_generation() == Some(generation);
+                if fits && !granted.contains(&(generation, Subject::Envelope { recipient })) {
+                    room = room.saturating_sub(GRANT_BYTES);
                     grants.push(Grant { generation, secret: secret.clone(), recipient });
                 }
             }

@@ -205,10 +205,12 @@ impl Store {
         self.notes_under(Tag::Rewrap.key(&[capsule.as_bytes()]))
     }
 
-    /// Every envelope.
+    /// Every envelope, in the order in which they were stored.
     pub fn envelopes(&self) -> Result<Vec<Note>> {
         self.check_keys_are_indexed()?;
-        Ok(self.envelopes.values().cloned().collect())
+        let mut envelopes = Vec::from_iter(self.envelopes.values());
+        envelopes.sort_unstable_by_key(|(place, _)| *place);
+        Ok(envelopes.into_iter().map(|(_, note)| note.clone()).collect())
     }
 
     /// Reads the envelopes that the index names. Blocks.
@@ -216,9 +218,9 @@ impl Store {
         let ids: Vec<NoteId> = self.ledger.index.values(Tag::Envelope.key(&[])).collect::<Result<_>>()?;
         self.envelopes.clear();
         for id in ids {
-            let Some(row) = self.ledger.index.get(&Kind::Envelope(id).key())? else { continue };
+            let Some(row) = self.ledger.index.get::<KeyRow>(&Kind::Envelope(id).key())? else { continue };
             match self.read_row(row)? {
-                Found::Intact(KeyRecord::Note(note)) => _ = self.envelopes.insert(id, note),
+                Found::Intact(KeyRecord::Note(note)) => _ = self.envelopes.insert(id, (row.place, note)),
                 Found::Intact(_) | Found::Erased => {}
                 Found::Damaged => self.rotten_envelopes += 1,
             }
@@ -301,7 +303,7 @@ impl Store {
         }
         self.ledger.index.set(row.kind.key(), &row);
         if let (Kind::Envelope(id), KeyRecord::Note(note)) = (row.kind, record) {
-            self.envelopes.insert(id, note.clone());
+            self.envelopes.insert(id, (place, note.clone()));
         }
         if let Some((alias, id)) = row.kind.alias() {
             self.ledger.index.set(alias, &id);

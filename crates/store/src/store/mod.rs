@@ -131,8 +131,8 @@ pub struct Store {
     spared: spared::Spared,
     /// Large objects that there was no room for, with their sizes.
     unfit: BTreeMap<BatchRef, u64>,
-    /// There are few, and they are wanted at every change of the roster.
-    envelopes: BTreeMap<NoteId, Note>,
+    /// The engine bounds them, and they are wanted at every change of the roster.
+    envelopes: BTreeMap<NoteId, (crate::index::rows::Place, Note)>,
     /// Capsules whose reader seals must not reach the disk.
     remembered: Vec<Capsule>,
 }

@@ -23,6 +23,13 @@ impl Keys {
             // If they cannot be read now, the archive pulls them once it has the records.
             let mut envelopes = cx.store.envelopes().unwrap_or_default();
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));
+            // No more than that is held for us, and a flood of them would overflow the connection. The rest are pulled.
+            envelopes.sort_by_key(|envelope| !cx.roster.is_usable_generation(envelope.generation()));
+            let mut bytes = 0;
+            envelopes.retain(|envelope| {
+                bytes += envelope.bytes().len();
+                bytes <= EARLY_ENVELOPE_BYTES
+            });
             self.push_notes(cx, &[conn], &envelopes);
         }
     }

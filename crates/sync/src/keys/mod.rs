@@ -5,6 +5,7 @@
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
 //! - `early` and `relay` keep a generation's envelopes with its record.
+//! - `room` bounds the envelopes.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
@@ -14,6 +15,7 @@ mod pull;
 mod relay;
 mod report;
 mod retire;
+mod room;
 mod take;
 #[cfg(test)]
 mod tests;
@@ -30,6 +32,7 @@ use self::pull::Pull;
 pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
+pub use self::room::room_for_grants;
 use self::take::check_to_pass_on;
 use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
@@ -107,11 +110,11 @@ fn are_trustworthy(roster: &Roster, rewraps: &[Note]) -> bool {
 
 /// An author needs one note for a subject and a generation. If it signs more, the lowest id stands for
 /// them all, so that it can neither flood the archives nor keep them from agreeing. A blank stands apart, since its
-/// author may yet get the seed.
+/// author may yet get the seed. So does a bulky envelope, which has another rank when room is short.
 type Slot = (Subject, GenerationId, MachineId, bool);
 
 fn slot(note: &Note) -> Slot {
-    (note.subject(), note.generation(), note.author(), note.is_blank())
+    (note.subject(), note.generation(), note.author(), note.is_blank() || room::is_bulky(note))
 }
 
 fn lowest_ids(notes: &[Note]) -> BTreeMap<Slot, NoteId> {
@@ -244,7 +247,16 @@ impl Keys {
     fn refile_envelopes(&mut self, cx: &mut Cx) {
         // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
-        refile(&mut self.envelopes, cx.roster, &envelopes);
+        let lowest = lowest_ids(&envelopes);
+        let live =
+            envelopes.iter().filter(|note| is_live(cx.roster, note) && lowest[&slot(note)] == note.id());
+        let spreading = room::those_that_fit(cx.roster, live);
+        envelopes.iter().for_each(|note| self.envelopes.set(note.id(), spreading.contains(&note.id())));
+        let surplus = room::surplus(cx.me(), &envelopes, &spreading);
+        // A disk that refuses this takes no more of them either.
+        if !surplus.is_empty() && cx.store.writable(WRITES).erase(&[], &surplus).is_ok() {
+            cx.commit_soon();
+        }
         self.lacks_envelopes = relay::are_any_lacking(cx.roster, &envelopes);
     }
 

@@ -94,7 +94,7 @@ pub(super) fn are_any_lacking(roster: &Roster, envelopes: &[Note]) -> bool {
     roster.analysts_before(current).any(|recipient| !granted.contains(&Subject::Envelope { recipient }))
 }
 
-fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
+pub(super) fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
     roster.member(note.author()).is_some() || note.author() == roster.recovery_id()
 }
 

@@ -204,3 +204,39 @@ fn nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries() {
     let given = keys.envelopes_to_relay(&mut kit.cx(), gateway.conn, &[record]);
     assert!(real.iter().all(|envelope| given.contains(envelope)), "{} were given", given.len());
 }
+
+#[test]
+fn a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart() {
+    use crate::limits::ENVELOPE_BYTES;
+    let envelope = |author: &str, heads: &Heads, generation| {
+        let subject = Subject::Envelope { recipient: id(ADMIN) };
+        Note::sign(&signer(author), heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+    };
+    let mut roster = Kit::new(ARCHIVES[0]).roster;
+    let earlier = envelope("stolen", roster.heads(), roster.current_generation().unwrap());
+    // Heads make them large, so that few need signing.
+    let made_up = |number: u32| RecordId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+    let (heads, mut flood) = (Heads::new((0..1024).map(made_up)), Vec::new());
+    for number in 0..100 {
+        let generation = roster.mint(&signer(ADMIN), sealing_key(&format!("key {number}"))).unwrap().id();
+        flood.extend((0..30).map(|author| envelope(&format!("key {author}"), &heads, generation)));
+    }
+    let later = envelope(ADMIN, roster.heads(), roster.current_generation().unwrap());
+
+    let mut digests = BTreeSet::new();
+    for archive in &ARCHIVES[..2] {
+        let (mut kit, mut keys) = (Kit::new(archive), Keys::default());
+        kit.roster = roster.clone();
+        keys.start(&mut kit.cx());
+        for lot in [std::slice::from_ref(&earlier)].into_iter().chain(flood.chunks(100)) {
+            keys.add_notes(&mut kit.cx(), lot).unwrap();
+        }
+        keys.add_notes(&mut kit.cx(), std::slice::from_ref(&later)).unwrap();
+        let bytes: usize = kit.store.envelopes().unwrap().iter().map(|note| note.bytes().len()).sum();
+        assert!(bytes < 2 * ENVELOPE_BYTES + 100_000, "{bytes}");
+        assert!(kit.store.has_note(&earlier.id()) && keys.envelopes.contains(&later.id()));
+        digests.insert(keys.envelopes_digest());
+        flood.reverse();
+    }
+    assert_eq!(digests.len(), 1);
+}
