@@ -3,15 +3,30 @@
 use std::fs::File;
 use std::io::{self, ErrorKind::Unsupported};
 use std::path::Path;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use crate::files::Stat;
 
 #[cfg(unix)]
 pub(crate) fn die_with_parent(_should: bool) -> io::Result<()> {
     Err(Unsupported.into())
 }
 
+/// There is only the device's number to go by.
+pub fn mount_of(folder: &Path) -> io::Result<[u64; 3]> {
+    Ok([Stat::at(folder)?.id.device, 0, 0])
+}
+
 /// Only a read can tell, and that might wait.
 pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None
+}
+
+/// It may stand still while the machine sleeps.
+pub fn uptime() -> Duration {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed()
 }
 
 /// The caller writes zeros instead.

@@ -4,14 +4,15 @@
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
-//! - `early` and `relay` keep a generation's envelopes with its record.
 //! - `room` bounds the envelopes.
+//! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
 mod early;
 mod inbox;
 mod pull;
+mod refused;
 mod relay;
 mod report;
 mod retire;
@@ -29,6 +30,7 @@ use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
+use self::refused::Refused;
 pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
@@ -52,6 +54,9 @@ const WRITES: Writes = Writes(());
 pub(crate) struct Keys {
     is_caught_up: bool,
     envelopes: Tree,
+    /// The stored envelopes, for while the index is being rebuilt.
+    last_read: Vec<Note>,
+    refused: Refused,
     /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
     /// See [`Self::spread_records`].
@@ -84,6 +89,10 @@ impl Keys {
             Topic::Rewraps => &mut self.rewraps,
         }
     }
+}
+
+fn is_envelope(note: &Note) -> bool {
+    matches!(note.subject(), Subject::Envelope { .. })
 }
 
 /// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
@@ -211,6 +220,7 @@ impl Keys {
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
+        self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);
         self.send_reports(cx);
@@ -258,6 +268,9 @@ impl Keys {
             cx.commit_soon();
         }
         self.lacks_envelopes = relay::are_any_lacking(cx.roster, &envelopes);
+        if !envelopes.is_empty() {
+            self.last_read = envelopes;
+        }
     }
 
     fn are_durable(&self) -> bool {
