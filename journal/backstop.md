@@ -40,6 +40,7 @@ H15 and H16 were run before the last changes, which were to what counts as a lin
 Only the radio of 300 bytes a second raised it, beside `not_replicating`. That gateway left archives 720 times, and took 8,835 s over 900 kB, so the alert was true. One of the failovers had not reached every machine after four hours.
 
 **The simulator's modes,** 100 seeds of each, were also run before the last changes. No work stood for 100 s in the plain mode, `--cards`, `--erasure` or `--mishaps`, nor for more than 205 s in `--tricks`.
-Some seeds of `--siege` and `--eclipse` do raise it. Those meshes are split for good by a thief, and it was not looked into which machine does. The lab's `rough-storm`, `overload` and `bad-links` were not run for this.
+Some seeds of `--siege` and `--eclipse` do raise it. That is true there. It is the two honest archives, which cannot catch up while three of a thief's are members and never answer, since they are no quorum. `holders_dark` stands beside it. It ends with the removal
+(`archives_raise_no_progress_only_until_the_thiefs_are_out_and_they_are_a_quorum`). No gateway raised it in 1,500 sieges and 3,000 eclipses. In three eclipses that were looked into, an archive had once had a quorum's answers, and now had too few archives live. The lab's `rough-storm`, `overload` and `bad-links` were not run for this.
 
 **What it does not see.** On a gateway, any batch that is replicated is progress, so newer readings can hide one object that never goes. `not_replicating` covers the known cause of that.

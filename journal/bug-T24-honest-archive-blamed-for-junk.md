@@ -14,4 +14,5 @@ From seed 1,000,000 on, the search now draws late responses and budgets too. It 
 **Test.** `archives_that_are_said_to_be_out_are_not_blamed_for_a_thiefs_junk`, `archives_are_not_blamed_for_junk_that_a_full_gateway_passes_over` and `an_archive_is_not_blamed_for_lacking_the_junk_that_a_gateway_has`. Each failed before.
 
 **Cost.** A hostile archive that has a stolen admin's help can make a gateway spend 10 MiB on each connection, until a restatement. It could already do so with a false removal, if the gateway had a budget under 160 MiB.
+An archive that really costs more than its share is still shunned, whoever is to blame: a gateway may begin to send it the junk many times. The search lets that happen to the thief's archives alone.
 Any hostile archive can make it spend the roster's size once more in a month.

@@ -182,6 +182,8 @@ impl Play {
             World::among(RecoveryKey::generate(&mut entropy(&mut dice)), machines.into(), dice, verbose);
         world.ledger.removed.insert(id(BEN));
         world.ledger.harmed.extend(THIEFS);
+        // The gateway may leave them again and again, and begin to send them the junk each time. That does spend their share.
+        world.ledger.liars.extend(HOSTILE.map(id).into_iter().filter(|_| siege.budget.is_some()));
         world
             .network
             .severed
@@ -429,7 +431,31 @@ mod tests {
 
     #[test]
     fn an_archive_is_not_blamed_for_lacking_the_junk_that_a_gateway_has() -> Result<(), Violation> {
-        play(Siege { junk_bytes: 1_000_000, junk_syncs: 30, budget: Some(5_000_000), ..FAST })
+        let mut play = Play::begin(Siege { budget: Some(5_000_000), ..FAST }, Rng::with_seed(0), false);
+        play.world.network.severed.extend(THIEFS.map(|archive| (GATEWAY, archive)));
+        let junk = with_junk(1_000_000, "for the gateway");
+        play.hand_over(&[GATEWAY], &junk)?;
+        (0..10).try_for_each(|_| play.sync())?;
+        assert!(HONEST.iter().all(|&archive| play.world.machines[archive].roster.knows(junk.heads())));
+        Ok(())
+    }
+
+    #[test]
+    fn archives_raise_no_progress_only_until_the_thiefs_are_out_and_they_are_a_quorum()
+    -> Result<(), Violation> {
+        let mut play = Play::begin(FAST, Rng::with_seed(0), false);
+        let are_stalled = |play: &mut Play| {
+            HONEST.map(|archive| {
+                let process = play.world.process(archive).expect("it is running");
+                play.world.call(process, Engine::status).alerts.iter().any(|it| it.code == "no_progress")
+            })
+        };
+        play.world.run_for(3 * LONGEST_SYNC)?;
+        assert_eq!(are_stalled(&mut play), [true; 2]);
+        play.respond()?;
+        play.world.run_for(LONGEST_SYNC)?;
+        assert_eq!(are_stalled(&mut play), [false; 2]);
+        Ok(())
     }
 
     #[test]
