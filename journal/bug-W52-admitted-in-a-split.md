@@ -10,7 +10,7 @@ establish each other. Archives remember who is established and tell each other, 
 
 **Test.** `a_new_archive_signs_nothing_while_a_reader_could_vouch_without_having_heard_of_it` saw the write replicated without the fix. `new_archives_do_not_establish_each_other`,
 `an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark` and `an_archive_that_signed_under_an_earlier_build_goes_on_and_one_that_has_only_fetched_does_not` came with the rule.
-In both scripts that showed the bug, the small side now calls nothing replicated. The simulator admits no archive in a split.
+In both scripts that showed the bug, the small side now calls nothing replicated. The simulator admits no honest archive in a split. A thief's archives there ignore the rule (`signs_at_once`), as real ones could, so they sign as they did before.
 
 **Cost.** Availability. Where two of three archives are left, a replacement fetches, but signs only once the third is back or removed. A mesh whose archives were admitted one by one replicates nothing until its first three have
 started, or been removed. `holders_dark` names them. The protocol's revision 2 adds `Established`, and archives keep `data/files/established`.
