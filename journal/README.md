@@ -196,6 +196,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
 | [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
 | [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
+| [W75](bug-W75-gateway-sync-in-a-cut.md) | A gateway that keeps others' objects called itself caught up when its link dropped |
 
 ### What a thief can do
 

@@ -212,6 +212,21 @@ fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
 }
 
 #[test]
+fn a_gateway_that_keeps_all_has_not_caught_up_when_its_link_drops_and_dials_again_until_it_has() {
+    let (mut ring, keeper) = (with_one_object(), STOLEN_GATEWAY);
+    hold_batches_back(&mut ring);
+    ring.start(keeper, |config| config.keep = blindmesh_sync::Keep::All);
+    ring.run_for(3 * SECOND);
+    ring.offline = Some(keeper);
+    ring.lines().into_iter().filter(|line| line.0 == keeper).for_each(|line| ring.hang_up(line));
+    ring.run_for(30 * SECOND);
+    assert_eq!(state(&mut ring, keeper), State::CatchingUp);
+    (ring.offline, ring.tap) = (None, Box::new(|_, sent| vec![sent]));
+    ring.run_for(130 * SECOND);
+    assert_eq!((state(&mut ring, keeper), runs(&mut ring, keeper, GATEWAY).len()), (State::Ready, 1));
+}
+
+#[test]
 fn a_gateway_that_has_reached_no_archive_since_its_start_cannot_tell_that_all_is_well() {
     let mut ring = archives();
     for (offline, is_unsure) in [(Some(GATEWAY), true), (None, false)] {
