@@ -6,9 +6,9 @@ So `no_progress` looks only at the outcome: work waits, a link is up, and the wo
 **What waits.** On a gateway or a laptop, saved objects that it may send. A spent budget and an awaited removal have their own alerts. On an archive or a laptop, what it lacked at one moment of all that live archives claim,
 so that newer objects cannot hide an old one that never comes. A node that has not caught up waits too.
 
-**What is progress.** A batch that is replicated, or one of those objects that arrives. Bytes count only when a transfer gets further than it has been before, since in H16 the same bytes went in every spell.
+**What is progress.** A batch that is replicated, or one of those objects that arrives. Bytes count only once an archive has said that it has them, and only when a transfer gets further than it has been before, since in H16 the same bytes went in every spell.
 A transfer may be set back three times, because a large object is after a failover, and on a thin line may take an hour to get back to where it was. A small setback that is made good within five minutes is not counted.
-So one that only repeats itself can take half an hour or more to be noticed. A gateway cannot see archives copy its upload, so one that has left whole has a further second for each 2 kB. The archives watch that copy themselves.
+So one that only repeats itself can take half an hour or more to be noticed. A gateway cannot see archives copy its upload, so one that an archive has signed for has a further second for each 2 kB. The archives watch that copy themselves.
 
 **What is a link.** A connection to an archive, or a dial whose host has answered, and two minutes after either, which is the longest that a gateway waits to dial again. In H15 no handshake ever ended. Only that time is counted, so a station that is offline for days raises nothing.
 
@@ -29,12 +29,18 @@ Each new reading that went out also passed for progress, whether or not it was r
 | Bug | Where | Raised after |
 |---|---|---|
 | H02, one archive short of room | Real processes | 614 s |
-| H02, all of them | Real processes, with the backstop's clock five times as fast | 132 s, which stands for 660 s. At its true speed, a second run had raised nothing when it was ended after 13 minutes. |
+| H02, all of them | Real processes, with the backstop's clock five times as fast | 132 s, which stands for 660 s. At its true speed, a second run had raised nothing when it was ended after 13 minutes. See below. |
+| H02, all of them, after that was mended | Real processes, at the true speed | 601 s |
 | H15 | Real processes | 611 s |
 | H16 | The simulator, with 5 s of link in every 20. On real processes the fault did not land. | 2,785 s from the start of the backlog |
 | L04 | Real processes, with the outbox's scan made to loop for ever. Taking out the cure alone did not bring the loop back. | 641 s |
 
 H15 and H16 were run before the last changes, which were to what counts as a link and as a setback.
+
+**The run that raised nothing.** A gateway went by what it had sent. An archive that hangs up at the offer lets another amount leave each time, and each greater one started the ten minutes again.
+A run that logged this saw 0 to 262 kB leave, and raised the alert after 636 s. And an object that once left whole got the time for copying, 100 minutes for 12 MB, though no archive had it.
+Which of the two held up the lost run is not known. Now only an archive's word counts: its `Progress` for bytes, and its receipt for the time to copy. The logged figure then stayed at 0.
+`a_large_object_that_leaves_whole_and_that_no_archive_keeps_is_an_alert_as_soon` failed without that. The slow meshes that are tests still raise nothing.
 
 **Slow meshes.** There were 26 simulated runs of up to four hours: radios of 300 to 2,000 bytes a second, or up to 8,000 with short spells; one archive or laptop at 64 kbit/s; that machine or the radio given more than it can carry; and a failover among archives at 48 kbit/s.
 Only the radio of 300 bytes a second raised it, beside `not_replicating`. That gateway left archives 720 times, and took 8,835 s over 900 kB, so the alert was true. One of the failovers had not reached every machine after four hours.

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use blindmesh_attack::*;
-use blindmesh_sync::wire::Message;
+use blindmesh_sync::wire::{Frame, Message};
 use blindmesh_sync::{Alerts, Fault};
 
 use crate::limits::has_alert;
@@ -32,6 +32,20 @@ fn saved_data_that_gets_no_further_is_an_alert_that_archives_are_told_of_until_i
     ring.restart(GATEWAY);
     ring.run_for(MINUTE);
     assert!(ring.replicated.contains(&object) && !has_alert(&mut ring, ARCHIVES[0], "gateway_no_progress"));
+}
+
+#[test]
+fn a_large_object_that_leaves_whole_and_that_no_archive_keeps_is_an_alert_as_soon() {
+    let mut ring = ring();
+    ring.tap = Box::new(|from, sent| match Frame::decode(sent.clone()) {
+        Ok(Frame::Data(..) | Frame::Batch(..) | Frame::Message(Message::Offer { .. })) if from == GATEWAY => {
+            Vec::new()
+        }
+        _ => vec![sent],
+    });
+    ring.save_sized(GATEWAY, 2 << 20);
+    ring.run_for(11 * MINUTE);
+    assert!(has_alert(&mut ring, GATEWAY, "no_progress"));
 }
 
 #[test]
