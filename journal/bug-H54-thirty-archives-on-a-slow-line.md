@@ -17,5 +17,26 @@ while dials are getting through to archives that could hide something. If most a
 
 **Played again.** With the queue of 200 ms every command succeeded: five bytes took 18 to 54 s, and 600 kB took 101 s through S3, 139 s to pin and 169 s to `get`. With the queue of 4 s, S3 took 43 s and 96 s, and the pin 206 s.
 
-**Still open.** With the queue of 4 s and no node running, a `get` of 600 kB had not ended after four minutes, in which the line carried 1.9 MB. On that line, 2 of 9 small reads exited 3 after 10 s with "no archive in reach", each
-straight after a `sync` whose packets still filled the queue. On both lines a read may still call some archives dark. Neither cause is proved.
+## The rest
+
+**How it showed.** With the queue of 4 s and no node running, a `get` of 600 kB had not ended after four minutes, and small reads exited 3 straight after a `sync`. It was played again with 30 archives, through a router
+in a network namespace, with `tc qdisc add dev DEV root tbf rate 64kbit burst 1600 latency 4s` each way. The `get` ended there, but took 154 to 176 s and 1.2 to 1.4 MB. With both queues filled by other traffic just before,
+every small read exited 3.
+
+**Cause.** The laptop learned too late that its line was full: from the end of the roll call, or from a median over connections that had opened before the line filled.
+
+- A read starts on a guess, during the roll call. It asked four archives for the same 256 kB within ten seconds, and all sent it.
+- A guess gave up after 10 s in which no archive had connected, and its failure became the read's.
+- The roll call waited 10 s for an archive's first word, which takes three round trips.
+- Only an archive's latest dial held back the next, so 30 more were made every 2.5 s while the first were being answered.
+
+**Fix.** One measure, `peers/delay.rs`: the median of the last five archives' round trips, counting each step of a dial, and held for 30 s. A hedge, a read's retries, the roll call, a query and a heartbeat all allow for it.
+While it is over a second, an answer that is arriving is not asked for again. Any of a laptop's dials that is getting through holds back the next.
+
+**Test.** `the_first_answer_on_a_full_line_is_asked_for_once_though_it_is_long_in_beginning`, `archives_whose_handshakes_have_ended_are_waited_for_until_a_full_line_can_bring_their_first_word` and
+`a_laptop_stops_dialling_again_once_its_first_dials_are_answered_however_late` failed without the fix. The longer retries of a guess have no test of their own: without them 3 of 3 such reads still exited 3, and with them none of 5.
+
+**Played again.** On the filled line, five bytes took 29 s, and 600 kB took 113 s and 900 kB. With the queue of 200 ms they took 17 s and 98 s. No read warned of a dark archive.
+
+**Cost.** For 30 s after three archives of five were slow, a laptop gives a frozen one five times that round trip, and 50 s at most, before it asks another. A read that began before any round trip was slow can still ask twice for its first 256 kB.
+While a read fills the line, a heartbeat can still be too late, and its archive is dark until the next.

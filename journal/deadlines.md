@@ -8,7 +8,7 @@ The rule is that no read, dial, upload or move to a bucket is given up, duplicat
 | `QUERY_SILENCE`, `QUERY_TIMEOUT`, the `Hedger`, `READ_TIMEOUT` | A reader's query | Silence, and a floor of 2 kB/s against liars (H01, H54) |
 | `SILENCE` after a ping | A connection to an archive | Silence. A laptop's was shorter than its full line's round trip (H54) |
 | `DIAL_STAGGER` | A second dial beside the first | Was the whole. Now it waits while dials get through (H54) |
-| `TO_CONNECT` | A read's wait for dials and rosters | Was the whole. Now silence (H54) |
+| `TO_CONNECT` | A read's wait for dials and rosters | Was the whole. Now silence, on top of five of the line's round trips (H54) |
 | `DIAL_TIMEOUT`, `HANDSHAKE_TIMEOUT` | One handshake, of under 1 kB | The whole, 30 s, which is under 300 bit/s |
 | `publisher/watch.rs`, `PARCEL_SILENCE` | An upload | Silence. `RECEIPTS_DUE` begins once the archive has it all |
 | `WANT_TIMEOUT` | A repair | Silence, or a floor on the rate. For small batches from an archive it is the whole, doubled at each try |

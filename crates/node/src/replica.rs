@@ -56,6 +56,10 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, now| engine.is_connecting(now))
     }
 
+    fn line_delay(&self) -> std::time::Duration {
+        self.driver.with_engine(|engine, now| engine.line_delay(now))
+    }
+
     fn dial_if_alone(&self) {
         self.driver.with_engine(|engine, now| engine.dial_if_alone(now));
     }

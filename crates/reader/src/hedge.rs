@@ -3,7 +3,8 @@
 //!
 //! An archive whose bytes are arriving is not slow, though our own link may be. To ask another would only crowd that link.
 //! So a wait is lengthened by the time that the bytes which have come have earned. But one archive alone may be dripping
-//! them, or be on a thin line itself. So it earns nothing unless a second is as slow, or has lately been.
+//! them, or be on a thin line itself. So it earns nothing unless a second is as slow, or has lately been, or the
+//! engine finds our own line full.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,10 @@ const SLOWEST_SHARE: f64 = 32.0;
 const SLOW_LINK_FACTOR: u32 = 16;
 /// More than a dial and a question take on a line that is far but not full.
 const SLOW_ROLL_CALL: Duration = Duration::from_secs(4);
+/// On a line that takes this long for a round trip, an archive's slowness says nothing of the archive.
+const FULL_LINE: Duration = Duration::from_secs(1);
+/// A question and the start of its answer may each lose a packet, so they have this many of the line's round trips.
+pub(crate) const ROUND_TRIPS: u32 = 5;
 /// How often a wait that has been lengthened is weighed again.
 const REWEIGH: Duration = Duration::from_secs(1);
 
@@ -65,19 +70,23 @@ pub(crate) struct Hedger {
     /// Until when slowness is blamed on our own link.
     slow_until: Mutex<Option<Instant>>,
     received_from: Box<dyn Fn(MachineId) -> u64 + Send + Sync>,
+    line_delay: Box<dyn Fn() -> Duration + Send + Sync>,
 }
 
 /// For a link on which no byte is seen until its answer is whole.
 #[cfg(test)]
 impl Default for Hedger {
     fn default() -> Self {
-        Self::new(|_| 0)
+        Self::new(|_| 0, Duration::default)
     }
 }
 
 impl Hedger {
     /// `received_from` counts the bytes that have come from an archive.
-    pub fn new(received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static) -> Self {
+    pub fn new(
+        received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static,
+        line_delay: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Self {
         let (penalties, usual, rate, slow_until) = Default::default();
         Self {
             started: Instant::now(),
@@ -86,6 +95,7 @@ impl Hedger {
             rate,
             slow_until,
             received_from: Box::new(received_from),
+            line_delay: Box::new(line_delay),
         }
     }
 
@@ -113,9 +123,12 @@ impl Hedger {
         let for_bytes = Duration::from_secs_f64(bytes as f64 / BYTES_PER_EXTRA_SECOND);
         let (mut answers, mut tried) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut silent, mut unanswered) = (BTreeMap::new(), 0);
+        let mut is_next_due = true;
         loop {
             let untried = archives().into_iter().filter(|archive| !tried.contains(archive));
-            if let Some(archive) = untried.min_by_key(|&archive| self.penalty_left(archive)) {
+            if std::mem::replace(&mut is_next_due, true)
+                && let Some(archive) = untried.min_by_key(|&archive| self.penalty_left(archive))
+            {
                 tried.insert(archive);
                 let answer = ask(archive);
                 answers.push(async move { (archive, answer.await) });
@@ -134,6 +147,7 @@ impl Hedger {
             let asked = silent.remove(&archive).unwrap_or_else(Instant::now);
             let Some(answer) = answer else {
                 self.penalise(archive, SLOW_PENALTY);
+                is_next_due = silent.is_empty() || !self.is_line_full();
                 continue;
             };
             unanswered = 0;
@@ -184,7 +198,8 @@ impl Hedger {
         earn: impl Fn(&[u64]) -> Duration,
     ) -> Option<R> {
         let mut work = pin!(work);
-        let Some(unearned) = Instant::now().checked_add(wait) else { return Some(work.await) };
+        let began = Instant::now();
+        let Some(unearned) = began.checked_add(wait) else { return Some(work.await) };
         let counts = || archives.iter().map(|&archive| (self.received_from)(archive));
         let (before, mut deadline) = (Vec::from_iter(counts()), unearned);
         loop {
@@ -194,6 +209,7 @@ impl Hedger {
             let mut sent =
                 Vec::from_iter(counts().zip(&before).map(|(now, before)| now.saturating_sub(*before)));
             sent.sort_unstable_by_key(|&bytes| Reverse(bytes));
+            let unearned = unearned.max(began + ROUND_TRIPS * (self.line_delay)());
             deadline = (unearned + earn(&sent)).min(Instant::now() + REWEIGH);
             if deadline <= Instant::now() {
                 return None;
@@ -201,10 +217,14 @@ impl Hedger {
         }
     }
 
+    fn is_line_full(&self) -> bool {
+        (self.line_delay)() > FULL_LINE
+    }
+
     /// How much longer to wait for archives that have all been asked for one thing.
     fn earned_by_rivals(&self, sent: &[u64]) -> Duration {
         // Only so many may lie. If more are as slow, it is our link that has become so.
-        if sent.len() >= COPIES {
+        if sent.len() >= COPIES || self.is_line_full() {
             return earned(sent.first(), 0.0);
         }
         let is_link_slow = self.slow_until.lock().is_some_and(|until| Instant::now() < until);
@@ -339,6 +359,19 @@ mod tests {
         assert_eq!(asked_at(&mut hedger, [SLOW, FAST]).await, 2);
         // Now that the link has been seen to be fast, not even two that are slow pass for it.
         assert_eq!(asked_at(&mut hedger, [SLOW, SLOW]).await, 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_first_answer_on_a_full_line_is_asked_for_once_though_it_is_long_in_beginning() {
+        let (began, delay, mut queries) = (Instant::now(), Duration::from_secs(4), 0);
+        let received = move |_| began.elapsed().saturating_sub(2 * delay).as_secs() * SLOW;
+        let ask = |_| {
+            queries += 1;
+            tokio::time::sleep(2 * delay + Duration::from_secs(200_000 / SLOW)).map(Some)
+        };
+        let hedger = Hedger::new(received, move || delay);
+        assert!(hedger.ask(200_000, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+        assert_eq!(queries, 1);
     }
 
     #[tokio::test(start_paused = true)]

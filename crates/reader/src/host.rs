@@ -39,6 +39,8 @@ pub trait Network: Member {
     fn is_connecting(&self) -> bool {
         false
     }
+    /// How long this node's own line has lately taken for a round trip.
+    fn line_delay(&self) -> std::time::Duration;
     /// The archives to ask about a batch, or about anything, best first.
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId>;
     /// The runs of a producer that an archive itself last told us of.

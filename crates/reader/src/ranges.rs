@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_seal::{BatchRef, ObjectId, range};
-use blindmesh_sync::limits::{QUERY_RANGE_BYTES, QUERY_RANGES};
+use blindmesh_sync::limits::{DIAL_TIMEOUT, QUERY_RANGE_BYTES, QUERY_RANGES};
 use blindmesh_sync::{Query, Reply};
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::coalesce::{self, Asked, Coalescer};
-use crate::hedge::{Hedger, Verdict};
+use crate::hedge::{Hedger, ROUND_TRIPS, Verdict};
 use crate::object::Located;
 use crate::pins::Locker;
 use crate::throttle::Throttle;
@@ -135,12 +135,18 @@ impl Ranges {
                     return Err(Error::NotHere(id));
                 }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))
-                    if Instant::now() < deadline => {}
+                    if Instant::now() < deadline + self.time_to_connect() => {}
                 result => return result,
             }
             sleep(backoff).await;
             backoff = (backoff * 2).min(LONGEST_BACKOFF);
         }
+    }
+
+    /// What a full line adds before any archive can be asked. A read that began on a guess must outlast the roll call.
+    fn time_to_connect(&self) -> Duration {
+        let for_dials = if self.network.is_connecting() { DIAL_TIMEOUT } else { Duration::ZERO };
+        ROUND_TRIPS * self.network.line_delay() + for_dials
     }
 
     async fn fetch_together(self: Arc<Self>, wanted: Vec<Wanted>) {

@@ -47,8 +47,9 @@ impl Reader {
     /// Makes a reader that keeps its catalog and its pins in `folder`. It answers only while [`run`](Self::run) runs.
     pub fn new(host: impl Host, signer: Signer, key: OpeningKey, folder: &Path) -> Self {
         let host = Arc::new(host);
-        let network = host.clone();
-        let hedger = Arc::new(Hedger::new(move |archive| network.received_from(archive)));
+        let (network, line) = (host.clone(), host.clone());
+        let hedger =
+            Arc::new(Hedger::new(move |archive| network.received_from(archive), move || line.line_delay()));
         let locker = Arc::new(Locker::new(&folder.join("pins")));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
         let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));

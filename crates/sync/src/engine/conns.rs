@@ -1,6 +1,7 @@
 //! Connections opening, going quiet and closing, and which parts hear of it.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
@@ -15,9 +16,16 @@ impl Engine {
     /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
     pub fn dial_answered(&mut self, now: Now, dial: DialId) {
         self.now = now;
+        self.time_step(dial);
         if let Some(peer) = self.dialler.on_answered(now, dial) {
             self.backstop.on_link(now);
             self.side.with_publisher(|it| it.on_dial_answered(cx!(self), peer));
+        }
+    }
+
+    fn time_step(&mut self, dial: DialId) {
+        if let Some((archive, took)) = self.dialler.step_of(self.now, dial) {
+            self.conns.line_delay.note(self.now, archive, took);
         }
     }
 
@@ -76,6 +84,7 @@ impl Engine {
         {
             return Conn { is_witness: true, ..Conn::new(peer, None, heads, Some(dial_time / 2), self.now) };
         }
+        dial.into_iter().for_each(|dial| self.time_step(dial));
         let dial_rtt = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
         Conn::new(peer, role_of(cx!(self), peer), heads, dial_rtt, self.now)
     }
@@ -101,6 +110,12 @@ impl Engine {
         self.begin_activity(now);
         peers::spare_publisher(cx!(self)).into_iter().for_each(|conn| self.close(conn, false));
         self.route_news();
+    }
+
+    pub(super) fn on_round_trip(&mut self, conn: ConnId, rtt: Duration) {
+        let Some(archive) = self.conns.get(conn).map(|open| open.peer) else { return };
+        self.conns.note_rtt(conn, rtt);
+        self.conns.line_delay.note(self.now, archive, rtt);
     }
 
     /// Bytes arrived, though perhaps not a whole frame.

@@ -5,6 +5,7 @@
 //! [`Batches`](crate::Query::Batches) that this node does not list.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use blindmesh_seal::{Batch, BatchRef, MachineId, Note};
 use blindmesh_store::{Bodies, Run, Shelf};
@@ -136,6 +137,11 @@ impl Engine {
     /// Whether dials are slow, but are getting through.
     pub fn is_connecting(&self, now: Now) -> bool {
         self.dialler.is_getting_through(now)
+    }
+
+    /// How long this node's own line has lately taken for a round trip.
+    pub fn line_delay(&self, now: Now) -> Duration {
+        self.conns.line_delay.get(now)
     }
 
     /// Dials every archive at once, unless one is connected already. The link may just have come back.

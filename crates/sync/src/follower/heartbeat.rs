@@ -145,7 +145,7 @@ impl Heartbeats {
     /// Ends the connections that have been silent for too long since a ping. On a full line, that is one which has
     /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
     pub fn drop_the_silent(&self, cx: &mut Cx) {
-        let shared_rtt = cx.conns.shared_rtt(cx.role);
+        let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
             let asked = self.0.get(&conn).and_then(|pings| pings.unanswered.front());
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);

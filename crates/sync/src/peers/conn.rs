@@ -8,6 +8,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{Heads, MachineId, RecordId};
 
 use super::Penalties;
+use super::delay::LineDelay;
 use super::frames::FrameQueue;
 use super::tab::Tabs;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
@@ -146,6 +147,7 @@ pub(crate) struct Conns {
     penalties: Penalties,
     /// Empty, except on a gateway.
     pub tabs: Tabs,
+    pub line_delay: LineDelay,
 }
 
 impl Conns {
@@ -225,13 +227,14 @@ impl Conns {
 
     /// The round trip that a laptop allows any archive. All share its line, so one that was quick before that filled up
     /// is now as slow as most, and may have lost a packet too. Archives tune their lines otherwise.
-    pub fn shared_rtt(&self, role: Role) -> Duration {
+    pub fn shared_rtt(&self, role: Role, now: Now) -> Duration {
         if role != Role::Analyst {
             return Duration::ZERO;
         }
         let mut all = Vec::from_iter(self.archives().map(|(_, conn)| conn.rtt));
         all.sort_unstable();
-        all.get(all.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |&median| 2 * median)
+        let median = all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        2 * median.max(self.line_delay.get(now))
     }
 
     /// Takes in how long a heartbeat took.

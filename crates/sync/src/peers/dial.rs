@@ -57,6 +57,12 @@ impl Dialler {
         Some(dial.peer)
     }
 
+    /// Whom a dial is to, and how long it has been at its present step, which takes one round trip.
+    pub fn step_of(&self, now: Now, dial: DialId) -> Option<(MachineId, Duration)> {
+        let dial = self.dials.get(&dial)?;
+        Some((dial.peer, (now - dial.began).saturating_sub(dial.answered_after.unwrap_or_default())))
+    }
+
     /// The time that one dial has taken shows what the line can do for the others.
     fn note_step(&mut self, now: Now, dial: DialId) {
         let Some(began) = self.dials.get(&dial).map(|dial| dial.began) else { return };
@@ -177,8 +183,12 @@ impl Dialler {
         }
         slow.into_iter().for_each(|(peer, untried)| self.dial_last_of(cx, peer, untried, false));
         let unconnected = |id: &MachineId| cx.role != Role::Gateway && cx.conns.of_peer(*id).next().is_none();
-        // The latest dial to an archive comes last, and counts.
-        let alone_until: BTreeMap<_, _> = self.dials.values().map(|it| (it.peer, it.alone_until)).collect();
+        // The latest dial to an archive comes last, and counts. On a laptop's full line the first may be the furthest on.
+        let mut alone_until = BTreeMap::new();
+        for dial in self.dials.values() {
+            let until = alone_until.entry(dial.peer).or_default();
+            *until = if cx.role == Role::Analyst { dial.alone_until.max(*until) } else { dial.alone_until };
+        }
         let mut due = Vec::new();
         for archive in self.dialable.keys().copied().filter(unconnected).collect::<Vec<_>>() {
             let at = self.schedule.entry(archive).or_default().at;
@@ -266,6 +276,17 @@ mod tests {
         assert!(dials(&mut kit, &mut dialler).is_empty());
         kit.advance(DIAL_TIMEOUT);
         assert_eq!(dials(&mut kit, &mut dialler).len(), ARCHIVES.len() - 2);
+    }
+
+    #[test]
+    fn a_laptop_stops_dialling_again_once_its_first_dials_are_answered_however_late() {
+        let (mut kit, mut dialler) = started(crate::kit::ADMIN);
+        let first = dials(&mut kit, &mut dialler)[0].0;
+        kit.advance(2 * DIAL_STAGGER);
+        assert_eq!(dials(&mut kit, &mut dialler).len(), ARCHIVES.len());
+        dialler.on_answered(kit.now, first);
+        kit.advance(2 * DIAL_STAGGER);
+        assert!(dials(&mut kit, &mut dialler).is_empty());
     }
 
     #[test]

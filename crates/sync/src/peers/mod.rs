@@ -3,6 +3,7 @@
 mod callers;
 mod conn;
 mod crowd;
+mod delay;
 mod dial;
 mod frames;
 mod hedge;

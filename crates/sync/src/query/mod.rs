@@ -200,7 +200,7 @@ impl Queries {
     pub fn expire(&mut self, cx: &mut Cx) {
         self.replies.values_mut().for_each(|replies| *replies = *replies * 3 / 4);
         self.replies.retain(|_, replies| *replies > 0);
-        let shared_rtt = cx.conns.shared_rtt(cx.role);
+        let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         let is_late = |open: &Open| {
             let Some(conn) = cx.conns.get(open.conn) else { return true };
             let is_silent =
