@@ -297,6 +297,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H46](bug-H46-a-need-is-parked.md) | An archive lacked the same objects for minutes, with an idle line |
 | [H48](bug-H48-slow-twin.md) | A twin that was slow to fetch raised `below_three` |
 | [H49](bug-H49-budget-overshoot.md) | An upload went on past the monthly budget |
+| [H50](bug-H50-thin-line-behind-a-proxy.md) | An archive that filled a thin line through a proxy called healthy archives dark |
 | [H51](bug-H51-alert-during-a-slow-delivery.md) | An alert that came and went during a slow delivery was never told |
 | [H52](bug-H52-receipts-by-courier-after-a-removal.md) | After a removal, a gateway took no receipts by courier |
 | [H53](bug-H53-a-silent-archive-kept-a-gateway.md) | An archive that answered only dials kept a gateway for ever, if the next two were dark |

@@ -62,7 +62,15 @@ impl Engine {
         }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
-        cx!(self).send(id, &Message::hello(wire::VERSION, mesh, heads));
+        let mut hello = Message::hello(wire::VERSION, mesh, heads);
+        let is_hidden = if dial.is_some() { self.are_dials_hidden } else { self.are_calls_hidden };
+        if is_hidden
+            && self.pace_by_pings(id)
+            && let Message::Hello { is_hidden, .. } = &mut hello
+        {
+            *is_hidden = Some(true);
+        }
+        cx!(self).send(id, &hello);
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
         }
@@ -75,6 +83,18 @@ impl Engine {
         }
         self.out.wake_by(now);
         id
+    }
+
+    /// Says on which connections [`unacknowledged`](Self::unacknowledged) will not tell what the peer's host has: those that
+    /// this node dials, as through a proxy, and those that it accepts.
+    pub fn hide_acknowledgements(&mut self, of_dials: bool, of_calls: bool) {
+        (self.are_dials_hidden, self.are_calls_hidden) = (of_dials, of_calls);
+    }
+
+    /// False unless the connection is between two archives.
+    pub(super) fn pace_by_pings(&mut self, conn: ConnId) -> bool {
+        let open = self.conns.get_mut(conn).filter(|open| open.is_archive() && self.role == Role::Archive);
+        open.map(|open| open.lead.get_or_insert_default()).is_some()
     }
 
     fn new_conn(&mut self, id: ConnId, peer: MachineId, dial: Option<DialId>) -> Conn {
@@ -116,6 +136,11 @@ impl Engine {
         let Some(archive) = self.conns.get(conn).map(|open| open.peer) else { return };
         self.conns.note_rtt(conn, rtt);
         self.conns.line_delay.note(self.now, archive, rtt);
+        if let Some(Conn { lead: Some(lead), least_rtt, .. }) = self.conns.get_mut(conn) {
+            lead.on_answer(self.now, rtt, *least_rtt);
+            self.out.wake(conn);
+            self.uplink.wake_the_held(cx!(self));
+        }
     }
 
     /// Bytes arrived, though perhaps not a whole frame.

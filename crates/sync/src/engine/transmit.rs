@@ -1,10 +1,12 @@
 //! Where frames go out: control messages first, and whatever is bulky in its turn on the line.
 
 use blindmesh_roster::Role;
+use blindmesh_seal::saturating_usize;
 
 use super::side::Side;
+use crate::follower::follows;
 use crate::limits::TRANSMIT_BYTES;
-use crate::line::Priority;
+use crate::line::{Lead, Priority};
 use crate::peers::{Expense, Peer};
 use crate::query::View;
 use crate::{ConnId, Engine, Now};
@@ -59,10 +61,34 @@ impl Engine {
         if self.out.queued_bytes(conn) <= SMALL_TALK_BYTES || !peer.is_archive() {
             self.take_control(conn, out, usize::MAX);
         }
-        let Some(priority) = self.priority(conn) else { return self.uplink.end_turn(cx!(self), conn, 0) };
+        let (now, start) = (self.now, out.len());
+        let room_bytes = self.lead(conn).map_or(usize::MAX, |lead| saturating_usize(lead.room_bytes(now)));
+        match self.priority(conn).filter(|&priority| priority == Priority::Control || room_bytes > 0) {
+            Some(priority)
+                if priority != Priority::Control && !self.leads.admit(now, &mut self.conns, conn) =>
+            {
+                self.uplink.hold(cx!(self), conn, priority)
+            }
+            Some(priority) => self.take_turn(peer, priority, room_bytes, out),
+            None => self.uplink.end_turn(cx!(self), conn, 0),
+        }
+        if self.lead(conn).is_some_and(|lead| lead.on_sent(now, (out.len() - start) as u64)) {
+            self.follower.ping(cx!(self), conn);
+        }
+    }
+
+    /// An archive that sends no pings can keep none.
+    fn lead(&mut self, conn: ConnId) -> Option<&mut Lead> {
+        let is_pinging = follows(cx!(self));
+        self.conns.get_mut(conn)?.lead.as_mut().filter(|_| is_pinging)
+    }
+
+    fn take_turn(&mut self, peer: Peer, priority: Priority, room_bytes: usize, out: &mut Vec<u8>) {
+        let conn = peer.conn;
         let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
         if turn_bytes > 0 {
             self.take_control(conn, out, turn_bytes);
+            let turn_bytes = turn_bytes.min(room_bytes);
             match priority {
                 Priority::Padding => self.speeds.transmit(out, turn_bytes),
                 _ => self.transfer.transmit(cx!(self), peer, priority, out, start + turn_bytes),

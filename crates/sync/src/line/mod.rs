@@ -4,16 +4,18 @@
 //! packets, and heartbeats with them. So a `gauge` counts what crosses the line each way, and no more is
 //! begun than that carries in a moment: by the [`Uplink`] for what an archive sends, and by the
 //! [`Downlink`] for what is fetched. Nothing here looks at how late bytes are, so a busy processor, ours
-//! or a peer's, is not taken for a thin line.
+//! or a peer's, is not taken for a thin line. The exception is a [`Lead`], which has nothing else to go by.
 
 mod downlink;
 mod gauge;
+mod lead;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
 pub(crate) use downlink::Downlink;
 pub use gauge::Gauge;
+pub(crate) use lead::{Lead, Leads};
 pub(crate) use uplink::{Priority, Uplink};
 
 /// What a line is taken to carry at first. A budget multiplies with each round trip in which it is all used, so a

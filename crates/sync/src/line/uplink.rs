@@ -74,6 +74,8 @@ struct Flow {
 enum State {
     /// Its socket has room, and it wants a turn.
     Waiting,
+    /// It wants one too, but has to ask again, since a proxy has all that the line can take.
+    Held,
     /// It has been given a turn of this many bytes, and has yet to take it.
     Called(usize),
     /// Its socket is taking its last turn.
@@ -162,20 +164,35 @@ impl Uplink {
 
     /// How much a connection may send now. If that is nothing, it is woken when its turn comes.
     pub fn begin_turn(&mut self, cx: &mut Cx, conn: ConnId, priority: Priority) -> usize {
-        let index = self.index_of(conn).unwrap_or(self.queue.len());
-        if index == self.queue.len() {
-            self.queue.push(Flow::new(cx, conn, priority));
-        }
+        let index = self.join(cx, conn, priority);
         let flow = &mut self.queue[index];
-        if flow.state == State::Done {
-            flow.since = cx.now;
-        }
         if flow.turn_bytes() == 0 {
             (flow.priority, flow.state) = (priority, State::Waiting);
             // The caller needs no waking.
             self.give_turns(cx.now).into_iter().filter(|&it| it != conn).for_each(|it| cx.wake(it));
         }
         self.queue[index].turn_bytes()
+    }
+
+    /// A connection may not begin yet. Its peer is told of the wait, as of any other.
+    pub fn hold(&mut self, cx: &mut Cx, conn: ConnId, priority: Priority) {
+        let index = self.join(cx, conn, priority);
+        (self.queue[index].priority, self.queue[index].state) = (priority, State::Held);
+    }
+
+    pub fn wake_the_held(&self, cx: &mut Cx) {
+        self.queue.iter().filter(|flow| flow.state == State::Held).for_each(|flow| cx.wake(flow.conn));
+    }
+
+    fn join(&mut self, cx: &Cx, conn: ConnId, priority: Priority) -> usize {
+        let index = self.index_of(conn).unwrap_or(self.queue.len());
+        if index == self.queue.len() {
+            self.queue.push(Flow::new(cx, conn, priority));
+        }
+        if self.queue[index].state == State::Done {
+            self.queue[index].since = cx.now;
+        }
+        index
     }
 
     /// The connection has sent this much of its turn, and gives back the rest.
@@ -212,9 +229,12 @@ impl Uplink {
 
     pub fn housekeeping(&mut self, cx: &mut Cx) {
         self.advance(cx);
+        self.wake_the_held(cx);
         let now = cx.now;
         let is_padding = |flow: &Flow| flow.priority == Priority::Padding;
-        let waiting = self.moving(now).filter(|flow| flow.state == State::Waiting && !is_padding(flow));
+        let waiting = self
+            .moving(now)
+            .filter(|flow| matches!(flow.state, State::Waiting | State::Held) && !is_padding(flow));
         let longest = waiting.map(|flow| now - flow.since).max();
         // If connections wait only for our processor, all is acknowledged by the time that we look.
         let was_full = !std::mem::take(&mut self.has_run_low);
@@ -281,7 +301,8 @@ impl Uplink {
 
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
         let budget_bytes = self.budget_bytes();
-        let equals = || self.moving(now).filter(|flow| flow.priority == next.priority);
+        let equals =
+            || self.moving(now).filter(|flow| flow.priority == next.priority && flow.state != State::Held);
         let equals_bytes: u64 = equals().map(Flow::cost_bytes).sum();
         // While a higher priority has more to send, it leaves an eighth of the budget.
         if self.moving(now).any(|flow| flow.priority < next.priority && flow.state != State::Done) {

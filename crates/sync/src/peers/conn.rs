@@ -12,6 +12,7 @@ use super::delay::LineDelay;
 use super::frames::FrameQueue;
 use super::tab::Tabs;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
+use crate::line::Lead;
 use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
 
@@ -61,6 +62,8 @@ pub(crate) struct Conn {
     pub checked_at: Now,
     /// It is an archive whose uplink is thin, so it is the last choice to take a first copy.
     pub is_thin: bool,
+    /// Between two archives, if either cannot see what the other has received.
+    pub lead: Option<Lead>,
 
     /// Whether its `Hello` was of the first version.
     pub has_first_version: bool,
@@ -103,6 +106,7 @@ impl Conn {
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
             is_thin: false,
+            lead: None,
             has_first_version: false,
             can_pull: false,
             revision: 0,

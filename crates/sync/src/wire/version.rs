@@ -21,7 +21,15 @@ impl Message {
     /// then be taken for a bad link. So later versions put 1 there, and their own at the end.
     pub fn hello(version: u32, mesh: MeshId, heads: Heads) -> Self {
         if version < VERSION {
-            Self::Hello { version, mesh, heads, later_version: None, can_pull: None, revision: None }
+            Self::Hello {
+                version,
+                mesh,
+                heads,
+                later_version: None,
+                can_pull: None,
+                revision: None,
+                is_hidden: None,
+            }
         } else {
             Self::Hello {
                 version: FIRST_VERSION,
@@ -30,6 +38,7 @@ impl Message {
                 later_version: Some(version),
                 can_pull: Some(true),
                 revision: Some(REVISION),
+                is_hidden: None,
             }
         }
     }

@@ -152,3 +152,31 @@ fn an_archive_that_keeps_forwarding_garbage_for_a_small_parcel_costs_one_more_se
     }
     assert_eq!(Vec::from_iter(offers.borrow().iter().map(|&(_, offset)| offset)), [0, CUT as u64, 0]);
 }
+
+#[test]
+fn archives_with_a_proxy_between_them_put_little_ahead_of_a_heartbeat() {
+    use blindmesh_sync::wire::{Frame, Message};
+
+    let (mut ring, sent_bytes) = (archives(), std::rc::Rc::new(std::cell::Cell::new(0)));
+    ARCHIVES.into_iter().for_each(|archive| ring.engine(archive).hide_acknowledgements(true, false));
+    ring.lines().into_iter().for_each(|line| ring.hang_up(line));
+    ring.run_for(5 * SECOND);
+    assert_replicates_despite(&mut ring, |_| {});
+    ring.run_for(5 * SECOND);
+    let counted = sent_bytes.clone();
+    ring.tap = Box::new(move |from, sent| match Frame::decode(sent.clone()) {
+        Ok(Frame::Message(Message::Pong(..))) => Vec::new(),
+        _ if from != GATEWAY => {
+            counted.set(counted.get() + sent.len());
+            vec![sent]
+        }
+        _ => vec![sent],
+    });
+    let object = ring.save_sized(GATEWAY, 200_000);
+    ring.run_for(2 * SECOND);
+    assert!((4 << 10..64 << 10).contains(&sent_bytes.get()), "{}", sent_bytes.get());
+
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(60 * SECOND);
+    assert!(ring.replicated.contains(&object));
+}

@@ -1,0 +1,15 @@
+# H50: an archive that filled a thin line through a proxy called healthy archives dark
+
+**How it showed.** It was found in the attack on [H37](bug-H37-heartbeats-behind-have-lists.md)'s fix. An archive with 6 kB a second through a proxy imported a courier's file, hung up on the others, and raised `holders_dark`.
+When it fetched through that line instead, all four archives raised it.
+
+**Cause.** An archive keeps within its line by what TCP has acknowledged. A proxy acknowledges at once, so minutes of bytes lay in it, and pings and their answers waited behind them. The archive at the far end filled it in the same way.
+
+**Fix.** An archive that dials through a proxy, or does not run on Linux, says so in its `Hello`. Both ends then follow parcels with pings, and send no more than the answers show to get through in 2 s (`line/lead.rs`).
+That alone failed with 20 archives, whose least windows filled the line. So only a few connections begin until one has shown that the line is fast. The rest are told of a queue, and one of them may try every 10 s.
+
+**Test.** `archives_with_a_proxy_between_them_put_little_ahead_of_a_heartbeat` saw 611 kB sent without the fix. `a_line_of_any_speed_is_kept_full_and_no_ping_waits_long` and
+`few_begin_at_once_until_one_has_shown_that_the_line_is_fast` came with their rules. The script that showed the bug finds all well. So did the fetch, for the 200 s that it was watched.
+
+**Cost.** Only on such connections: more pings, and a round trip or two more for a parcel of over 8 KiB after a pause. `Hello` gains a trailing field. An earlier build ignores it, and still fills the proxy from its end.
+A line that turns thin in the midst of a fast transfer is overfilled once.
