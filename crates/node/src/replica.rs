@@ -60,6 +60,10 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, now| engine.line_delay(now))
     }
 
+    fn holds_soundly(&self, archive: MachineId, batch: &BatchRef) -> bool {
+        self.driver.with_engine(|engine, _| engine.holds_soundly(archive, batch))
+    }
+
     fn dial_if_alone(&self) {
         self.driver.with_engine(|engine, now| engine.dial_if_alone(now));
     }

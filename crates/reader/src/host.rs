@@ -41,6 +41,8 @@ pub trait Network: Member {
     }
     /// How long this node's own line has lately taken for a round trip.
     fn line_delay(&self) -> std::time::Duration;
+    /// Whether an archive claims a batch, and has told us that nothing is wrong with its disk or its bucket.
+    fn holds_soundly(&self, archive: MachineId, batch: &BatchRef) -> bool;
     /// The archives to ask about a batch, or about anything, best first.
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId>;
     /// The runs of a producer that an archive itself last told us of.

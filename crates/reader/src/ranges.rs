@@ -26,9 +26,10 @@ use crate::{Demand, Error, Network, Result, Store};
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// On a slow link, one attempt can take longer than that. So the time of the first few that are long does not count.
 const LONG_ATTEMPTS: u32 = 4;
-/// How long archives may go on saying that some bytes are on their way from a bucket. They cannot show that those are
-/// arriving, and the bucket may be down.
+/// How long archives may go on saying that some bytes are on their way from a bucket, while none says that its bucket answers.
 const BUCKET_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long that word is believed, since it may be a lie: a block and those that are read ahead of it, at 1 kB/s.
+const SLOWEST_BUCKET: Duration = Duration::from_secs(90 * 60);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -53,6 +54,27 @@ pub(crate) struct Ranges {
     /// When an archive last said that some bytes were on their way. A query that is still queued has yet to hear that.
     put_off_at: Mutex<Option<Instant>>,
     wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
+}
+
+/// How long to go on asking for ranges of which none has come.
+struct Patience {
+    began: Instant,
+    /// When an archive whose bucket answers last put them off. A bucket that falls silent is soon an alert there.
+    assured_at: Instant,
+}
+
+impl Patience {
+    fn new() -> Self {
+        Self { began: Instant::now(), assured_at: Instant::now() }
+    }
+
+    fn on_sound_word(&mut self) {
+        self.assured_at = Instant::now();
+    }
+
+    fn is_spent(&self) -> bool {
+        self.assured_at.elapsed() >= BUCKET_TIMEOUT || self.began.elapsed() >= SLOWEST_BUCKET
+    }
 }
 
 impl Ranges {
@@ -151,15 +173,14 @@ impl Ranges {
 
     async fn fetch_together(self: Arc<Self>, wanted: Vec<Wanted>) {
         let wanted = Mutex::new(BTreeMap::from_iter(wanted.into_iter().enumerate()));
-        let deadline = Instant::now() + BUCKET_TIMEOUT;
-        let mut is_coming = false;
+        let (patience, mut is_coming) = (Mutex::new(Patience::new()), false);
         loop {
-            is_coming = self.ask_in_turn(&wanted).await.unwrap_or_else(|| {
+            is_coming = self.ask_in_turn(&wanted, &patience).await.unwrap_or_else(|| {
                 // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
                 is_coming && !is_offline(&*self.network)
                     || self.put_off_at.lock().is_some_and(|at| at.elapsed() < READ_TIMEOUT)
             });
-            if !is_coming || Instant::now() >= deadline {
+            if !is_coming || patience.lock().is_spent() {
                 return;
             }
             sleep(LONGEST_BACKOFF).await;
@@ -167,7 +188,11 @@ impl Ranges {
     }
 
     /// Whatever one archive lacks is asked of the next. Returns whether to come back for what is left, if any answered.
-    async fn ask_in_turn(&self, wanted: &Mutex<BTreeMap<usize, Wanted>>) -> Option<bool> {
+    async fn ask_in_turn(
+        &self,
+        wanted: &Mutex<BTreeMap<usize, Wanted>>,
+        patience: &Mutex<Patience>,
+    ) -> Option<bool> {
         let bytes = wanted.lock().values().map(|((_, range), _)| range.end - range.start).sum();
         let place = self.throttle.admit(bytes).await;
         wanted.lock().retain(|_, (_, answer)| !answer.is_closed());
@@ -187,6 +212,9 @@ impl Ranges {
             is_coming = is_coming.max(Some(matches!(reply, Reply::Behind)));
             if matches!(reply, Reply::Behind) {
                 *self.put_off_at.lock() = Some(Instant::now());
+                if self.network.holds_soundly(archive, &batch) {
+                    patience.lock().on_sound_word();
+                }
             }
             let Reply::Ranges(proofs) = reply else { return Verdict::Lacking };
             self.window.note_answer(archive, asked_at.elapsed());
@@ -195,6 +223,9 @@ impl Ranges {
         if self.hedger.ask_among(bytes, archives, ask, judge).await {
             place.note_delivery();
             return Some(false);
+        }
+        if wanted.lock().len() < count {
+            *patience.lock() = Patience::new();
         }
         // An archive that had some ranges at hand has not said whether the others are on their way.
         is_coming.map(|is_coming| is_coming || wanted.lock().len() < count)
@@ -238,5 +269,26 @@ fn hand_over(wanted: &mut BTreeMap<usize, Wanted>, proofs: impl Iterator<Item = 
         Verdict::Enough
     } else {
         Verdict::Lacking
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bucket_is_waited_for_while_its_archive_says_that_it_answers_but_not_for_ever() {
+        for (answers_for, is_waited_for) in
+            [(BUCKET_TIMEOUT, 2 * BUCKET_TIMEOUT), (Duration::MAX, SLOWEST_BUCKET)]
+        {
+            let (began, mut patience) = (Instant::now(), Patience::new());
+            while !patience.is_spent() {
+                sleep(LONGEST_BACKOFF).await;
+                if began.elapsed() <= answers_for {
+                    patience.on_sound_word();
+                }
+            }
+            assert_eq!(began.elapsed(), is_waited_for);
+        }
     }
 }

@@ -170,7 +170,7 @@ pub const WANTS_PER_CONN: usize = 8;
 pub const WANT_BYTES: u64 = 4 << 20;
 /// One request for batches is answered with at most this many.
 pub const WANT_BATCHES: usize = 256;
-/// After this long, a request for small batches is taken to another archive.
+/// After this long, and what its bytes have earned, a request for small batches is taken to another archive.
 pub const WANT_TIMEOUT: Duration = millis(15_000);
 /// With this much unsynced, nothing more is fetched.
 pub const UNSYNCED_BYTES: u64 = 32 << 20;

@@ -25,7 +25,6 @@ use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
 
 use self::history::{History, Sample, Span};
 use self::overview::Overview;
@@ -36,9 +35,6 @@ use crate::monitor::Monitor;
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A connection serves one request, so this ends a client that reads slowly.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 const HTML: &str = "text/html; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -61,9 +57,9 @@ pub async fn start(node: &Node, monitor: Option<Monitor>, address: SocketAddr) -
         Arc::new(Dashboard { node: node.clone(), monitor, history: Mutex::default(), on_loopback });
     node.spawn(dashboard.clone().keep_history());
     let serve = move |socket, mut queue: accept::Queue| {
-        let serving = timeout(CONNECTION_TIMEOUT, dashboard.clone().serve(socket));
+        let serving = dashboard.clone().serve(socket);
         async move {
-            // Nobody has credentials here, so any connection makes way.
+            // Nobody has credentials here, so any connection makes way. That is also the limit on one that reads slowly.
             tokio::select! {
                 biased;
                 _ = serving => {}

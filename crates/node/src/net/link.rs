@@ -8,11 +8,14 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use blindmesh_platform::tcp;
 use blindmesh_seal::MachineId;
 use bytes::BytesMut;
 use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::holes::Holes;
 use super::intake::Share;
@@ -27,6 +30,15 @@ const READ_BYTES: usize = 256 << 10;
 const HANDSHAKE_BYTES: usize = 8 << 10;
 /// What rustls keeps for reading, however little it is given.
 const LEAST_TLS_BUFFER_BYTES: usize = 4 << 10;
+/// Last words can be a roster's worth, to a machine on a slow radio. They are given up once less than this much of them
+/// has arrived in this long.
+const FAREWELL_BYTES: u64 = 1 << 10;
+const FAREWELL: Duration = Duration::from_secs(10);
+/// What a connection counts for below, beside its last words.
+const LINGERING_BYTES: u64 = 256 << 10;
+
+/// The bytes that all connections together may hold for longer than that, since any peer may read slowly on purpose.
+static LINGERING: Semaphore = Semaphore::const_new(8 << 20);
 
 thread_local! {
     static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
@@ -158,9 +170,26 @@ impl Link {
         poll_fn(|cx| self.poll_send(cx)).await
     }
 
-    /// Closes, and waits for the peer to. Hanging up on unread bytes would reset the connection, and
-    /// the peer could lose our last words.
+    /// Sends all that is queued, for as long as that is arriving, and closes.
     pub async fn close(&mut self) -> io::Result<()> {
+        let (mut left_bytes, mut place) = (self.unacknowledged_bytes(), None);
+        loop {
+            if let Ok(outcome) = timeout(FAREWELL, self.flush_and_close()).await {
+                return outcome;
+            }
+            let before = std::mem::replace(&mut left_bytes, self.unacknowledged_bytes());
+            let weight = u32::try_from(left_bytes + LINGERING_BYTES).unwrap_or(u32::MAX);
+            place = place.or_else(|| LINGERING.try_acquire_many(weight).ok());
+            if place.is_none() || before < left_bytes + FAREWELL_BYTES {
+                return Err(ErrorKind::TimedOut.into());
+            }
+        }
+    }
+
+    /// Waits for the peer to close too. Hanging up on unread bytes would reset the connection, and
+    /// the peer could lose our last words.
+    async fn flush_and_close(&mut self) -> io::Result<()> {
+        self.flush().await?;
         self.socket.stream().shutdown().await?;
         while poll_fn(|cx| self.poll_receive(cx)).await.is_ok() {
             self.inbox.clear();

@@ -13,7 +13,11 @@ use blindmesh_store::{Bodies, Run, Shelf};
 use super::Side;
 use crate::follower::{can_meet, follows};
 use crate::wire::RewrapReport;
-use crate::{Engine, Now, Query, QueryId};
+use crate::{Engine, Fault, Now, Query, QueryId};
+
+/// With any of these, what an archive puts off may never come.
+const UNREADABLE: [Fault; 4] =
+    [Fault::ColdStoreDown, Fault::DiskFailed, Fault::DiskErrors, Fault::StoreStuck];
 
 /// Whether an archive can be asked anything now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +146,15 @@ impl Engine {
     /// How long this node's own line has lately taken for a round trip.
     pub fn line_delay(&self, now: Now) -> Duration {
         self.conns.line_delay.get(now)
+    }
+
+    /// Whether an archive claims a batch, and has told us that nothing is wrong with its disk or its bucket.
+    pub fn holds_soundly(&self, archive: MachineId, batch: &BatchRef) -> bool {
+        let claims = self.follower.claims();
+        let is_sound = claims.get(archive).is_some_and(|it| {
+            it.free_bytes.is_some() && !it.faults.iter().any(|fault| UNREADABLE.contains(&fault))
+        });
+        is_sound && claims.counts(archive) && claims.covers(archive, batch)
     }
 
     /// Dials every archive at once, unless one is connected already. The link may just have come back.

@@ -944,3 +944,46 @@ fn too_much_hearsay_costs_only_the_sender_who_has_told_the_most() {
     claims.shed_hearsay(&kit.cx());
     assert_eq!(Vec::from_iter(claims.list_of(dark).unwrap().iter()), [(id(GATEWAYS[0]), &runs(10)[..])]);
 }
+
+/// Small parcels that arrive in the same way.
+struct Small(Endless);
+
+impl Arrivals for Small {
+    fn moved_at(&self, conn: ConnId) -> Now {
+        self.0.moved_at(conn)
+    }
+
+    fn bulk_bytes(&self, conn: ConnId) -> u64 {
+        self.0.bulk_bytes(conn)
+    }
+
+    fn is_receiving(&self, conn: ConnId, lane: Lane) -> bool {
+        self.0.is_receiving(conn, lane)
+    }
+
+    fn is_receiving_large(&self, _: ConnId, _: Lane) -> bool {
+        false
+    }
+
+    fn is_finishing_for(&self, _: MachineId) -> bool {
+        false
+    }
+
+    fn hint_resumption(&self, _: &mut Cx, _: ConnId, _: MachineId) {}
+}
+
+#[test]
+fn small_batches_are_not_withdrawn_while_a_thin_line_brings_them_unless_they_only_drip() {
+    for (bytes_per_s, is_withdrawn) in [(6_000, false), (100, true)] {
+        let mut scene = Scene::new();
+        (0..4).for_each(|peer| scene.claim(peer, 10));
+        let (peer, _) = scene.request();
+        let (conn, began, mut sent) = (scene.peers[peer], scene.kit.now, Vec::new());
+        while scene.kit.now < began + Duration::from_secs(45) {
+            sent.extend(
+                scene.run_with(STEP, &Small(Endless { conn, began, now: scene.kit.now, bytes_per_s })),
+            );
+        }
+        assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::Withdraw(_))), is_withdrawn);
+    }
+}

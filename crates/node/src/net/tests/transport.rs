@@ -111,3 +111,28 @@ async fn handshakes_that_never_end_push_out_only_those_of_their_own_address() {
     (0..100).for_each(|_| _ = begin(2));
     assert_eq!((handshakes.tasks.len(), handshakes.tasks[0].1.id()), (4, newcomer));
 }
+
+#[tokio::test]
+async fn last_words_are_sent_for_as_long_as_they_are_arriving_and_no_longer() {
+    const BYTES: usize = 6 << 20;
+    for is_read in [true, false] {
+        let pair = Pair::new(&NetOptions::default());
+        let (sent, answered) = tokio::join!(pair.send(key(1).id(), b""), pair.answer());
+        let (mut speaker, (mut hearer, _)) = (sent.unwrap(), answered.unwrap());
+        speaker.queue(&vec![0; BYTES]).unwrap();
+        let hear = async move {
+            // It ends by hanging up. The pauses make it slow, and the whole takes longer than any silence may.
+            while hearer.inbox.len() < BYTES {
+                let due = Instant::now() + Duration::from_secs(2);
+                let wanted = BYTES.min(hearer.inbox.len() + BYTES / 12);
+                while hearer.inbox.len() < wanted {
+                    hearer.progress(is_read).await.unwrap();
+                }
+                tokio::time::sleep_until(due).await;
+            }
+        };
+        let hearing = tokio::spawn(hear);
+        assert_eq!(speaker.close().await.is_ok(), is_read);
+        hearing.abort();
+    }
+}

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{LARGE_OBJECT_BYTES, MachineId};
 use blindmesh_store::Run;
 
 use super::{Fetcher, SHARES, Unserved, View};
@@ -31,6 +31,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(90);
 const DOUBLINGS: u32 = 5;
 /// An answer that is slower than this would crawl even if it had our line to itself.
 const SHARED_BYTES_PER_S: f64 = LEAST_BYTES_PER_S / 4.0;
+/// Small batches earn time as if they came at one part in this many of our line's rate, and at no less than this.
+const SLOWEST_SHARE: u64 = 64;
+const SLOWEST_BYTES_PER_S: u64 = 500;
 
 pub(super) struct Request {
     pub conn: ConnId,
@@ -274,8 +277,10 @@ impl Fetcher {
         let is_stuck = cx.now > moved_at + wait + open.silence_timeout();
         // It may be that nobody could be quicker, and then the next try must be allowed to end.
         let withdrawals = self.pending.get(&producer).map_or(0, |pending| pending.withdrawals);
-        let is_slow = cx.now > asked_at + wait + WANT_TIMEOUT * (1 << withdrawals.min(DOUBLINGS))
-            && !view.arrivals.is_receiving_large(request.conn, Lane::Bulk);
+        let allowed =
+            WANT_TIMEOUT * (1 << withdrawals.min(DOUBLINGS)) + earned_by_small_batches(view, request);
+        let is_slow =
+            cx.now > asked_at + wait + allowed && !view.arrivals.is_receiving_large(request.conn, Lane::Bulk);
         is_stuck || is_slow
     }
 
@@ -293,6 +298,13 @@ fn excused_wait(view: &View, conn: ConnId, archive: MachineId) -> Duration {
     } else {
         LONGEST_WAIT.min(2 * view.load.wait_at(conn))
     }
+}
+
+/// An answer that is slow because our own line is gets its time, and one that drips gets little.
+fn earned_by_small_batches(view: &View, request: &Request) -> Duration {
+    let bytes = view.arrivals.bulk_bytes(request.conn).saturating_sub(request.bulk_bytes_before);
+    let bytes_per_s = (view.load.downlink.budget_bytes() / SLOWEST_SHARE).max(SLOWEST_BYTES_PER_S);
+    Duration::from_secs(bytes.min(request.expected_bytes + LARGE_OBJECT_BYTES) / bytes_per_s)
 }
 
 /// Whether an archive's answer is a large object, and has taken longer than its bytes have earned.
