@@ -27,7 +27,9 @@ pub(crate) struct Lead {
     /// Each ping, with what had arrived when it left.
     pings: VecDeque<(Mark, Mark)>,
     window_bytes: u64,
-    /// The line had room for it, and it has not paused since.
+    /// The line had room when it last asked. That takes none, since it may have to wait for its disk.
+    may_begin: bool,
+    /// It has taken that room, and has not paused since.
     has_begun: bool,
 }
 
@@ -47,13 +49,11 @@ impl Leads {
             || conns.archives().filter_map(|(_, open)| open.lead.as_ref()).filter(|it| !it.is_paused(now));
         let load_bytes: u64 = all().map(Lead::load_bytes).sum();
         let has_room = load_bytes < all().map(|it| it.window_bytes).fold(2 * LEAST_WINDOW_BYTES, u64::max);
-        if has_room {
-            conns
-                .get_mut(conn)
-                .into_iter()
-                .flat_map(|open| &mut open.lead)
-                .for_each(|lead| lead.has_begun = true);
-        }
+        conns
+            .get_mut(conn)
+            .into_iter()
+            .flat_map(|open| &mut open.lead)
+            .for_each(|lead| lead.may_begin = has_room);
         let is_admitted = has_room || now >= self.next_trial;
         if is_admitted {
             self.next_trial = now + TRIAL_EVERY;
@@ -74,7 +74,7 @@ impl Lead {
         if self.is_paused(now) {
             // After a pause the line may be another, or be shared with more.
             (self.window_bytes, self.arrived) = (0, Mark { at: now, bytes: self.sent_bytes });
-            self.has_begun = false;
+            (self.may_begin, self.has_begun) = (false, false);
         }
         self.window_bytes().saturating_sub(self.sent_bytes - self.arrived.bytes)
     }
@@ -85,6 +85,7 @@ impl Lead {
         let marked_bytes = self.pings.back().map_or(self.arrived.bytes, |(ping, _)| ping.bytes);
         let is_due = self.sent_bytes - marked_bytes >= self.window_bytes() / MARKS_PER_WINDOW;
         if is_due {
+            self.has_begun |= self.may_begin;
             self.pings.push_back((Mark { at: now, bytes: self.sent_bytes }, self.arrived));
         }
         is_due
@@ -128,8 +129,13 @@ mod tests {
     fn few_begin_at_once_until_one_has_shown_that_the_line_is_fast() {
         let (mut kit, mut leads) = (Kit::new(ARCHIVES[0]), Leads::default());
         let conns = [1, 2, 3, 4].map(|n| kit.connect(ARCHIVES[n]));
+        for conn in conns {
+            kit.conns.get_mut(conn).unwrap().lead = Some(Lead::default());
+            assert!(leads.admit(kit.now, &mut kit.conns, conn), "none has sent anything yet");
+        }
         let mut begin = |kit: &mut Kit, conn| {
-            kit.conns.get_mut(conn).unwrap().lead.get_or_insert_default().room_bytes(kit.now);
+            let now = kit.now;
+            lead(kit, conn).room_bytes(now);
             leads.admit(kit.now, &mut kit.conns, conn)
                 && lead(kit, conn).on_sent(Now::ZERO, LEAST_WINDOW_BYTES)
         };
