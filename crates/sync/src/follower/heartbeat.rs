@@ -8,6 +8,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use blindmesh_roster::Role;
+
 use super::Claims;
 use super::announce::WINDOW_BYTES;
 use super::probe::Probes;
@@ -18,6 +20,7 @@ use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
 
 const UNANSWERED_PINGS: usize = 16;
+const TIME_TO_DIAL: Duration = Duration::from_secs(3);
 
 /// A connection is flowing while it brings this much in each span: a small share of a thin line that many fill.
 const FLOW_SPAN: Duration = Duration::from_secs(LIVE_FOR.as_secs() / 2);
@@ -69,6 +72,12 @@ impl Flow {
 impl Pings {
     fn is_prompt(&self, now: Now) -> bool {
         self.was_prompt && self.unanswered.front().is_none_or(|&(_, asked_at)| now < asked_at + SILENCE)
+    }
+
+    /// Whether the last heartbeat is about to run out, with no flow to excuse that.
+    fn is_nearly_dark(&self, now: Now) -> bool {
+        let runs_out = |at: Now| (at + (LIVE_FOR - TIME_TO_DIAL)..at + LIVE_FOR).contains(&now);
+        self.answered.is_some_and(runs_out) && now > self.flow.mark.0 + FLOW_SPAN
     }
 
     /// Each ping brings more of a list that keeps changing. So while much of one is coming they follow each other's
@@ -147,9 +156,14 @@ impl Heartbeats {
     pub fn drop_the_silent(&self, cx: &mut Cx) {
         let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
-            let asked = self.0.get(&conn).and_then(|pings| pings.unanswered.front());
+            let pings = self.0.get(&conn);
+            let asked = pings.and_then(|pings| pings.unanswered.front());
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
-            if asked.is_some_and(|&(_, at)| cx.now > at.max(open.heard_at) + allowed) {
+            // Its own pings show only that one way works, so they do not keep the connection until it is too late to dial.
+            let is_last_chance =
+                cx.role == Role::Archive && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
+            let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
+            if asked.is_some_and(|&(_, at)| cx.now > at.max(heard_at) + allowed) {
                 cx.close(conn, false);
             }
         }
