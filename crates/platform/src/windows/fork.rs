@@ -1,5 +1,7 @@
 //! Windows cannot copy a process.
 
+#![allow(missing_docs, reason = "see unix/fork.rs")]
+
 pub enum Fork {}
 
 pub enum Tether {}
