@@ -14,6 +14,8 @@ use crate::{ConnId, Now};
 /// How long a heartbeat may have to wait, on top of the least round trip.
 const QUEUE: Duration = Duration::from_secs(2);
 const LEAST_WINDOW_BYTES: u64 = 8 << 10;
+/// A wider window is forgotten once it has lain unused for this long, on top of two round trips.
+const IDLE: Duration = Duration::from_millis(50);
 const MARKS_PER_WINDOW: u64 = 4;
 /// Those that hold the line may be slow on purpose. So another may try one window this often.
 const TRIAL_EVERY: Duration = Duration::from_secs(10);
@@ -22,6 +24,8 @@ const TRIAL_EVERY: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Lead {
     sent_bytes: u64,
+    sent_at: Now,
+    least_rtt: Duration,
     /// What is known to have arrived, and since when the rest has been on its way.
     arrived: Mark,
     /// Each ping, with what had arrived when it left.
@@ -82,6 +86,9 @@ impl Lead {
     /// Says whether a ping is to follow these bytes.
     pub fn on_sent(&mut self, now: Now, bytes: u64) -> bool {
         self.sent_bytes += bytes;
+        if bytes > 0 {
+            self.sent_at = now;
+        }
         let marked_bytes = self.pings.back().map_or(self.arrived.bytes, |(ping, _)| ping.bytes);
         let is_due = self.sent_bytes - marked_bytes >= self.window_bytes() / MARKS_PER_WINDOW;
         if is_due {
@@ -94,6 +101,7 @@ impl Lead {
     /// Any ping has been answered, which took `rtt`.
     #[expect(clippy::cast_possible_truncation, reason = "only a fraction of a byte is lost")]
     pub fn on_answer(&mut self, now: Now, rtt: Duration, least_rtt: Duration) {
+        self.least_rtt = least_rtt;
         let allowed = QUEUE + least_rtt;
         while let Some((ping, before)) = self.pings.pop_front_if(|(ping, _)| ping.at + rtt <= now) {
             let took = (now - before.at).max(Duration::from_millis(1));
@@ -105,7 +113,9 @@ impl Lead {
     }
 
     fn is_paused(&self, now: Now) -> bool {
-        self.pings.is_empty() && now > self.arrived.at + QUEUE
+        let is_idle = now > self.sent_at.max(self.arrived.at) + IDLE + 2 * self.least_rtt;
+        let is_wide = self.window_bytes > 2 * LEAST_WINDOW_BYTES;
+        self.pings.is_empty() && (is_wide && is_idle || now > self.arrived.at + QUEUE)
     }
 
     fn load_bytes(&self) -> u64 {
@@ -145,6 +155,15 @@ mod tests {
         let now = kit.now + STEP;
         lead(&mut kit, conns[2]).on_answer(now, STEP, STEP);
         assert!(begin(&mut kit, conns[3]));
+    }
+
+    #[test]
+    fn what_a_fast_line_carried_a_moment_ago_is_not_put_into_it_at_once() {
+        let mut lead = Lead::default();
+        lead.on_sent(Now::ZERO, LEAST_WINDOW_BYTES);
+        lead.on_answer(STEP, STEP, STEP);
+        assert!(lead.room_bytes(2 * STEP) > 1 << 20);
+        assert_eq!(lead.room_bytes(20 * STEP), LEAST_WINDOW_BYTES);
     }
 
     fn lead(kit: &mut Kit, conn: ConnId) -> &mut Lead {
