@@ -21,4 +21,8 @@ its dashboard connection after a second. A stranger who shares the client's addr
 But each that read no replies could also leave 512 queries waiting, of 14 kB each, and with those it took 370 MiB. Beyond 48 each, archives now share one queue's worth, and the rest are told to ask again.
 `archives_that_read_no_replies_share_one_bound_on_the_queries_that_wait` saw all of them queued. Long lists and such queries together took 299 MiB before, and 146 MiB after.
 
-**Still open.** The bounds add up. While uploads fill their own budget, which alone took 201 MiB, 27 hostile archives take an archive to about 310 MiB. One budget for both has not been tried. It would let liars make gateways queue.
+**Still open.** The bounds add up. While uploads fill their own budget, which alone took 201 MiB, 27 hostile archives take an archive to about 310 MiB.
+
+**Tried, and not kept.** With half the budget for uploads, 64 MiB, those alone took 146 MiB. The script then took 258 MiB, and 271 with longer lists: about 70 for queues and frames, and 40 to 55 for lists. Other settings of the allocator
+saved 10 at most. So that would have made storms queue sooner, and still not kept the bound. One budget for both cannot keep it either, since uploads that came first cannot be pushed out.
+What is left to try is to tighten the archives' bounds while uploads hold much, and to drop the archive that holds the most.

@@ -9,7 +9,9 @@ When it fetched through that line instead, all four archives raised it.
 That alone failed with 20 archives, whose least windows filled the line. So only a few connections begin until one has shown that the line is fast. The rest are told of a queue, and one of them may try every 10 s.
 
 **Test.** `archives_with_a_proxy_between_them_put_little_ahead_of_a_heartbeat` saw 611 kB sent without the fix. `a_line_of_any_speed_is_kept_full_and_no_ping_waits_long` and
-`few_begin_at_once_until_one_has_shown_that_the_line_is_fast` came with their rules. The script that showed the bug finds all well. So did the fetch, for the 200 s that it was watched.
+`few_begin_at_once_until_one_has_shown_that_the_line_is_fast` came with their rules, as did `what_a_fast_line_carried_a_moment_ago_is_not_put_into_it_at_once`.
+The script that showed the bug still showed it while a window was kept for 2 s, since its line turns thin just after a speed trial. Now it found all well in four runs of four.
+With windows kept for that long, the fetch raised nothing in 200 s, and 20 archives raised only a true `below_three` in 300 s.
 
-**Cost.** Only on such connections: more pings, and a round trip or two more for a parcel of over 8 KiB after a pause. `Hello` gains a trailing field. An earlier build ignores it, and still fills the proxy from its end.
-A line that turns thin in the midst of a fast transfer is overfilled once.
+**Cost.** Only on such connections: more pings, and a round trip or two more for a parcel of over 8 KiB after a pause of 50 ms and two round trips. `Hello` gains a trailing field. An earlier build ignores it, and still fills the proxy from its end.
+A line that turns thin in the midst of a fast transfer is overfilled once, which can still end its connections and raise `holders_dark` for a while.
