@@ -22,6 +22,13 @@ impl Keys {
             let ids: BTreeSet<_> = records.iter().map(Record::id).collect();
             let mut envelopes = self.envelopes_at_hand(cx);
             envelopes.retain(|envelope| ids.contains(&envelope.generation()));
+            // No more than that is held for us, and a flood of them would overflow the connection. The rest are pulled.
+            envelopes.sort_by_key(|envelope| !cx.roster.is_usable_generation(envelope.generation()));
+            let mut bytes = 0;
+            envelopes.retain(|envelope| {
+                bytes += envelope.bytes().len();
+                bytes <= EARLY_ENVELOPE_BYTES
+            });
             self.push_notes(cx, &[conn], &envelopes);
         }
     }
