@@ -30,3 +30,9 @@ Beyond the first 64, a thief's names that never resolve can still use up an hone
 
 A restatement that is lost after a gateway was shown it still takes a visit. It is not enough that another has come, and that the lost one lists every member: that other may be an older one, and the thief can afterwards
 show the admission of his laptop, which lay between the two. A restatement would have to name the one that it replaces, and we have not built that. The alert rests on what running archives remember.
+
+The search for eclipses found one more, in one of 7,000 seeds: 5002872, at commit 47f9e154. A round of witnesses begins to dial only once some archive has been heard. A thief had removed the honest archives, and admitted a hundred that never answer,
+so the gateway spent minutes on each search for one of the thief's, which then fell silent. It had 25 times its interval, and far fewer than 25 rounds. Later changes of timing hide it in that seed, and nothing has cured it.
+
+By reading, an archive that is shunned for spending a gateway's budget (A09) cannot show it a removal of more than 40 KiB in a call. T24 closed the easy ways in which a thief could have an honest one shunned.
+A frame cannot be checked before its end, so the cure would let a hostile archive spend half a megabyte on each call.

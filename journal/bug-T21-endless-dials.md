@@ -27,7 +27,8 @@ What spreads, and counts in the digest, is the first in an order that follows fr
 A laptop also keeps its own first envelope of each generation. All else is erased. Analysts grant only while there is room, and leave half of it free when they grant the generations of minters who are out.
 No more than 1 MiB of envelopes is sent ahead of a group of records, which is all that the peer would hold.
 
-`a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart` found 102 MB stored before. The bound on an analyst's grants has no test of its own.
+`a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart` found 102 MB stored before.
+On real processes an archive still passed 200 MiB, since each envelope that was kept held on to the frame that it came in. The store now keeps a copy. The bound on an analyst's grants has no test of its own.
 It costs nothing below about 24,000 envelopes for the analysts of the day, which is 2,600 removals with eight of them, or 370 with 64. Beyond that, an analyst that lacks an old generation may need a ticket or the phrase for it.
 While a thief is a member, its flood can keep honest envelopes from spreading. Erased envelopes still take room in the key logs.
 

@@ -308,7 +308,9 @@ impl Store {
         }
         self.ledger.index.set(row.kind.key(), &row);
         if let (Kind::Envelope(id), KeyRecord::Note(note)) = (row.kind, record) {
-            self.envelopes.insert(id, (place, note.clone()));
+            // A copy, because a slice would keep the whole frame that it came in.
+            let copy = Note::parse_trusted(self.mesh, note.bytes().to_vec().into());
+            self.envelopes.insert(id, (place, copy.unwrap_or_else(|_| note.clone())));
         }
         if let Some((alias, id)) = row.kind.alias() {
             self.ledger.index.set(alias, &id);

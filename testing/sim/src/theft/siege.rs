@@ -183,7 +183,10 @@ impl Play {
         world.ledger.removed.insert(id(BEN));
         world.ledger.harmed.extend(THIEFS);
         // The gateway may leave them again and again, and begin to send them the junk each time. That does spend their share.
-        world.ledger.liars.extend(HOSTILE.map(id).into_iter().filter(|_| siege.budget.is_some()));
+        world
+            .ledger
+            .liars
+            .extend(HOSTILE.map(id).into_iter().filter(|_| siege.budget.is_some() || siege.junk_syncs > 0));
         world
             .network
             .severed
