@@ -28,11 +28,14 @@ A laptop also keeps its own first envelope of each generation. All else is erase
 No more than 1 MiB of envelopes is sent ahead of a group of records, which is all that the peer would hold.
 
 `a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart` found 102 MB stored before.
-On real processes an archive still passed 200 MiB, since each envelope that was kept held on to the frame that it came in. The store now keeps a copy. The bound on an analyst's grants has no test of its own.
+The store also keeps a copy of each, so that none holds on to the frame that it came in. The bound on an analyst's grants has no test of its own.
 It costs nothing below about 24,000 envelopes for the analysts of the day, which is 2,600 removals with eight of them, or 370 with 64. Beyond that, an analyst that lacks an old generation may need a ticket or the phrase for it.
 While a thief is a member, its flood can keep honest envelopes from spreading. Erased envelopes still take room in the key logs.
 
-**Still open.** A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
+**Still open.** That bounds what is stored, but on real processes it was not enough. In the midst of a flood of 100,000 envelopes, three archives of a debug build had 212, 216 and 385 MiB. We have not found what takes the rest,
+nor whether it stops growing. Each message also has every envelope copied and sorted, so the flood had not ended after seven minutes.
+
+A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
 
 **Attacked.** To see whether the overwriting of deleted seals can hit one that is needed, a gateway saved files and watched rows for a minute, with 63 kills, a link that came and went, and couriers both ways.
 All 274 files read back, with no alert. Power cuts were not tried.
