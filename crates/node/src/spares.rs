@@ -10,6 +10,7 @@ use blindmesh_sync::Engine;
 
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
+use crate::threads::blocking;
 
 const COMMIT_POLL: Duration = Duration::from_millis(5);
 
@@ -31,7 +32,27 @@ impl Spares {
     }
 
     /// Blocks until this much can be written beside the store's reserve, or no copy is left to drop.
+    ///
+    /// It is only for the one thread that saves. If more waited so, they could leave none for the commit that they wait for.
     pub fn make_way(&self, bytes: usize) {
+        while !self.try_to_make_way(bytes) {
+            std::thread::sleep(COMMIT_POLL);
+        }
+    }
+
+    /// The same, but it keeps no thread while it waits for a commit.
+    pub async fn until_way_is_made(&self, bytes: usize) {
+        loop {
+            let spares = self.clone();
+            if blocking(move || spares.try_to_make_way(bytes)).await {
+                return;
+            }
+            tokio::time::sleep(COMMIT_POLL).await;
+        }
+    }
+
+    /// `false` if a commit must end first.
+    fn try_to_make_way(&self, bytes: usize) -> bool {
         let wanted_bytes = Options::default().reserve_bytes + bytes as u64;
         while self.disk.free_bytes().is_ok_and(|free| free < wanted_bytes)
             && let Some(driver) = self.driver.upgrade().filter(|it| !it.cx().tasks.is_stopped())
@@ -39,10 +60,11 @@ impl Spares {
             match driver.with_engine(Engine::drop_spare_copies) {
                 // Removals are made even if the writes before them are stuck.
                 Ok(true) => drop(self.queued_io.write_out()),
-                Err(Error::Cold) => std::thread::sleep(COMMIT_POLL),
+                Err(Error::Cold) => return false,
                 // The save itself says so if it does not fit.
-                Ok(false) | Err(_) => return,
+                Ok(false) | Err(_) => break,
             }
         }
+        true
     }
 }

@@ -784,6 +784,25 @@ list(ThreadPoolExecutor(100).map(upload, range(100)))";
     Ok(())
 }
 
+#[test]
+fn copies_of_what_is_replicated_make_way_for_the_parts_of_an_upload() -> Result<()> {
+    const UPLOAD: &str = "import os
+begun = {**file, 'UploadId': s3.create_multipart_upload(**file)['UploadId']}
+s3.upload_part(**begun, PartNumber=1, Body=os.urandom(110 << 20))";
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    let Some(_card) = move_to_card(gateway, 160 * MIB, 4096)? else { return Ok(()) };
+    gateway.set_flags(["--s3=0"]);
+    gateway.start()?;
+    for number in 0..8 {
+        gateway.put_replicated(&format!("past/{number}"), &noise_bytes(number, 8 * MIB))?;
+    }
+    assert_eq!(gateway.status()?.objects.held, 8, "there is room for these");
+    with_s3(gateway, UPLOAD)?;
+    gateway.kill();
+    Ok(())
+}
+
 /// Each of the others holds its place for longer than boto waits for an answer.
 #[test]
 fn slow_uploads_and_idle_connections_keep_no_upload_from_a_gateway() -> Result<()> {

@@ -87,7 +87,7 @@ pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Resu
     let credentials = Credentials::of(node)?;
     let listener = TcpListener::bind(address).await?;
     let address = listener.local_addr()?;
-    let (uploads, spools) = (Arc::default(), Spools::new(node.folder().data_dir().join("multipart"))?);
+    let (uploads, spools) = (Arc::default(), Spools::new(node)?);
 
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;

@@ -2,10 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_node::blocking;
+use blindmesh_node::{Node, blocking};
 use blindmesh_platform::files::FileExt;
 use blindmesh_seal::object::TAG_BYTES;
 use blindmesh_seal::{OsEntropy, ScratchKey, saturating_usize};
@@ -19,7 +19,10 @@ const READ_BYTES: u64 = 128 << 10;
 
 /// The folder that has all spools.
 #[derive(Clone)]
-pub(super) struct Spools(Arc<Path>);
+pub(super) struct Spools {
+    path: Arc<Path>,
+    node: Node,
+}
 
 /// Dropping it deletes its file. After an error it is of no use.
 pub(super) struct Spool {
@@ -40,11 +43,12 @@ pub(super) struct Reader<'a> {
 
 impl Spools {
     /// Clears out those whose keys ended with the last process.
-    pub fn new(folder: PathBuf) -> io::Result<Self> {
+    pub fn new(node: &Node) -> io::Result<Self> {
+        let folder = node.folder().data_dir().join("multipart");
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        Ok(Self(folder.into()))
+        Ok(Self { path: folder.into(), node: node.clone() })
     }
 
     pub fn begin(&self) -> Spool {
@@ -54,9 +58,9 @@ impl Spools {
 
     /// The folder is made only now, so that a full disk stops no start.
     fn new_file(&self) -> io::Result<TempPath> {
-        match fs::create_dir(&self.0) {
+        match fs::create_dir(&self.path) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => NamedTempFile::new_in(&self.0).map(NamedTempFile::into_temp_path),
+            _ => NamedTempFile::new_in(&self.path).map(NamedTempFile::into_temp_path),
         }
     }
 }
@@ -85,6 +89,9 @@ impl Spool {
 
     /// Leaves nothing in memory. It keeps no descriptor, since an upload may have thousands of parts.
     pub async fn flush(&mut self) -> io::Result<()> {
+        if let Ok(saver) = self.folder.node.saver() {
+            saver.make_way(self.unwritten.len()).await;
+        }
         let (folder, path, bytes) =
             (self.folder.clone(), self.path.take(), std::mem::take(&mut self.unwritten));
         self.written_bytes += bytes.len() as u64;

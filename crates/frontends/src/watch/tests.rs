@@ -406,6 +406,26 @@ fn a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted() {
 }
 
 #[test]
+fn a_log_that_is_rotated_onto_the_name_of_a_deleted_one_is_unvouched() {
+    for rotated in ["a.csv.1", "a.1.csv"] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        for day in 0..3 {
+            let rows = [format!("{day},1\n"), format!("{day},2\n")];
+            for row in &rows {
+                logger.append("a.csv", row);
+                logger.round();
+            }
+            logger.rename("a.csv", rotated);
+            logger.round();
+            logger.round();
+            assert_eq!(logger.read(rotated), rows.concat());
+            assert!(day == 0 || logger.is_unvouched(rotated), "{rotated} on day {day}");
+            logger.pause_until_deleted(rotated);
+        }
+    }
+}
+
+#[test]
 fn a_file_that_was_empty_for_a_while_is_no_sign_that_its_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     logger.write_at("state.txt", "", UNIX_EPOCH + HOUR);

@@ -169,9 +169,8 @@ fn now_ns() -> u64 {
 impl Spill {
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
         let (writer, outbox) = (self.take().await?, saver.outbox().clone());
-        let spares = saver.spares.get().cloned();
+        saver.make_way(ciphertext.len()).await;
         self.writing = Some(tokio::task::spawn_blocking(crate::threads::counted(move || {
-            spares.inspect(|spares| spares.make_way(ciphertext.len()));
             let mut writer = writer.map_or_else(|| outbox.large_writer(), Ok)?;
             writer.append(&ciphertext)?;
             Ok(writer)
