@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use blindmesh_node::{Node, blocking};
 use blindmesh_platform::files::FileExt;
+use blindmesh_platform::stand_in;
 use blindmesh_seal::object::TAG_BYTES;
 use blindmesh_seal::{OsEntropy, ScratchKey, saturating_usize};
 use tempfile::{NamedTempFile, TempPath};
@@ -43,12 +44,11 @@ pub(super) struct Reader<'a> {
 
 impl Spools {
     /// Clears out those whose keys ended with the last process.
-    pub fn new(node: &Node) -> io::Result<Self> {
-        let folder = node.folder().data_dir().join("multipart");
-        if folder.exists() {
-            fs::remove_dir_all(&folder)?;
-        }
-        Ok(Self { path: folder.into(), node: node.clone() })
+    pub fn new(node: &Node) -> Self {
+        let folder = &node.folder().data_dir().join("multipart");
+        // What the disk keeps is of no use to anyone, and a bad inode has its own alert.
+        stand_in::all(folder).iter().for_each(|old| _ = fs::remove_dir_all(old));
+        Self { path: stand_in::in_use(folder, stand_in::has_bad_inode).into(), node: node.clone() }
     }
 
     pub fn begin(&self) -> Spool {

@@ -1,6 +1,7 @@
 //! Connections opening, going quiet and closing, and which parts hear of it.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
@@ -15,9 +16,16 @@ impl Engine {
     /// A dial has reached the peer's host, and the handshake comes next. A driver that cannot tell need not.
     pub fn dial_answered(&mut self, now: Now, dial: DialId) {
         self.now = now;
+        self.time_step(dial);
         if let Some(peer) = self.dialler.on_answered(now, dial) {
             self.backstop.on_link(now);
             self.side.with_publisher(|it| it.on_dial_answered(cx!(self), peer));
+        }
+    }
+
+    fn time_step(&mut self, dial: DialId) {
+        if let Some((archive, took)) = self.dialler.step_of(self.now, dial) {
+            self.conns.line_delay.note(self.now, archive, took);
         }
     }
 
@@ -54,7 +62,15 @@ impl Engine {
         }
         self.conns.insert(id, conn);
         self.side.with_publisher(|it| it.on_opened(cx!(self), id));
-        cx!(self).send(id, &Message::hello(wire::VERSION, mesh, heads));
+        let mut hello = Message::hello(wire::VERSION, mesh, heads);
+        let is_hidden = if dial.is_some() { self.are_dials_hidden } else { self.are_calls_hidden };
+        if is_hidden
+            && self.pace_by_pings(id)
+            && let Message::Hello { is_hidden, .. } = &mut hello
+        {
+            *is_hidden = Some(true);
+        }
+        cx!(self).send(id, &hello);
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
         }
@@ -69,6 +85,18 @@ impl Engine {
         id
     }
 
+    /// Says on which connections [`unacknowledged`](Self::unacknowledged) will not tell what the peer's host has: those that
+    /// this node dials, as through a proxy, and those that it accepts.
+    pub fn hide_acknowledgements(&mut self, of_dials: bool, of_calls: bool) {
+        (self.are_dials_hidden, self.are_calls_hidden) = (of_dials, of_calls);
+    }
+
+    /// False unless the connection is between two archives.
+    pub(super) fn pace_by_pings(&mut self, conn: ConnId) -> bool {
+        let open = self.conns.get_mut(conn).filter(|open| open.is_archive() && self.role == Role::Archive);
+        open.map(|open| open.lead.get_or_insert_default()).is_some()
+    }
+
     fn new_conn(&mut self, id: ConnId, peer: MachineId, dial: Option<DialId>) -> Conn {
         let heads = self.roster.heads().clone();
         if let Some(dial) = dial
@@ -76,6 +104,7 @@ impl Engine {
         {
             return Conn { is_witness: true, ..Conn::new(peer, None, heads, Some(dial_time / 2), self.now) };
         }
+        dial.into_iter().for_each(|dial| self.time_step(dial));
         let dial_rtt = dial.map(|dial| self.dialler.on_succeeded(cx!(self), dial, peer));
         Conn::new(peer, role_of(cx!(self), peer), heads, dial_rtt, self.now)
     }
@@ -101,6 +130,17 @@ impl Engine {
         self.begin_activity(now);
         peers::spare_publisher(cx!(self)).into_iter().for_each(|conn| self.close(conn, false));
         self.route_news();
+    }
+
+    pub(super) fn on_round_trip(&mut self, conn: ConnId, rtt: Duration) {
+        let Some(archive) = self.conns.get(conn).map(|open| open.peer) else { return };
+        self.conns.note_rtt(conn, rtt);
+        self.conns.line_delay.note(self.now, archive, rtt);
+        if let Some(Conn { lead: Some(lead), least_rtt, .. }) = self.conns.get_mut(conn) {
+            lead.on_answer(self.now, rtt, *least_rtt);
+            self.out.wake(conn);
+            self.uplink.wake_the_held(cx!(self));
+        }
     }
 
     /// Bytes arrived, though perhaps not a whole frame.

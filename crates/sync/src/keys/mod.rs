@@ -4,16 +4,19 @@
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
 //! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
-//! - `early` and `relay` keep a generation's envelopes with its record.
+//! - `room` bounds the envelopes.
+//! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
 mod early;
 mod inbox;
 mod pull;
+mod refused;
 mod relay;
 mod report;
 mod retire;
+mod room;
 mod take;
 #[cfg(test)]
 mod tests;
@@ -27,9 +30,11 @@ use blindmesh_store::WriteNumber;
 
 use self::inbox::Inbox;
 use self::pull::Pull;
+use self::refused::Refused;
 pub(crate) use self::relay::Relayed;
 use self::report::PeerKeys;
 use self::retire::Retirement;
+pub use self::room::room_for_grants;
 use self::take::check_to_pass_on;
 use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
@@ -49,10 +54,15 @@ const WRITES: Writes = Writes(());
 pub(crate) struct Keys {
     is_caught_up: bool,
     envelopes: Tree,
+    /// The stored envelopes, for while the index is being rebuilt.
+    last_read: Vec<Note>,
+    refused: Refused,
     /// Whether some of the current generation's are missing.
     lacks_envelopes: bool,
     /// See [`Self::spread_records`].
     spread: Vec<RecordId>,
+    /// What an analyst last heard was left to rewrap and to erase, and the generation that was current then.
+    heard: Option<(GenerationId, u64, u64)>,
     /// Empty, except on an archive.
     rewraps: Tree,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
@@ -83,6 +93,10 @@ impl Keys {
     }
 }
 
+fn is_envelope(note: &Note) -> bool {
+    matches!(note.subject(), Subject::Envelope { .. })
+}
+
 /// Whether a note is worth spreading: an envelope for an analyst, or an analyst's rewrap under a
 /// generation that no removed machine has.
 fn is_live(roster: &Roster, note: &Note) -> bool {
@@ -107,11 +121,11 @@ fn are_trustworthy(roster: &Roster, rewraps: &[Note]) -> bool {
 
 /// An author needs one note for a subject and a generation. If it signs more, the lowest id stands for
 /// them all, so that it can neither flood the archives nor keep them from agreeing. A blank stands apart, since its
-/// author may yet get the seed.
+/// author may yet get the seed. So does a bulky envelope, which has another rank when room is short.
 type Slot = (Subject, GenerationId, MachineId, bool);
 
 fn slot(note: &Note) -> Slot {
-    (note.subject(), note.generation(), note.author(), note.is_blank())
+    (note.subject(), note.generation(), note.author(), note.is_blank() || room::is_bulky(note))
 }
 
 fn lowest_ids(notes: &[Note]) -> BTreeMap<Slot, NoteId> {
@@ -135,6 +149,7 @@ impl Keys {
     pub fn start(&mut self, cx: &mut Cx) {
         self.load_grace(cx);
         self.spread = cx.load_state(report::SPREAD_FILE);
+        self.heard = cx.load_state(report::HEARD_FILE);
         self.recount(cx);
     }
 
@@ -208,8 +223,10 @@ impl Keys {
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
+        self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);
+        self.save_heard(cx);
         self.send_reports(cx);
         self.send_diallers(cx);
         self.tick_pulls(cx);
@@ -228,7 +245,10 @@ impl Keys {
             NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
 
             NoteMessage::Report(report) => self.on_report(cx, conn, report),
-            NoteMessage::Diallers(reports) => self.peers.entry(conn).or_default().diallers = reports,
+            NoteMessage::Diallers(reports) => {
+                self.peers.entry(conn).or_default().diallers = reports;
+                self.note_access(cx);
+            }
             NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes)?,
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
             NoteMessage::Explore { step, topic, subtrees } => {
@@ -244,8 +264,20 @@ impl Keys {
     fn refile_envelopes(&mut self, cx: &mut Cx) {
         // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
-        refile(&mut self.envelopes, cx.roster, &envelopes);
+        let lowest = lowest_ids(&envelopes);
+        let live =
+            envelopes.iter().filter(|note| is_live(cx.roster, note) && lowest[&slot(note)] == note.id());
+        let spreading = room::those_that_fit(cx.roster, live);
+        envelopes.iter().for_each(|note| self.envelopes.set(note.id(), spreading.contains(&note.id())));
+        let surplus = room::surplus(cx.me(), &envelopes, &spreading);
+        // A disk that refuses this takes no more of them either.
+        if !surplus.is_empty() && cx.store.writable(WRITES).erase(&[], &surplus).is_ok() {
+            cx.commit_soon();
+        }
         self.lacks_envelopes = relay::are_any_lacking(cx.roster, &envelopes);
+        if !envelopes.is_empty() {
+            self.last_read = envelopes;
+        }
     }
 
     fn are_durable(&self) -> bool {

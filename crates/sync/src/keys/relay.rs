@@ -94,7 +94,7 @@ pub(super) fn are_any_lacking(roster: &Roster, envelopes: &[Note]) -> bool {
     roster.analysts_before(current).any(|recipient| !granted.contains(&Subject::Envelope { recipient }))
 }
 
-fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
+pub(super) fn is_by_a_member(roster: &Roster, note: &Note) -> bool {
     roster.member(note.author()).is_some() || note.author() == roster.recovery_id()
 }
 
@@ -122,7 +122,7 @@ impl Keys {
         {
             return Vec::new();
         }
-        let envelopes = cx.store.envelopes().unwrap_or_default();
+        let envelopes = self.envelopes_at_hand(cx);
         let shared =
             envelopes.iter().filter(|it| is_shared(it.generation()) && is_by_a_member(cx.roster, it));
         shared.map(|envelope| envelope.bytes().clone()).take(RELAYED_ENVELOPES).collect()

@@ -97,6 +97,27 @@ fn an_archive_gets_a_generations_envelopes_from_another_ahead_of_its_record() {
     assert!(second.store.has_note(&envelope.id()));
 }
 
+#[test]
+fn an_archive_with_no_room_for_envelopes_passes_them_on_and_stores_them_later() {
+    let (mut kit, mut keys, _) = after_a_removal();
+    let (generation, subject) =
+        (kit.roster.current_generation().unwrap(), Subject::Envelope { recipient: id(ADMIN) });
+    let payload = vec![0; subject.payload_len()];
+    let envelope = Note::sign(&signer(ADMIN), kit.roster.heads(), generation, subject, &payload).unwrap();
+    kit.disk.set_capacity(Some(0));
+    keys.take_pushed_notes(&mut kit.cx(), vec![envelope.clone()]).unwrap();
+    keys.keep_house(&mut kit.cx());
+    assert!(!kit.store.has_note(&envelope.id()));
+
+    let (conn, records) = (kit.connect(ARCHIVES[1]), Vec::from_iter(kit.roster.records().cloned()));
+    keys.send_envelopes_ahead(&mut kit.cx(), conn, &records);
+    let sent = kit.sent(conn);
+    assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Push(it))] if it[..] == [envelope.bytes()]));
+    kit.disk.set_capacity(None);
+    keys.keep_house(&mut kit.cx());
+    assert!(kit.store.has_note(&envelope.id()));
+}
+
 /// Lets an analyst's garbage rewrap stand for a grace period, and gives the capsule's reseals.
 fn retire_on(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -> Vec<Note> {
     keys.on_roster_changed(&mut kit.cx());
@@ -203,4 +224,40 @@ fn nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries() {
     kit.conns.get_mut(gateway.conn).unwrap().can_pull = true;
     let given = keys.envelopes_to_relay(&mut kit.cx(), gateway.conn, &[record]);
     assert!(real.iter().all(|envelope| given.contains(envelope)), "{} were given", given.len());
+}
+
+#[test]
+fn a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_archives_apart() {
+    use crate::limits::ENVELOPE_BYTES;
+    let envelope = |author: &str, heads: &Heads, generation| {
+        let subject = Subject::Envelope { recipient: id(ADMIN) };
+        Note::sign(&signer(author), heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+    };
+    let mut roster = Kit::new(ARCHIVES[0]).roster;
+    let earlier = envelope("stolen", roster.heads(), roster.current_generation().unwrap());
+    // Heads make them large, so that few need signing.
+    let made_up = |number: u32| RecordId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+    let (heads, mut flood) = (Heads::new((0..1024).map(made_up)), Vec::new());
+    for number in 0..100 {
+        let generation = roster.mint(&signer(ADMIN), sealing_key(&format!("key {number}"))).unwrap().id();
+        flood.extend((0..30).map(|author| envelope(&format!("key {author}"), &heads, generation)));
+    }
+    let later = envelope(ADMIN, roster.heads(), roster.current_generation().unwrap());
+
+    let mut digests = BTreeSet::new();
+    for archive in &ARCHIVES[..2] {
+        let (mut kit, mut keys) = (Kit::new(archive), Keys::default());
+        kit.roster = roster.clone();
+        keys.start(&mut kit.cx());
+        for lot in [std::slice::from_ref(&earlier)].into_iter().chain(flood.chunks(100)) {
+            keys.add_notes(&mut kit.cx(), lot).unwrap();
+        }
+        keys.add_notes(&mut kit.cx(), std::slice::from_ref(&later)).unwrap();
+        let bytes: usize = kit.store.envelopes().unwrap().iter().map(|note| note.bytes().len()).sum();
+        assert!(bytes < 2 * ENVELOPE_BYTES + 100_000, "{bytes}");
+        assert!(kit.store.has_note(&earlier.id()) && keys.envelopes.contains(&later.id()));
+        digests.insert(keys.envelopes_digest());
+        flood.reverse();
+    }
+    assert_eq!(digests.len(), 1);
 }
