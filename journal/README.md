@@ -133,6 +133,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L18](bug-L18-four-suspects.md) | Four suspected losses |
 | [L19](bug-L19-request-replaces-the-keys.md) | `request` replaces the keys of a machine that has lost only its profile |
 | [L20](bug-L20-archives-data-under-a-producer.md) | An archive's data lost its seals under a gateway's identity |
+| [L21](bug-L21-run-waits-behind-a-sync.md) | A `run` waited behind a `sync`, and saved nothing meanwhile |
+| [L22](bug-L22-copies-in-a-dead-bucket.md) | `remove` counted copies in a bucket that was down |
+| [L23](bug-L23-generation-after-a-full-disk.md) | A removal just after a full disk spread a generation with no envelopes |
 
 ### Wrong answers
 
@@ -189,25 +192,36 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
 | [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
 | [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
-| [W61](bug-W61-unknown-s3-call.md) | An S3 call that the server did not know overwrote the object |
-| [W62](bug-W62-replaced-during-a-look.md) | A file that was replaced during a look was cut to the old one's length |
-| [W63](bug-W63-verify-read-the-cache.md) | `verify` read the kernel's cache |
-| [W66](bug-W66-renamed-after-a-kill.md) | After a kill in mid-save, a renamed file was a conflict |
-| [W68](bug-W68-one-failed-look.md) | One look that missed a file dropped the rows of those deleted before it |
-| [W69](bug-W69-rotation-by-copy.md) | A rotation by copying dropped the rows of deleted files |
-| [W70](bug-W70-read-error-split-a-file.md) | A read error that passed dropped deleted rows from their name |
-| [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
-| [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
-| [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
+| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
+| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 | [W54](bug-W54-removal-forgets-a-loss.md) | Removing a gateway forgot the loss that it had signed |
 | [W55](bug-W55-rescue-ignores-a-reported-loss.md) | `recover read` ignored a loss at the end of a log |
 | [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |
 | [W57](bug-W57-first-read-misses-a-loss.md) | The first read of a laptop that had been shut missed a signed loss |
 | [W58](bug-W58-write-off-covers-a-later-loss.md) | A laptop's write-off covered the next loss too |
+| [W59](bug-W59-void-replacement.md) | A void replacement left its station, and the old gateway's versions were read with no word |
+| [W60](bug-W60-keep-own-trusts-nothing.md) | `remove` on a laptop with `--keep own` trusted nothing |
+| [W61](bug-W61-unknown-s3-call.md) | An S3 call that the server did not know overwrote the object |
+| [W62](bug-W62-replaced-during-a-look.md) | A file that was replaced during a look was cut to the old one's length |
+| [W63](bug-W63-verify-read-the-cache.md) | `verify` read the kernel's cache |
+| [W64](bug-W64-laptop-that-keeps-its-own-knows-nothing.md) | A laptop with `--keep own` gave an empty set's digest after `sync` |
+| [W66](bug-W66-renamed-after-a-kill.md) | After a kill in mid-save, a renamed file was a conflict |
+| [W67](bug-W67-backup-under-a-later-log.md) | A backup that was copied over a crashed laptop gave old versions in silence |
+| [W68](bug-W68-one-failed-look.md) | One look that missed a file dropped the rows of those deleted before it |
+| [W69](bug-W69-rotation-by-copy.md) | A rotation by copying dropped the rows of deleted files |
+| [W70](bug-W70-read-error-split-a-file.md) | A read error that passed dropped deleted rows from their name |
+| [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
 | [W72](bug-W72-laptop-that-keeps-its-own-hears-of-no-loss.md) | A laptop that keeps only its own never heard of a reported loss |
-| [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
-| [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
+| [W73](bug-W73-zeros-in-a-mirror.md) | A power cut left zeros in a copy that `get -r` called current |
+| [W74](bug-W74-python-loses-a-version.md) | Python did not find a version that it had just listed |
 | [W75](bug-W75-gateway-sync-in-a-cut.md) | A gateway that keeps others' objects called itself caught up when its link dropped |
+| [W76](bug-W76-since-leaves-out-a-wrong-clock.md) | `ls --versions --since` left out a version with a wrong clock, and did not say so |
+| [W77](bug-W77-contested-station.md) | A station that two admins gave away at once misled in three ways |
+| [W78](bug-W78-later-admin-distrusts-what-was-kept.md) | A later admin's plain `remove` trusted nothing of a replacement |
+| [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
+| [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
+| [W85](bug-W85-offline-laptop-has-nothing-to-rewrap.md) | A laptop with no archive in reach said that nothing was left to rewrap |
+| [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
 
 ### What a thief can do
 
@@ -235,6 +249,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T20](bug-T20-restatement-lets-back-a-removed-gateway.md) | A restatement lets back a removed gateway, and plans hide what a thief has ended |
 | [T21](bug-T21-endless-dials.md) | A stolen admin could use up every machine's open files |
 | [T22](bug-T22-old-seals-wait-for-a-second-laptop.md) | Old seals outlast `retire-after` while only one laptop, not an admin's, is opened |
+| [T23](bug-T23-cutoff-undone.md) | `remove --trust-through` was undone in silence |
+| [T24](bug-T24-honest-archive-blamed-for-junk.md) | A gateway blamed an honest archive for a thief's junk |
+| [T25](bug-T25-dashboard-names-a-file.md) | A gateway's dashboard named a file that it could not save |
 
 ### What one hostile archive can do
 
@@ -317,6 +334,11 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H56](bug-H56-dashboard-on-a-slow-line.md) | On a slow line the dashboard never refreshed |
 | [H57](bug-H57-s3-on-a-full-disk.md) | S3 stopped a start on a full disk |
 | [H58](bug-H58-rotten-copy-of-the-roster.md) | A rotten copy of the roster stopped a start |
+| [H59](bug-H59-two-kills-pass-for-a-loss.md) | After two kills, a replicated large object passed for lost |
 | [H60](bug-H60-monitors-bad-inode.md) | A start did not name a bad inode in `monitor` |
 | [H61](bug-H61-rows-before-a-long-tail.md) | Rows before a long unended tail were not saved |
+| [H62](bug-H62-export-holds-back-a-generation.md) | After a removal, what came by courier was closed to later analysts |
+| [H65](bug-H65-rescue-without-its-bucket.md) | `recover read` wrote nothing if the archive's bucket was gone or down |
 | [H66](bug-H66-ended-alert-comes-back.md) | An alert that had ended came back when every archive crashed |
+| [H69](bug-H69-parts-made-no-way.md) | A gateway's spare copies did not make way for an upload in parts |
+| [H70](bug-H70-empty-upload-spoiled-the-next.md) | After an empty file, the AWS CLI failed its next upload |

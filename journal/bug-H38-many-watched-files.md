@@ -50,3 +50,6 @@ That left 125 kB for each connection, half of it in the buffers of `hyper`. A ga
 
 **Its cost.** While more than two uploads are under way, their bytes are written twice, though a spool is never synced, and each needs up to 1.5 MB more of the disk. A gateway makes four times as many reads
 of its S3's sockets. Neither was timed.
+
+**Attacked again.** Sixteen clients sent a real gateway about 3,000 objects, with sizes and pauses around each buffer's bounds, some in parts and some broken off. Meanwhile its card was filled and freed, or it was killed
+and its spools were flipped, cut and zeroed. All that was confirmed read back right, nothing hung, and no spool was left or was seen to have plaintext. But spare copies did not make way for a spool: [H69](bug-H69-parts-made-no-way.md).

@@ -9,3 +9,5 @@
 **Test.** `a_rotten_copy_of_the_roster_keeps_no_backlog_from_being_sent` spoils it at eight places, and failed without the fix.
 
 **Cost.** Such a start has both files in memory for a moment.
+
+**Attacked.** The copy was flipped, cut or zeroed at 87 random places, on a gateway, two laptops and an archive. Each started with the whole roster, and wrote the copy again.

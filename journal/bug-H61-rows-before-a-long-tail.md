@@ -9,3 +9,5 @@
 **Test.** `rows_are_saved_however_much_follows_them_that_has_not_ended` saved nothing without the fix.
 
 **Cost.** Each look reads such a tail again, up to 16 MiB.
+
+**Attacked.** A tester read the change, and played its script again, which passed. No other fault was tried.

@@ -9,3 +9,5 @@
 **Test.** `a_call_that_is_not_known_is_not_taken_for_another` was allowed its rename without the fix.
 
 **Cost.** A URL with a stray parameter that has no value is refused, unless that begins with `x-`.
+
+**Attacked.** The AWS CLI, rclone, pyarrow and presigned URLs of both versions were refused nothing by this check, even with empty prefixes and markers. A write at an offset is refused. That also found [H70](bug-H70-empty-upload-spoiled-the-next.md).

@@ -9,3 +9,5 @@
 **Test.** `a_file_that_is_replaced_after_it_was_listed_is_not_cut_to_the_length_of_the_last` got a piece without the fix.
 
 **Cost.** One `fstat` for each piece.
+
+**Attacked.** Its script, which is a race, did not show it in one more run. Nor did 640 random steps of renames, rewrites and kills, on real processes, leave a name with wrong bytes.

@@ -9,3 +9,5 @@
 **Test.** `verify_reads_the_disk_and_not_what_the_kernel_remembers_of_it` zeroes a block beneath a real ext4. It got exit 0 without the fix.
 
 **Cost.** `verify` opens each file once more, and what was cached is read again.
+
+**Attacked.** Its script passed for an archive and for a gateway. No other fault was tried.

@@ -9,3 +9,5 @@
 **Test.** `a_renamed_file_has_lost_nothing_though_a_kill_had_its_last_rows_saved_again` warned without the fix.
 
 **Cost.** A read of an unvouched file looks through the parts of the file before it. If that was also cut back, and grew past its old end, before the gateway was back, nothing warns. Nor does it without a rename.
+
+**Attacked.** Its script, which is a race, did not show it in one more run. Nor did 640 random steps of renames, rewrites and kills, on real processes, leave a name with wrong bytes.

@@ -9,3 +9,5 @@
 **Test.** `a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted` failed without the fix.
 
 **Cost.** Such a name warns, and S3 refuses it, until it is settled or next replaced. A file whose join was in doubt, or that has been renamed since, is still taken to be replaced on purpose.
+
+**Attacked.** Its script passed, with a copy and with compression. But a rename onto the name of a deleted file still hid rows: [W86](bug-W86-rotated-onto-a-deleted-name.md).

@@ -9,3 +9,5 @@
 **Test.** `deleted_rows_stay_in_their_name_while_the_outbox_cannot_be_read_and_leave_only_if_they_are_lost` failed without the fix.
 
 **Cost.** If a sector never reads again, such a name has a gap until `write-off`. The cursors' file gains two fields.
+
+**Attacked.** A sector under the deleted rows stayed bad through a kill, with the present file kept or deleted. Reads stopped meanwhile. Once it read again the name was whole, and after `write-off` it had the later rows, with a warning.

@@ -9,3 +9,5 @@
 **Test.** `a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing` got no warning without the fix.
 
 **Cost.** Three more calls for each card at each look. Before Linux 6.8, two cards whose file systems give no id can still look alike, and other systems have only the device to go by.
+
+**Attacked.** A tester read the change, and played its script again, which passed. No other fault was tried.

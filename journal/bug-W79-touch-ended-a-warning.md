@@ -9,3 +9,5 @@
 **Test.** `a_file_has_grown_though_its_last_part_has_no_bytes` failed without the fix.
 
 **Cost.** Such a read looks through the earlier file's parts.
+
+**Attacked.** A tester read the change, and played its script again, which passed. No other fault was tried.

@@ -539,6 +539,17 @@ def what_is_not_allowed_gets_a_proper_error():
     assert [line["name"] for line in blindmesh("analyst-0", "ls")] == ["analyst-0/gift", key]
 
 
+def the_answer_to_an_empty_upload_is_not_taken_for_the_next():
+    """On a connection that stays open, the AWS CLI reuses the status of an answer that came in place of `100 Continue`."""
+    url = client("gateway-0").generate_presigned_url("put_object", {"Bucket": BUCKET, "Key": "gateway-0/empty"})
+    url = urllib.parse.urlsplit(url)
+    with socket.create_connection((url.hostname, url.port)) as connection:
+        head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Length: 0\r\n"
+        connection.sendall(f"{head}Expect: 100-continue\r\n\r\n".encode())
+        lines = list(itertools.takewhile(bytes.strip, connection.makefile("rb")))
+    assert lines[0].startswith(b"HTTP/1.1 200") and b"connection: close\r\n" in lines, lines
+
+
 def a_call_that_is_not_known_is_not_taken_for_another():
     gateway, analyst, key = client("gateway-0"), client("analyst-0"), "gateway-0/level.csv"
     gateway.put_object(Bucket=BUCKET, Key=key, Body=b"1.42")

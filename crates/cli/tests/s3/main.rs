@@ -80,6 +80,7 @@ tests! {
     no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder: 1,
     a_date_or_a_resumed_range_never_joins_two_versions: 1,
     what_is_not_allowed_gets_a_proper_error: 1,
+    the_answer_to_an_empty_upload_is_not_taken_for_the_next: 1,
     a_call_that_is_not_known_is_not_taken_for_another: 1,
     a_body_that_is_not_what_it_claims_is_not_saved: 1,
     an_unfinished_upload_leaves_no_name_or_plaintext: 1,

@@ -32,6 +32,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_node::{Demand, Node, Role};
+use hyper::body::Body;
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -122,13 +124,18 @@ async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::R
 async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         request.extensions_mut().insert(signed.clone());
-        let response = match guard::screen(request.method(), request.uri(), request.headers()) {
+        // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
+        let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
+        let mut response = match guard::screen(request.method(), request.uri(), request.headers()) {
             Ok(()) => {
                 guard::copy_date(request.headers_mut());
                 service.call(request.map(Into::into)).await
             }
             Err(refusal) => refusal.to_http_response().map_err(|error| s3s::HttpError::new(error.into())),
         };
+        if must_close && let Ok(response) = &mut response {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
         response.map(error::with_request_id).map(read::with_bare_tag)
     };
     http1::Builder::new()

@@ -1,0 +1,13 @@
+# W86: a log that was rotated onto a deleted one's name hid that one's rows
+
+**How it showed.** Under `--watch-delete`, a logger renamed `level.csv` to `level.csv.1`, which was deleted once it was finished. So the next rotation found nothing to move on to `level.csv.2`.
+The first day's rows were then under no name, and nothing warned. A tester who attacked [W69](bug-W69-rotation-by-copy.md) found it.
+
+**Cause.** A renamed file kept its number, which speaks only of the name under which it began.
+
+**Fix.** If both it and the deleted file had been added to, it begins again under its new name, unvouched (`Matcher::follow_or_begin`). So a read warns, and names the earlier versions.
+
+**Test.** `a_log_that_is_rotated_onto_the_name_of_a_deleted_one_is_unvouched` failed without the fix.
+
+**Cost.** Such a file is sent a second time, and S3 refuses it while it warns. Names with a date avoid both. It counts as replaced under its old name, so it takes along no warning of that name's,
+nor any deleted rows that it had continued. A file that was written in one go is still followed in silence.
