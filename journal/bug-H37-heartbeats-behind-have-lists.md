@@ -51,3 +51,5 @@ A ping that waits behind a node's own uploads is another bug, H50.
 **Cost.** On a line that is so full, `status --check` and `/healthz` do not pass until the heartbeats are fresh again. `--notify` sends nothing for `unsure`.
 
 An archive that fetched through a proxy at 6 kB a second was `unsure` in this way for the last 50 s of a run of 70. Before that, one look in fourteen found a false `holders_dark` and `below_three`. That was not traced, and is kept under H50.
+
+**Attacked.** On a healthy mesh under light load, a tester found `status --check` passing in all 182 looks. A paused archive was dark after 10 s, and all was well within a second of its waking. No thin line was tried.

@@ -10,3 +10,5 @@ So the gateway had no generation, and sealed to each analyst of the day.
 **Test.** `a_laptop_that_is_not_running_hands_out_a_generation_that_it_has_seen_the_archives_take`. Before, the gateway was left with no generation.
 
 **Cost.** One small file. A gateway that hears of a removal before any archive has still seals to each analyst, as it must, and a later analyst reads that once an earlier one has had `run` going.
+
+**Attacked.** A tester tried another admin's removal, a dark archive, a wiped laptop, and an admission between the `sync` and the `export`. The later analyst read the data each time.

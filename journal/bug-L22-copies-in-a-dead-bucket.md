@@ -9,3 +9,5 @@
 **Test.** `a_removal_does_not_count_on_copies_in_a_bucket_that_is_down`. Before, the removal went ahead.
 
 **Cost.** While a bucket is down, retiring another archive may take `--force`, even if all that matters is on the first one's own disk. `below_three` still waits for an audit, and `archive_cold_store_down` stands meanwhile.
+
+**Attacked.** A tester tried a running laptop, and a removal just after the bucket was emptied. Both refused. Just after that archive restarts it has yet to report the outage, and `remove` went ahead in four runs of four. Four seconds later it refused.

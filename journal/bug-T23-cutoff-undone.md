@@ -13,3 +13,6 @@ The same warning covers a fork that only the prevailing one of two cut-offs trus
 
 **Cost.** The mark is a field that earlier builds ignore, so they still add the trust together. Removals that were signed earlier have no mark, and mean what they did: run `remove` again with its flag to get one.
 A thief can cause these warnings for any machine that is out, until one `retract --dismiss`.
+
+**Attacked.** A tester played 17 orders of cut-offs, plain removals, restatements and removals of their authors among three admins, some offline, and read each by `get`, `get -r`, `ls`, S3 and `recover read`. In 15 the forgery was hidden, or came with a warning.
+In two it was read with no word, after an admin who had seen the lapsed cut-off trusted it anew: by a plain `remove` of the gateway, and by `--keep-deeds` for the admin who had removed it with no flag. The plan gives the count that is trusted, but does not mention the cut-off.

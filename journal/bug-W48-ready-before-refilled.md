@@ -9,3 +9,5 @@
 **Test.** `the_archive_that_completes_the_quorum_is_fetched_from_before_a_start_is_over` found both archives and a laptop `ready` without the fix. The script that showed it found all well in three runs of three.
 
 **Cost.** An archive that says `Hello` and no more does not help another machine to finish its start.
+
+**Attacked.** A tester put two archives back from images in meshes of three, four and five, and started the others 25 s later. Neither was seen `ready` before it had all 12 objects, and both were within a second.

@@ -20,3 +20,32 @@ started, or been removed. `holders_dark` names them. The protocol's revision 2 a
 **No fix is possible** of what is left. An admin may remove archives that are only cut off, until fewer than three of the old ones stay, and those establish a newcomer. Take a laptop that reaches only a removed one, in a mesh of three.
 In one history the other two are dead, and P34 says that the read must be answered. In the other they have replaced this archive, and P32 says that it must not. The laptop and the archive have had the same messages in both.
 The other side cannot wait instead, since a dead archive has to be replaceable. The script in `testing/known` shows the second history.
+
+**Attacked.** A tester tried to stop honest meshes from replicating, on real processes: archives admitted one by one, one and two dead ones replaced, archives that only dial, each archive wiped in turn while the first was dead,
+a restatement, and rolling upgrades from 313f794 and bdbcb7d. Nothing stood still for good. While a replacement waited for 160 s, the gateway sent its data only once, and it replicated within a second of the dead archive's removal.
+A mesh that is upgraded before it holds any data counts as new, so it waits for its first three. Two holes gave the old wrong answer, in two runs of two each.
+
+## An admin with an old roster
+
+**How it showed.** A laptop that knew only two of six current archives admitted another, with no link. Those two established it in a split.
+
+**Cause.** "All that were admitted before it" meant those that its admitter had seen.
+
+**Fix.** It also waits for those that were admitted concurrently, unless three established archives have its admission.
+
+**Test.** `an_admin_with_an_old_roster_does_not_lessen_what_a_newcomer_waits_for` failed without that. The script now finds nothing replicated.
+
+## An archive that is brought back
+
+**How it showed.** One of seven archives had been removed. In a split, a restatement brought it back on the side of two others, and it signed at once.
+
+**Cause.** The rule went by its first admission, which everybody had. But readers had written it off since.
+
+**Fix.** The record that brings an archive back begins a new *tenure*, and counts as its admission (`roster/archives.rs`). Archives remember and tell tenures, so nothing that was said before counts.
+
+**Test.** `an_archive_that_is_brought_back_signs_nothing_while_a_reader_could_take_it_for_removed` saw the write replicated without that. The script now finds nothing replicated.
+
+**Cost.** Availability after a theft. Archives that come back wait for three that stayed, or for all of those. So if fewer than three of those answer, one that is dead, or a thief's that the restatement did not leave out, holds up replication
+until it is removed. `holders_dark` names it, and says so. Both were played, and replication went on at once after the removal. If all archives come back together, they sign at once.
+
+**Not played.** By the code, an archive still signs at once if its admitter knew of no archive that is still a member. So does one whose removal is voided by a restatement that had not seen it.

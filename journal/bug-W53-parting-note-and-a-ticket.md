@@ -10,3 +10,5 @@ The stopped ones joined a later ticket, started, and were whole at once. Reads v
 **Test.** `a_parting_note_does_not_answer_for_a_removal_that_came_during_the_stop` found the archive whole without the fix. The script that showed the bug now gets a refusal.
 
 **Cost.** Such a start is like one after a reboot. So is the first after this upgrade, in a mesh that has ever removed an archive.
+
+**Attacked.** A tester ran the script again, and it found all well. Nothing else was tried.

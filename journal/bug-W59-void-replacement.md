@@ -11,3 +11,5 @@ and `remove` trusts nothing of it unasked. It is still left out if a restatement
 **Test.** `a_replacement_that_has_become_void_is_still_a_later_version_at_its_station` gave the older bytes with no warning before. `a_void_replacement_takes_no_name_and_holds_up_no_other` guards against the thief.
 
 **Cost.** A thief's void replacement causes warnings at a station that has no honest one. What an admin had already trusted of a void replacement now reads under its station.
+
+**Attacked.** A tester tried two void replacements in a row, one made void by a restatement, restatements afterwards, `vouch`, and an honest replacement after the void one. Each read was right, or warned of the suspect version.

@@ -9,3 +9,6 @@
 **Test.** `an_admin_that_keeps_only_its_own_objects_trusts_all_that_has_arrived`. Before, every version was suspect.
 
 **Cost.** Such a laptop fetches those batches, without their bodies, before it shows its plan. With no archive in reach it can still trust only what it has read, and says that it is not in step.
+
+**Attacked.** A tester tried a running laptop, two of three archives dark, and `recover restate`. All that had arrived stayed trusted. But `remove --trust-through` on such a laptop refuses where another's succeeds, and gives a removed laptop as one reason
+though there is none. It changes nothing, and offers `--trust-batch`.

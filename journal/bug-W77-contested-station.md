@@ -11,3 +11,6 @@ Of two concurrent admissions under one name, the one that replaces a gateway des
 **Test.** `a_settlement_gives_a_station_to_one_of_two_replacements`, `a_gateway_that_two_admins_admitted_at_once_replaces_whom_either_said` and `a_rescue_says_that_a_station_is_contested`. Each failed before.
 
 **Cost.** Earlier builds go on taking such a station for contested.
+
+**Attacked.** The script found all well. But a settlement holds only while both gateways are members. Once either is removed, the loser's files are back under the station's name, and its own name is "not found". If the winner is the one removed,
+a name that both saved reads as the loser left it, with a warning of the conflict, and `admit --replaces` refused the winner.

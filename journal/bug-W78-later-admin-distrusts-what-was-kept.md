@@ -9,3 +9,5 @@
 **Test.** `a_later_admin_accounts_for_what_its_admitter_has_kept`, which failed before, and `a_thiefs_second_key_is_not_accounted_for_by_admitting_an_honest_admin_again`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried an admin two steps down, a restatement in between, and the removal of a sponsor that had admitted a second key. The history stayed trusted, and the second key went out with the sponsor.

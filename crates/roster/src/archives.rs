@@ -5,32 +5,77 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{Heads, MachineId};
 
 use crate::past::Index;
+use crate::view::View;
 use crate::{Role, Roster};
 
 impl Roster {
-    /// The current archives whose admitter knew of fewer than `bound` of the others, each with those.
+    /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. If it knew of any,
+    /// the archives that were admitted concurrently are added, since its roster may have been an old one. All go by their
+    /// [tenures](Self::tenure_of).
     pub fn early_archives(&self, bound: usize) -> BTreeMap<MachineId, Vec<MachineId>> {
-        let (graph, mut admissions) = (self.graph(), Vec::from_iter(self.first_admissions()));
+        let (graph, mut admissions) = (self.graph(), Vec::from_iter(self.beginnings()));
         admissions.sort_unstable();
         let early = admissions.iter().filter_map(|&(record, archive)| {
             let older = admissions.iter().take_while(|&&(other, _)| other < record);
             let seen = older.filter(|&&(other, _)| graph.saw(record, other)).map(|&(_, id)| id);
-            let seen = Vec::from_iter(seen.take(bound));
-            (seen.len() < bound).then_some((archive, seen))
+            let mut seen = Vec::from_iter(seen.take(bound));
+            if seen.len() == bound {
+                return None;
+            }
+            if !seen.is_empty() {
+                let is_concurrent = |it| it != record && !graph.saw(record, it) && !graph.saw(it, record);
+                seen.extend(admissions.iter().filter(|&&(other, _)| is_concurrent(other)).map(|&(_, id)| id));
+            }
+            Some((archive, seen))
         });
         early.collect()
     }
 
-    /// The current archives that a machine with these heads has heard of. None, if we lack the heads.
-    pub fn archives_known_under(&self, heads: &Heads) -> BTreeSet<MachineId> {
+    /// The current tenures that a machine with these heads has heard of. None, if we lack the heads.
+    pub fn tenures_known_under(&self, heads: &Heads) -> BTreeSet<MachineId> {
         let Ok(seen) = self.graph().closure_of(heads.iter()) else { return BTreeSet::new() };
-        let archives = self.archives().map(|archive| archive.id);
-        archives.filter(|&id| self.admissions_of(id).any(|record| seen.contains(record))).collect()
+        let is_known = |&id: &MachineId| match self.comebacks().get(&id) {
+            Some(&record) => seen.contains(record),
+            None => self.admissions_of(id).any(|record| seen.contains(record)),
+        };
+        self.archives().map(|archive| archive.id).filter(is_known).map(|id| self.tenure_of(id)).collect()
     }
 
-    fn first_admissions(&self) -> impl Iterator<Item = (Index, MachineId)> {
-        let rank = |&record: &Index| self.graph().rank(record);
-        self.archives().filter_map(move |it| Some((self.admissions_of(it.id).min_by_key(rank)?, it.id)))
+    /// What an archive's present time in the mesh goes by: its id, unless it was out and has been brought back. Readers
+    /// may have written it off then, so nothing that was said of it before may count.
+    pub fn tenure_of(&self, archive: MachineId) -> MachineId {
+        self.comebacks().get(&archive).map_or(archive, |&record| {
+            let hash = blake3::keyed_hash(archive.as_bytes(), self.graph().record(record).id().as_bytes());
+            MachineId::from_bytes(hash.into())
+        })
+    }
+
+    /// Each current tenure, with the record that began it.
+    fn beginnings(&self) -> impl Iterator<Item = (Index, MachineId)> {
+        self.archives().filter_map(move |it| {
+            let first = || self.admissions_of(it.id).min_by_key(|&record| self.graph().rank(record));
+            Some((self.comebacks().get(&it.id).copied().or_else(first)?, self.tenure_of(it.id)))
+        })
+    }
+
+    /// For each current archive that has been out, the last record to bring it back.
+    fn comebacks(&self) -> &BTreeMap<MachineId, Index> {
+        self.state().comebacks.get_or_init(|| {
+            let (graph, view) = (self.graph(), self.view());
+            let rank = |&record: &Index| graph.rank(record);
+            let comeback = |id| {
+                // No other grant can have done it, and a thief can make thousands.
+                let restated = graph.restatements.iter().copied().filter(|&it| graph.lists(it, id));
+                let readmitted = view.valid_grants_to(id).map(|grant| grant.record).min_by_key(rank);
+                let kept = view.confirmations_of(id);
+                let was_out = |&record: &Index| {
+                    self.admissions_of(id).any(|earlier| graph.saw(record, earlier))
+                        && !View::new(graph, graph.past(record)).is_member(id)
+                };
+                restated.chain(readmitted).chain(kept.iter().copied()).filter(was_out).max_by_key(rank)
+            };
+            self.archives().filter_map(|it| Some((it.id, comeback(it.id)?))).collect()
+        })
     }
 
     fn admissions_of(&self, archive: MachineId) -> impl Iterator<Item = Index> {

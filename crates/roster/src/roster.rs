@@ -1,13 +1,15 @@
 //! The roster: a set of records, and the state that follows from it.
 
+use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use blindmesh_seal::{Heads, MachineId, MeshId, RecordId, SealingKey};
 
 use crate::generations::Generations;
 use crate::graph::Graph;
 use crate::membership::Membership;
+use crate::past::Index;
 use crate::trust::Decisions;
 use crate::view::View;
 use crate::{Error, Member, Profile, Record, Role, Standing, first_release};
@@ -26,6 +28,8 @@ pub(crate) struct State {
     pub generations: Generations,
     pub decisions: Decisions,
     pub suits_first_release: bool,
+    /// Only archives ask, so these are found then.
+    pub comebacks: OnceLock<BTreeMap<MachineId, Index>>,
 }
 
 impl Roster {
@@ -46,6 +50,7 @@ impl Roster {
             generations,
             decisions,
             suits_first_release,
+            comebacks: OnceLock::new(),
         })))
     }
 

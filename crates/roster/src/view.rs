@@ -213,7 +213,7 @@ impl<'a> View<'a> {
     /// The grants by which a machine was first let in by someone who knew of a removal of it, or was named by the recovery
     /// key after a restatement, in order of rank. A thief who was left out can have seen none that came since. So it can
     /// suspend a machine only once, and never the one that restates.
-    fn confirmations_of(&self, machine: MachineId) -> Rc<[Index]> {
+    pub(crate) fn confirmations_of(&self, machine: MachineId) -> Rc<[Index]> {
         let (graph, mut grants) = (self.graph, Vec::from_iter(self.grants_to(machine)));
         let mut unanswered = Past::from_iter(graph.removals_of(machine));
         grants.sort_by_key(|grant| graph.rank(grant.record));

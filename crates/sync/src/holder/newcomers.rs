@@ -2,12 +2,14 @@
 //!
 //! A reader does without two of the archives that it knows of. If one that it has never heard of could sign beside those two,
 //! it would vouch for an old answer. So an archive signs only once it is *established*: three established archives have its
-//! admission, or all that were admitted before it do.
+//! admission, or all that were admitted before it, or concurrently, do.
 //!
 //! A reader then knows of every established archive by the end of its roll call. For take the first that it did not know
 //! of. It knows those that established that one, and it hears one of them, whose roster comes ahead of its answer.
 //!
 //! Those three may be dark by now, so archives remember who is established, and tell each other.
+//!
+//! An archive that was out and is brought back is new again. So archives go by their tenures here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,8 @@ const PER_MESSAGE: usize = 1_024;
 
 #[derive(Default)]
 pub(crate) struct Newcomers {
-    /// Those that had fewer than three before them, each with those. One that had none needs nobody's word.
+    tenures: BTreeMap<MachineId, MachineId>,
+    /// Those that had fewer than three before them, each with those that it waits for. One that had none needs nobody's word.
     early: BTreeMap<MachineId, Vec<MachineId>>,
     /// Of the rest, those that are established, and those that are not.
     established: BTreeSet<MachineId>,
@@ -42,13 +45,14 @@ impl Newcomers {
     }
 
     pub fn is_waiting(&self, archive: MachineId) -> bool {
-        self.waiting.contains(&archive)
+        self.tenures.get(&archive).is_some_and(|tenure| self.waiting.contains(tenure))
     }
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.early = cx.roster.early_archives(COPIES);
         let is_first = |id: &MachineId| self.early.get(id).is_some_and(Vec::is_empty);
-        let later = BTreeSet::from_iter(cx.roster.archives().map(|it| it.id).filter(|id| !is_first(id)));
+        self.tenures = cx.roster.archives().map(|it| (it.id, cx.roster.tenure_of(it.id))).collect();
+        let later = BTreeSet::from_iter(self.tenures.values().copied().filter(|id| !is_first(id)));
         self.established.retain(|id| later.contains(id));
         self.waiting = &later - &self.established;
         self.review(cx);
@@ -83,7 +87,9 @@ impl Newcomers {
         }
         let declared = cx.conns.archives().filter_map(|(_, it)| Some((it.peer, it.their_heads.as_ref()?)));
         let all = declared.chain([(cx.me(), cx.roster.heads())]);
-        let known = BTreeMap::from_iter(all.map(|(id, heads)| (id, cx.roster.archives_known_under(heads))));
+        let known = BTreeMap::from_iter(
+            all.map(|(id, heads)| (cx.roster.tenure_of(id), cx.roster.tenures_known_under(heads))),
+        );
         loop {
             let is_due = |newcomer: &MachineId| {
                 let has_it = |id| known.get(id).is_some_and(|it| it.contains(newcomer));
@@ -107,7 +113,7 @@ impl Newcomers {
             let Some(heads) = open.their_heads.as_ref().filter(|_| !self.established.is_subset(told)) else {
                 continue;
             };
-            let known = cx.roster.archives_known_under(heads);
+            let known = cx.roster.tenures_known_under(heads);
             let news = self.established.intersection(&known).copied().filter(|&id| told.insert(id));
             for some in Vec::from_iter(news).chunks(PER_MESSAGE) {
                 cx.send(conn, &Message::Established(some.to_vec()));
@@ -118,7 +124,7 @@ impl Newcomers {
 
 #[cfg(test)]
 mod tests {
-    use blindmesh_roster::Role;
+    use blindmesh_roster::{Role, Trust};
 
     use super::*;
     use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, request, signer};
@@ -143,6 +149,23 @@ mod tests {
         kit.connect(ARCHIVES[2]);
         newcomers.review(&mut kit.cx());
         assert!(newcomers.waiting.is_empty());
+    }
+
+    #[test]
+    fn an_admin_with_an_old_roster_does_not_lessen_what_a_newcomer_waits_for() {
+        let (mut kit, mut newcomers) = (Kit::new(ARCHIVES[0]), Newcomers::default());
+        let retired = ARCHIVES[2..].iter().map(|name| Trust { machine: id(name), tips: Vec::new().into() });
+        kit.roster.remove(&signer(ADMIN), retired.collect()).unwrap();
+        let mut old = kit.roster.clone();
+        old.admit(&signer(ADMIN), &[request(NEW[0], Role::Archive)], false).unwrap();
+        kit.roster.admit(&signer(ADMIN), &[request(NEW[1], Role::Archive)], false).unwrap();
+        kit.roster.absorb(&old).unwrap();
+        kit.connect(ARCHIVES[1]);
+        newcomers.start(&mut kit.cx());
+        assert!(newcomers.is_waiting(id(NEW[0])));
+        kit.connect(NEW[1]);
+        newcomers.review(&mut kit.cx());
+        assert!(!newcomers.is_waiting(id(NEW[0])));
     }
 
     #[test]

@@ -447,3 +447,24 @@ fn an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one
     ring.start(ARCHIVES[3], |_| {});
     assert!(is_a_write_replicated(&mut ring));
 }
+
+#[test]
+fn an_archive_that_is_brought_back_signs_nothing_while_a_reader_could_take_it_for_removed() {
+    // One that was among the first, and one that has been established since.
+    for back in [ARCHIVES[2], ARCHIVES[3]] {
+        let (mut ring, mut roster) = with_a_newcomer();
+        ring.start(ARCHIVES[0], |_| {});
+        assert!(is_a_write_replicated(&mut ring));
+        ring.stop(ARCHIVES[0]);
+        let everyone = Vec::from_iter(roster.members().map(|member| member.id));
+        let mut records = vec![roster.remove(&CAST.signers[ADMIN], vec![distrust(back)]).unwrap()];
+        records.extend(roster.restate(&CAST.recovery.signer(), &everyone, Vec::new()).unwrap());
+        let (records, now) = (Vec::from_iter(records.iter().map(|it| it.bytes().clone())), ring.now);
+        for who in [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], GATEWAY] {
+            ring.engine(who).add_records(now, &records).unwrap();
+        }
+        assert!(!is_a_write_replicated(&mut ring));
+        ring.restart(ARCHIVES[0]);
+        assert!(is_a_write_replicated(&mut ring));
+    }
+}
