@@ -12,3 +12,6 @@ Asking the gateway's own store would not do: the backup overwrites its index and
 **Test.** `a_backup_that_is_copied_over_the_folder_makes_no_loss_and_hides_none` counted three false losses without the fix. The tester's script passes.
 
 **Cost.** One rename, with no fsync, whenever the outbox deletes files. It does not help if the folder was last run by an earlier build.
+
+**Attacked.** A tester put the name ahead of a real gateway's unsent saves, small and large: by changing its digits, with the cursor deleted too, and by leaving a later name beside an image or an old `outbox`. It also copied a backup over twice.
+Every save arrived, since a log is deleted only by the ids in it. But a rotten name could make a false loss, or hide a log that had vanished: [H72](bug-H72-rot-in-the-cursors-name.md).

@@ -1,4 +1,4 @@
-//! How far the outbox has been released, said again in the name of an empty file: `released/POSITION-LOST`.
+//! How far the outbox has been released, said again in the name of an empty file: `released/POSITION-LOST-CRC`.
 //!
 //! A backup that is copied over the folder puts an old cursor beside later logs, and all that was replicated in between would
 //! seem to have vanished. It cannot overwrite a name that it does not have. Nothing else rests on this, so it gets no fsync.
@@ -31,7 +31,7 @@ impl Released {
     }
 
     pub fn move_to(&mut self, checkpoint: &Checkpoint) {
-        let new = format!("{DIR}/{:x}-{:x}", checkpoint.cursor.position, checkpoint.lost);
+        let new = format!("{DIR}/{}", name_of(checkpoint.cursor.position, checkpoint.lost));
         let is_there = |old: &String| *old == new || self.disk.rename(old, &new).is_ok();
         if self.path.as_ref().is_some_and(is_there) || self.disk.create(&new).is_ok() {
             self.path = Some(new);
@@ -39,8 +39,13 @@ impl Released {
     }
 }
 
+fn name_of(position: u64, lost: u64) -> String {
+    let numbers = format!("{position:x}-{lost:x}");
+    format!("{numbers}-{:x}", crc32fast::hash(numbers.as_bytes()))
+}
+
 fn parse(name: &str) -> Option<(u64, u64)> {
-    let (position, lost) = name.split_once('-')?;
+    let (position, lost) = name.rsplit_once('-')?.0.split_once('-')?;
     let (position, lost) = (u64::from_str_radix(position, 16).ok()?, u64::from_str_radix(lost, 16).ok()?);
-    (lost <= position).then_some((position, lost))
+    (lost <= position && name == name_of(position, lost)).then_some((position, lost))
 }

@@ -554,3 +554,16 @@ fn a_backup_that_is_copied_over_the_folder_makes_no_loss_and_hides_none() {
         assert_eq!((producer.ids(), producer.outbox.lost()), (ids, lost));
     }
 }
+
+#[test]
+fn rot_in_the_name_that_repeats_the_cursor_hides_no_loss() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    producer.release(producer.outbox.end()).unwrap();
+    producer.save(&[10]).unwrap();
+    let (cursor, end) = (producer.outbox.cursor().position, producer.outbox.end());
+    let name = format!("released/{}", producer.disk.list("released").unwrap()[0]);
+    producer.disk.rename(&name, &name.replace(&format!("{cursor:x}"), &format!("{end:x}"))).unwrap();
+    producer.disk.remove(&producer.log_path()).unwrap();
+    assert_eq!(producer.restart(1).outbox.lost(), 1);
+}
