@@ -164,6 +164,28 @@ fn a_receipt_whose_signer_may_have_lost_its_disk_before_the_third_signed_is_aske
 }
 
 #[test]
+fn so_is_one_of_the_second_round_if_another_signer_has_joined() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let [early, late] = scene.pushed()[..] else { panic!("two are asked") };
+    scene.commit();
+    scene.hear_receipt(early);
+    scene.kit.disconnect(early);
+    scene.call(|holder, cx, view| holder.on_closed(cx, view, early));
+    scene.hear_receipt(late);
+    scene.hear_receipt(late);
+    let third = scene.pushed()[0];
+    let mut has_receipts_after = |signer| {
+        scene.kit.advance(3 * crate::limits::PROGRESS);
+        scene.hear_receipt(signer);
+        scene.kit.sent(scene.gateway.conn).iter().any(|it| matches!(it, Message::Receipts { .. }))
+    };
+    assert!(!has_receipts_after(third), "the other may have lost its disk meanwhile");
+    assert!(!has_receipts_after(late));
+    assert!(has_receipts_after(third), "the same three need no more rounds, however slow");
+}
+
+#[test]
 fn a_partner_that_is_late_or_gone_is_replaced() {
     let mut scene = Scene::new();
     scene.store_from(scene.gateway);
