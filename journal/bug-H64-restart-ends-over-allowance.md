@@ -11,3 +11,5 @@
 **Test.** `a_restart_does_not_end_the_alert_but_excuses_no_fetch` failed without the fix. The tester's script passes.
 
 **Cost.** One small file.
+
+**Attacked.** A tester's run of the script passed. The alert also outlasted a kill. It ended once the allowance was raised and the gateway had synced, and another kill did not bring it back.

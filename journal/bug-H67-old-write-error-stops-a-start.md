@@ -9,3 +9,5 @@
 **Test.** `a_write_that_the_disk_dropped_before_a_kill_stops_no_start`, of the store and of the outbox, failed without the fix.
 
 **Cost.** One fsync at a producer's start. A disk that does fail is tried five times.
+
+**Attacked.** In a tester's two runs under load, with 67 failed block writes, 54 kills and 58 power cuts on ext4, no start failed once the card was well.

@@ -9,3 +9,6 @@
 **Test.** That test, unchanged. Of twelve seeds, one still has a second of false darkness, whose cause was not traced. It gives no wrong answer.
 
 **Cost.** A connection whose answer takes 9 to 12 s, and which brings next to nothing meanwhile, is now dialled again.
+
+**Attacked.** A tester could not show the second that is left on real processes, so it has no script. Three archives had all their connections stalled one way four times, and six took a storm of 4.5 MB on lines of 2 Mbit/s down and 0.5 up.
+In about 500 looks, none took another for dark. That mesh is far smaller than the simulator's twenty archives, and the seed that fails there was not traced.

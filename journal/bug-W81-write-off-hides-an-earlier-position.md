@@ -10,3 +10,5 @@ The note had no fsync either, so a power cut could leave more written off than l
 **Test.** `a_loss_that_is_written_off_hides_no_other_that_is_found_before_it_after_a_restart` counted none without the fix. The case with a jump was not played on real processes.
 
 **Cost.** One fsync for each loss. The note has room for the last 48 stretches, and any before those are only counted, as all were.
+
+**Attacked.** On a real gateway, a tester let the last of three large objects rot, wrote it off, killed the gateway, and let the first rot. `saved_lost` came back, and `sync` failed until a second `write-off`. The case with a jump was not played.

@@ -9,3 +9,5 @@
 **Test.** `nor_does_it_once_it_has_mended_only_the_first_of_two_rots` failed without the fix. It was not played on real processes.
 
 **Cost.** None.
+
+**Attacked.** A tester only read the change, and saw no way round it. It has still not been played on real processes.

@@ -15,3 +15,5 @@ An archive of an earlier build still adds receipts up.
 `a_batch_that_the_next_archive_cannot_pull_is_sent_to_it_and_replicated` counted the receipt from before the upload. It now checks that this one does not count until it is given again.
 
 **Cost.** A batch whose third receipt takes more than 2 s needs one more round trip between archives, and each partner reads it back. Its gateway may be sent two receipts twice.
+
+**Attacked.** A tester's run of the script passed. But with two signers wiped in turn, the second round counted a stale receipt: [W93](bug-W93-second-round-of-receipts.md). And what is left can be shown on real archives: [W94](bug-W94-whole-within-two-seconds.md), which is open.
