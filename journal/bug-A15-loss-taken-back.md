@@ -31,3 +31,6 @@ and shows its alerts whatever else is said. If a visit has other alerts than tha
 
 It costs about 80 bytes at each visit of a gateway that has an alert, and at the one after, and nothing while all is well. A wiped gateway makes one more visit. If a gateway is put back to an earlier build, the alerts that it had signed stand until it is upgraded.
 The archive that a gateway visits can still keep that visit to itself, which no signature could prevent.
+
+**A fault of that fix.** The simulator found it, at seed 211 of those that the tests play. A gateway answered only the first outdated word that it was shown on a connection. If an earlier start had signed a second, which reached the
+archive later, that alert stood for as long as the connection did. It now answers any word that it has not yet outdone, which no archive can make up.

@@ -79,8 +79,11 @@ impl World {
         // If it was this disk that rotted, it says that too.
         let has_rotted = status.counters.damaged > 0 && self.ledger.rotted.contains(&machine);
         let is_alarm = |alert: &Alert| alert.code == "below_three";
-        let is_grounded =
-            |alert: &Alert| lost > 0 && (is_alarm(alert) || alert.code == "damaged" && has_rotted);
+        let is_grounded = |alert: &Alert| match alert.code.as_str() {
+            "damaged" => lost > 0 && has_rotted,
+            "keys_lost" => lost > 0 && has_rotted && self.has_batch_without_keys(machine, held),
+            _ => lost > 0 && is_alarm(alert),
+        };
         let has_same_digest = status.objects.digest == expected.objects.digest;
         let complaints = [
             (lost > 0 && !status.alerts.iter().any(is_alarm), "a loss goes unnoticed"),
@@ -101,6 +104,19 @@ impl World {
             ),
         ];
         complaints.into_iter().find_map(|(is_so, complaint)| is_so.then_some(complaint))
+    }
+
+    /// Whether a disk has lost the reader seal of a batch that no archive holds.
+    fn has_batch_without_keys(&self, machine: usize, held: &BTreeSet<ObjectId>) -> bool {
+        let keys = scan::keys(&self.machines[machine].disk, self.recovery.mesh_id())
+            .expect("a healed disk can be read");
+        self.found_on(machine).iter().any(|found| {
+            found.batch.items().all(|item| !held.contains(&item.id))
+                && found
+                    .batch
+                    .capsules()
+                    .any(|id| !keys.capsules.get(&id).is_some_and(|it| it.has_reader_seal()))
+        })
     }
 
     /// Whether an alert tells of clones, and only of gateways that have one.

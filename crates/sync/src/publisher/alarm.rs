@@ -20,7 +20,7 @@ pub(super) struct OwnAlarm {
     /// Whether the next visit is to have it, though all is well.
     #[cbor(skip)]
     is_due: bool,
-    /// Where it was last shown an outdated one. Each connection may cost only one visit for that.
+    /// Where it was last shown an outdated one. Each connection may cost only one visit for any that it has outdone.
     #[cbor(skip)]
     shown_on: Option<ConnId>,
     #[cbor(skip)]
@@ -56,7 +56,8 @@ impl OwnAlarm {
 
     /// An archive has this one. It may be from another disk, or from before this one was put back.
     pub fn on_shown(&mut self, cx: &mut Cx, conn: ConnId, standing: Alarm) {
-        if self.shown_on.replace(conn) != Some(conn) && standing.is_signed_by(cx.roster.mesh(), cx.me()) {
+        let is_due = self.shown_on.replace(conn) != Some(conn) || standing.serial >= self.serial;
+        if is_due && standing.is_signed_by(cx.roster.mesh(), cx.me()) {
             self.serial = self.serial.max(standing.serial);
             self.renew(cx, self.faults);
             (self.is_due, self.is_asked_for) = (true, true);
