@@ -131,3 +131,54 @@ fn what_a_gateway_has_told_of_a_loss_outlasts_a_crash_of_every_archive() -> Resu
     crash()?;
     archives().try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
 }
+
+#[test]
+fn the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.wipe()?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, 0]);
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+
+    gateway.wipe()?;
+    gateway.put_replicated("other", b"")?;
+    gateway.sync()?;
+    let other = attempt(analyst, &["get", "gateway-0/other"])?;
+    assert!(other.status.success() && other.stderr.is_empty(), "{other:?}");
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn an_old_cards_loss_does_not_pass_for_that_of_a_new_cards_first_object() -> Result<()> {
+    let fleet = after_a_loss()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_replicated("rating.txt", b"newer")?;
+    assert_eq!([exit_code(analyst, &["write-off"])?, exit_code(analyst, &GET)?], [0, 0]);
+    gateway.wipe()?;
+    lose(gateway, "rating.txt")?;
+    gateway.put("other", b"")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!([exit_code(analyst, &GET)?, exit_code(analyst, &["get", "gateway-0/other"])?], [UNHEALTHY, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_couriers_file_tells_of_a_second_loss_behind_the_objects_that_it_carries() -> Result<()> {
+    let fleet = after_a_loss()?;
+    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    gateway.put_replicated("other", b"")?;
+    gateway.put("rating.txt", b"newer")?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+    attempt(analyst, &["import", stick.to_str().unwrap()])?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+    Ok(())
+}

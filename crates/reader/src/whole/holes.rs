@@ -13,7 +13,7 @@ use std::sync::Arc;
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
-use blindmesh_sync::wire::Takeover;
+use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
 use super::{Absence, Absent, Doubt, producers_under};
@@ -144,11 +144,24 @@ fn with_reports(
     takeover.into_iter().for_each(|takeover| take_over(log, &mut holes, takeover));
     holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
     add_replaced_losses(log, runs, &mut holes, latest);
+    // Nothing says where an outbox began, so no batch shows the loss of its first objects.
+    for lost in latest
+        .lost
+        .iter()
+        .flatten()
+        .filter(|lost| end_short_of(runs, lost.position.saturating_add(1)).is_none())
+    {
+        holes.extend(unshown_loss(log, runs, &holes, latest, lost));
+    }
     holes.extend(hole_at_the_end(runs, &holes, earlier, latest));
     for loss in earlier.overruled.into_iter().flatten() {
         add_overruled_loss(log, runs, &mut holes, loss);
     }
     holes.extend(hole_that_was_filled(log, runs, &holes, latest));
+    // While anything waits, a report does not say that the log is done as far as its last loss.
+    for lost in latest.lost.iter().flatten() {
+        holes.extend(unshown_loss(log, runs, &holes, latest, lost));
+    }
     holes
 }
 
@@ -299,7 +312,7 @@ fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss:
     // A disk that lost all it had saved leaves no run, so only its alert tells, until it or a later one publishes.
     let is_last =
         |era: EraId| runs.iter().all(|run| log.last_era(run).is_none_or(|it| it.number < era.number));
-    let word = Account { has_alert: loss.unshown_era.is_some_and(is_last), ..word };
+    let word = Account { has_alert: loss.has_alert && loss.unshown_era.is_some_and(is_last), ..word };
     let Some(mut hole) = hole_at_the_end(runs, holes, word, word) else { return };
     if !word.has_alert {
         let present = present_outbox(runs, |run| log.last_era(run));
@@ -328,6 +341,43 @@ fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, acco
         let fate = if lost.is_kept { Fate::Abandoned } else { Fate::Lost };
         holes.push(Hole::new(lost.position..end, fate, next_outbox));
     }
+}
+
+/// An object that its producer has lost or could not read, if the log has nothing at its position and no hole has it yet.
+fn unshown_loss(
+    log: &impl Log,
+    runs: &[Run],
+    holes: &[Hole],
+    account: Account,
+    lost: &LostObject,
+) -> Option<Hole> {
+    let positions = lost.position..lost.position.checked_add(1)?;
+    let is_same_disk = |position: u64| position.abs_diff(lost.position) < ONE_OUTBOX;
+    let has_it = |hole: &Hole| {
+        hole.positions.contains(&lost.position)
+            || is_same_disk(hole.positions.start)
+                && (hole.positions.start..hole.end()).contains(&lost.position)
+    };
+    if holes.iter().any(has_it) || runs.iter().any(|run| run.positions().contains(&lost.position)) {
+        return None;
+    }
+    // A disk that has sent nothing is placed among the others by the era in its report.
+    let is_later = |outbox: &Range<u64>| {
+        let last = runs.iter().rfind(|run| run.end == outbox.end).and_then(|run| log.last_era(run));
+        let is_past = |era: EraId| last.is_some_and(|last| last.number >= era.number);
+        let mut reports = account.overruled.iter().flatten().filter(|it| is_same_disk(it.done_before));
+        runs.iter().any(|run| is_same_disk(run.start)) || reports.any(|it| it.unshown_era.is_none_or(is_past))
+    };
+    let present = present_outbox(runs, |run| log.last_era(run));
+    let present = present.or_else(|| Some(runs.first()?.start..runs.last()?.end));
+    let next_outbox = present.filter(|it| !is_same_disk(it.start) && is_later(it)).map(|it| it.start);
+    let fate = match account.kept.filter(|kept| kept.overlaps(&positions)) {
+        Some(_) => Fate::HeldUp,
+        // Unless its disk is gone, it has been read since, and is backlog.
+        None if lost.is_kept => next_outbox.map(|_| Fate::Abandoned)?,
+        None => Fate::Lost,
+    };
+    Some(Hole::new(positions, fate, next_outbox))
 }
 
 /// A loss that an earlier disk has signed for, and that no hole shows any more. An image of that disk has filled its positions.
@@ -435,7 +485,10 @@ impl Losses {
         let (written_off, mut doubts) = (LazyCell::new(|| self.written_off()), Vec::new());
         for &producer in producers {
             let (runs, holes) = self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
-            let is_at_end = |hole: &Hole| runs.iter().all(|run| run.end <= hole.positions.start);
+            let is_at_end = |hole: &Hole| {
+                let start = hole.positions.start;
+                runs.iter().all(|run| run.end <= start || run.start.saturating_sub(start) >= ONE_OUTBOX)
+            };
             let why = |hole: &Hole| match hole.fate {
                 _ if written_off.has(producer, hole) => Absence::WrittenOff,
                 Fate::Backlog => Absence::OnTheirWay,

@@ -87,7 +87,9 @@ pub struct SignedLoss {
     pub done_before: u64,
     /// If not, it was only unable to read some, and may have read them since.
     pub is_sure: bool,
-    /// Its era, if it had yet to write the loss off, and to publish anything that shows that era.
+    /// Whether it had yet to write the loss off.
+    pub has_alert: bool,
+    /// Its era, if it had yet to publish anything that shows that era.
     pub unshown_era: Option<EraId>,
 }
 
@@ -143,8 +145,8 @@ impl Heard {
         let report = self.visit.word_on_holes()?;
         let report = Report { unused: report.unused.or(unused), ..report };
         let Account { done_before, kept, takeover, .. } = Account::of(&report, false, true);
-        let unshown_era = takeover.filter(|_| report.faults.contains(Fault::SavedLost)).map(|it| it.era);
-        Some(SignedLoss { done_before: done_before?, is_sure: kept.is_none(), unshown_era })
+        let (has_alert, unshown_era) = (report.faults.contains(Fault::SavedLost), takeover.map(|it| it.era));
+        Some(SignedLoss { done_before: done_before?, is_sure: kept.is_none(), has_alert, unshown_era })
     }
 
     fn signed_end(&self) -> Option<u64> {
