@@ -170,7 +170,7 @@ pub const WANTS_PER_CONN: usize = 8;
 pub const WANT_BYTES: u64 = 4 << 20;
 /// One request for batches is answered with at most this many.
 pub const WANT_BATCHES: usize = 256;
-/// After this long, a request for small batches is taken to another archive.
+/// After this long, and what its bytes have earned, a request for small batches is taken to another archive.
 pub const WANT_TIMEOUT: Duration = millis(15_000);
 /// With this much unsynced, nothing more is fetched.
 pub const UNSYNCED_BYTES: u64 = 32 << 20;
@@ -213,6 +213,8 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 pub const NOTES_PER_MESSAGE: usize = 128;
 /// Notes from one archive that wait to be checked.
 pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
+/// The envelopes that spread: about 24,000. A node keeps at most as many others.
+pub const ENVELOPE_BYTES: usize = 32 * MIB;
 /// Envelopes held for one connection until their generation's record arrives.
 pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 /// Twigs of a tree of notes that one message asks about.
