@@ -199,6 +199,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
 | [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
 | [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
+| [W87](bug-W87-loss-of-a-cards-first-objects.md) | The loss of a card's first objects was forgotten |
 | [W54](bug-W54-removal-forgets-a-loss.md) | Removing a gateway forgot the loss that it had signed |
 | [W55](bug-W55-rescue-ignores-a-reported-loss.md) | `recover read` ignored a loss at the end of a log |
 | [W56](bug-W56-importing-gateway-drops-a-loss.md) | A gateway that imported a courier's file dropped its report of a loss |

@@ -31,3 +31,6 @@ and shows its alerts whatever else is said. If a visit has other alerts than tha
 
 It costs about 80 bytes at each visit of a gateway that has an alert, and at the one after, and nothing while all is well. A wiped gateway makes one more visit. If a gateway is put back to an earlier build, the alerts that it had signed stand until it is upgraded.
 The archive that a gateway visits can still keep that visit to itself, which no signature could prevent.
+
+**Attacked again.** A tester looked for a signed alert that never ends. They ended after a kill and a wipe, a write-off that came by courier, and a removal. An idle sync fetched as many bytes as before.
+A card that is put back from an image, and only exports, does not end `gateway_saved_lost` until it visits. That was so before too.

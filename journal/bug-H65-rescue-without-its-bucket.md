@@ -11,3 +11,5 @@ bucket that says "not found". For any other failure it waits a minute, as before
 `recovery_waits_for_the_bucket_and_says_so_if_it_is_down` asked for the error that was the bug. It now asks that the damage is counted, and that the reason is kept.
 
 **Cost.** A bucket that comes back after that minute is not tried again until the command is run again.
+
+**Attacked.** A tester took each of a bucket's seven objects away in turn, cut each short, and then emptied the bucket. Every rescue that left a file out, or gave an older version, exited 3.

@@ -9,3 +9,5 @@
 **Test.** `what_a_gateway_has_told_of_a_loss_outlasts_a_crash_of_every_archive` waited in vain without the fix. The tester's script finds all well with it.
 
 **Cost.** One commit before such a welcome. An archive whose disk is full or has failed does not wait.
+
+**Attacked.** A tester played the first script again, and all was well. No other form was tried.

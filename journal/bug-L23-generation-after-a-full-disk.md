@@ -18,3 +18,6 @@ run without the fix. The tester's script failed five times in six, and now passe
 
 **Cost.** 1.3 kB in `identity/envelopes` for each analyst and generation, on the laptop that minted it. Up to 1 MiB of memory on an archive whose disk is full. Once in about 4,000 times `recover keys` finds no lower id. It then
 recovers what there is, fails, and says to remove the laptop that minted the generation.
+
+**Attacked.** A tester removed a laptop on a full disk, just after one, and out of reach with a kill and a restart on a full disk. Each time the admin's laptop was then killed for good, and the other read what was saved next.
+With a generation that an earlier build had left with no envelopes, `recover keys` opened what was saved, and a running gateway's next save opened too. A backlog that came later under that generation took a second `recover keys`. Reads exited 3 until then, and no alert said so.

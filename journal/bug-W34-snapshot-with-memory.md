@@ -41,3 +41,5 @@ in a new format of batch, which is the wait that sending the newest first exists
 
 The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was never published looks like none. A thief with the key signs what its gateway could have. The first release never let its time go back on one disk,
 so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.
+
+**Attacked again.** A tester made a watching gateway's clock jump by seconds, days and a year, among held rows, cut links, kills and objects of 9 MB. Four runs of 70 steps gave every file whole, with no warning. Four more, with images put back, gave no wrong bytes in silence.

@@ -22,3 +22,5 @@ It costs about 90 bytes at each visit of a gateway that has ever lost an object,
 
 **What a card could not read.** Such an object was forgotten in the same way. While a gateway keeps any, its report now names the last, if it is sure of that one's life. Reads warn while another object has its position, and no longer once it has come.
 `what_a_card_could_not_read_is_missed_while_an_image_has_its_position_and_until_it_comes` got the older version, with no word, without that. It costs about 90 bytes more at each of those visits.
+
+**Attacked.** A tester played random histories of rot, write-offs, new cards and images, and found [W87](bug-W87-loss-of-a-cards-first-objects.md). Reads of what an image saves can still stop until it has saved past its original's loss, or a laptop writes that off.

@@ -9,3 +9,5 @@
 **Test.** `what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_that` got the warning without the fix.
 
 **Cost.** One more look at the catalog for each hole, where positions have not ruled it out.
+
+**Attacked.** A dead backlog was not tried again. The random histories of [W87](bug-W87-loss-of-a-cards-first-objects.md) showed files in doubt that were saved after the loss of a card's first object, which that fix ends.

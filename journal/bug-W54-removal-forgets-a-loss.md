@@ -9,3 +9,5 @@
 **Test.** `every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed` failed without the fix. The tester's script finds all well with it.
 
 **Cost.** A thief who signs a loss leaves a warning on that station's older files, until its replacement saves them again.
+
+**Attacked.** A tester played the first script again, with the fix of [W87](bug-W87-loss-of-a-cards-first-objects.md), and all was well. No other form was tried.

@@ -9,3 +9,5 @@
 **Test.** `recover_read_tells_of_a_reported_loss` failed without the fix. The tester's script finds all well with it.
 
 **Cost.** None.
+
+**Attacked.** A tester played the first script again, with the fix of [W87](bug-W87-loss-of-a-cards-first-objects.md), and all was well. No other form was tried.

@@ -12,3 +12,5 @@
 
 **What it had hidden.** A gap that a gateway had reported as held up, and then found unused, went on warning of a rumoured loss. `a_gap_that_a_start_had_to_leave_stops_no_read_once_the_card_reads_again` had passed on a first read, and now failed.
 An earlier report is now read with the gaps that the latest calls unused (`a_gap_that_was_reported_as_held_up_is_no_loss_once_it_turns_out_unused`).
+
+**Attacked.** In the random histories of [W87](bug-W87-loss-of-a-cards-first-objects.md), each read was made by a laptop that had been shut. Only that bug showed.

@@ -9,3 +9,5 @@
 **Test.** `a_write_off_does_not_cover_the_next_object_that_is_lost` failed without the fix. The tester's script finds all well with it.
 
 **Cost.** A loss that is written off before its gateway has found all of it takes a second `write-off`.
+
+**Attacked.** A write-off on a laptop covered the loss of the next card's first object, which is part of [W87](bug-W87-loss-of-a-cards-first-objects.md). It still covers a loss that an image has at the very same position. That read exits 0, and warns that the version may be old.

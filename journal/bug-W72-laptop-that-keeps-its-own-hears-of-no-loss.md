@@ -9,3 +9,5 @@
 **Test.** `a_laptop_that_keeps_only_its_own_stops_for_a_reported_loss` got the older version without the fix. The tester's script finds all well with it.
 
 **Cost.** About 500 bytes from each archive, for each such producer that a read on such a laptop covers. The alerts that it shows for those gateways are as old as its last read of them.
+
+**Attacked.** A tester played 24 of the random histories of [W87](bug-W87-loss-of-a-cards-first-objects.md) with laptops that keep only their own. None gave an older version in silence.

@@ -1,0 +1,19 @@
+# W87: the loss of a card's first objects was forgotten
+
+**How it showed.** A gateway got a new card, and the first version that it saved there rotted. Once its operator had run `write-off` on the gateway, reads gave the old card's version, with exit 0 and no word.
+If the old card had ever had a loss, they did so at once. They did too where a log had an earlier loss, and a courier's file told of another behind the objects that it carried.
+A tester who attacked [W47](bug-W47-image-fills-a-loss-at-the-end.md) and [W58](bug-W58-write-off-covers-a-later-loss.md) found it.
+
+**Cause.** Nothing says where an outbox began, so no batch shows such a loss. Nor does a report say that the log is done, while anything waits. Only the alert told. That ends with a write-off, and any other loss passed for its cause.
+The hole that stood for it lay at the end of the log, so it also stopped reads of what was saved later.
+
+**Fix.** A report already names the last lost object, under a signature of its own. That is now a hole wherever the log has nothing at its position, and no other hole has it (`unshown_loss`).
+A card that has sent nothing is placed among the others by the era in its report, so what a later card saves is not in doubt.
+
+**Test.** The last three tests of `answers/reported.rs` each got exit 0 without it. The tester also played 96 random histories of saves, rot, syncs, couriers, write-offs, new cards and images on real processes.
+None gave an older version in silence. Two of the first 72 had done so without the fix.
+
+**Cost.** No format changes. Such a loss from before now stops reads, until a laptop writes it off.
+
+**What is left.** An earlier build does not name its lost object, so only its alert tells. A card that never heard of another has no era in its report. If it sent nothing, then once another card has visited,
+the newest card in the log is taken to be the later one. That is wrong for a replacement that only ever exported, until its own replacement has published. This was not played.
