@@ -200,6 +200,38 @@ fn an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again() {
 }
 
 #[test]
+fn nor_does_it_once_it_has_mended_only_the_first_of_two_rots() {
+    let (mut ring, rotten) = (archives(), ARCHIVES[0]);
+    let forged = [0, 5].map(|first| Thief::of(STOLEN_GATEWAY).forge(first, None, 300_000 + first as usize));
+    let write = |ring: &mut Ring, index: usize| {
+        let line = ring.break_in(STOLEN_GATEWAY, rotten);
+        ring.write(line, &forged[index].parcel(Lane::UrgentLarge));
+        ring.run_for(10 * SECOND);
+    };
+    for (index, it) in forged.iter().enumerate() {
+        write(&mut ring, index);
+        hold_batches_back(&mut ring);
+        let mut without_batches = std::mem::replace(&mut ring.tap, Box::new(|_, _| Vec::new()));
+        ring.tap =
+            Box::new(
+                move |from, sent| {
+                    if ARCHIVES[1..].contains(&from) { without_batches(from, sent) } else { vec![sent] }
+                },
+            );
+        assert!(ring.disk(rotten).flip_bit(&format!("large/{}", it.batch.id()), 8 * 100));
+        let line = ring.break_in(ADMIN, rotten);
+        let query = Query::Range { batch: it.batch.reference(), index: 0, range: 100..101 };
+        ring.say(line, &Message::Query { number: 1, query });
+        ring.run_for(5 * SECOND);
+        assert_eq!(runs(&mut ring, rotten, STOLEN_GATEWAY), []);
+    }
+    write(&mut ring, 0);
+    assert_eq!((runs(&mut ring, rotten, STOLEN_GATEWAY).len(), vouches(&mut ring, rotten)), (1, false));
+    write(&mut ring, 1);
+    assert!(vouches(&mut ring, rotten));
+}
+
+#[test]
 fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
     let mut ring = with_one_object();
     hold_batches_back(&mut ring);
@@ -414,4 +446,25 @@ fn an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one
     ARCHIVES[1..3].iter().for_each(|&archive| ring.restart(archive));
     ring.start(ARCHIVES[3], |_| {});
     assert!(is_a_write_replicated(&mut ring));
+}
+
+#[test]
+fn an_archive_that_is_brought_back_signs_nothing_while_a_reader_could_take_it_for_removed() {
+    // One that was among the first, and one that has been established since.
+    for back in [ARCHIVES[2], ARCHIVES[3]] {
+        let (mut ring, mut roster) = with_a_newcomer();
+        ring.start(ARCHIVES[0], |_| {});
+        assert!(is_a_write_replicated(&mut ring));
+        ring.stop(ARCHIVES[0]);
+        let everyone = Vec::from_iter(roster.members().map(|member| member.id));
+        let mut records = vec![roster.remove(&CAST.signers[ADMIN], vec![distrust(back)]).unwrap()];
+        records.extend(roster.restate(&CAST.recovery.signer(), &everyone, Vec::new()).unwrap());
+        let (records, now) = (Vec::from_iter(records.iter().map(|it| it.bytes().clone())), ring.now);
+        for who in [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], GATEWAY] {
+            ring.engine(who).add_records(now, &records).unwrap();
+        }
+        assert!(!is_a_write_replicated(&mut ring));
+        ring.restart(ARCHIVES[0]);
+        assert!(is_a_write_replicated(&mut ring));
+    }
 }

@@ -363,6 +363,36 @@ fn a_trail_that_a_start_has_completed_outlasts_the_log_that_it_came_from() {
 }
 
 #[test]
+fn a_trail_that_a_failed_fsync_dropped_is_written_again_before_its_log_goes() {
+    let mut producer = Producer::new();
+    producer.save(&[10]).unwrap();
+    producer.disk.refuse_next_sync("outbox/cursor");
+    assert!(matches!(producer.save(&[10]), Err(Error::Unconfirmed)));
+    producer.release(producer.outbox.end()).unwrap();
+    let saved = Dot::own(producer.chain.capsule().id(), 2);
+    assert!(producer.restart(1).outbox.with_trail(|trail| trail.has(saved)));
+}
+
+#[test]
+fn a_write_that_the_disk_dropped_before_a_kill_stops_no_start() {
+    let mut producer = Producer::new();
+    let ids = producer.save(&[10]).unwrap();
+    producer.disk.refuse_next_sync(&producer.log_path());
+    assert_eq!(producer.restart(1).ids(), ids);
+}
+
+#[test]
+fn a_note_is_durable_though_another_threads_fsync_was_told_of_its_failure() {
+    let producer = Producer::new();
+    let notes = &producer.outbox.notes;
+    notes.set_let_go(7).unwrap();
+    producer.disk.refuse_next_sync("outbox/cursor");
+    notes.0.sync().unwrap_err();
+    notes.0.sync().unwrap();
+    assert_eq!(producer.restart(1).outbox.notes.let_go(), 7);
+}
+
+#[test]
 fn a_bad_sector_in_the_cursor_stops_nothing_even_on_a_full_disk() {
     for (offset, is_full, is_restarted) in (0..8).map(|it| (it % 2 * 4096, it & 2 != 0, it & 4 != 0)) {
         let mut producer = Producer::new();
@@ -492,5 +522,35 @@ fn a_gap_that_a_start_had_to_leave_is_no_loss_once_the_log_reads_unless_its_end_
         assert_eq!(producer.outbox.lost() > 0, rots, "{case}");
         assert_eq!(producer.outbox.unused(), Vec::from_iter((!rots).then_some(gap)), "{case}");
         assert!(rots || ids.iter().all(|id| producer.landed.lock().contains(id)), "{case}");
+    }
+}
+
+#[test]
+fn a_backup_that_is_copied_over_the_folder_makes_no_loss_and_hides_none() {
+    for (has_backlog, has_loss, has_vanished) in (0..8).map(|it| (it & 1 != 0, it & 2 != 0, it & 4 != 0)) {
+        let mut producer = Producer::new();
+        producer.save(&[10]).unwrap();
+        producer.release(producer.outbox.end() - u64::from(has_backlog)).unwrap();
+        let read =
+            |(path, _): (String, _)| (producer.disk.open(&path).unwrap().read_at(0, 1 << 20).unwrap(), path);
+        let backup = Vec::from_iter(producer.disk.files().into_iter().map(read));
+        producer.release(producer.outbox.end()).unwrap();
+        producer.save(&[10, LARGE, 10]).unwrap();
+        if has_loss {
+            producer.find_rot_in(producer.outbox.end() - 2);
+        }
+        producer.release(producer.outbox.end()).unwrap();
+        let mut ids = producer.save(&[10]).unwrap();
+        if has_vanished {
+            producer.disk.remove(&producer.log_path()).unwrap();
+            producer = producer.restart(2);
+            ids = producer.save(&[10]).unwrap();
+        }
+        for (bytes, path) in backup {
+            producer.disk.create(&path).unwrap().write_at(0, &[&bytes]).unwrap();
+        }
+        let producer = producer.restart(1);
+        let lost = u64::from(has_loss) + u64::from(has_vanished);
+        assert_eq!((producer.ids(), producer.outbox.lost()), (ids, lost));
     }
 }
