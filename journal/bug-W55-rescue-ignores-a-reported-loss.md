@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Attacked.** A tester played the first script again, with the fix of [W87](bug-W87-loss-of-a-cards-first-objects.md), and all was well. No other form was tried.
+
+**What the fix broke.** `recover read` took a loss that only a removed gateway had reported for damage to the folder, and exited 3, where `get` only warns. So a thief could fail a rescue.
+`a_suspect_batch_beyond_a_hole_stops_no_read` failed whenever the archive had saved that report in time. Such a hole now has a fate of its own, `Alleged`, which warns in both.
+`recover_read_only_warns_of_a_loss_that_a_removed_gateway_has_reported` stops the archive first, so that it always has the report, and got exit 3 without this.

@@ -73,6 +73,18 @@ fn recover_read_tells_of_a_reported_loss() -> Result<()> {
 }
 
 #[test]
+fn recover_read_only_warns_of_a_loss_that_a_removed_gateway_has_reported() -> Result<()> {
+    let fleet = after_a_loss()?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);
+    fleet["archive-0"].wait_for("the removal", |status| status.roster.removed == 1)?;
+    // An archive saves its reports as it stops.
+    fleet["archive-0"].stop();
+    let (code, files, said) = rescue(&fleet, &[])?;
+    assert!(code == 0 && files["rating.txt"] == "older" && said.contains("is lost"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
 fn a_write_off_does_not_cover_the_next_object_that_is_lost() -> Result<()> {
     let fleet = after_a_loss()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);

@@ -82,6 +82,7 @@ impl Chains {
                 Fate::HeldUp if is_kept(hole) => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
                 Fate::Rumoured => Absence::Rumoured,
+                Fate::Alleged => Absence::Abandoned,
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,
             };
             runs.sort_unstable();

@@ -52,6 +52,8 @@ pub(crate) enum Fate {
     Backlog,
     /// It is backlog that will never come: that of a machine that is out, or of a disk that has been wiped.
     Abandoned,
+    /// Only a report tells of it, and its producer is out, so that may be a thief's.
+    Alleged,
     /// Its producer went on without it, and has not given it up.
     HeldUp,
     /// Its producer went on without it, for good.
@@ -123,7 +125,7 @@ pub(crate) fn all_holes(
     if is_out {
         // Its reports may be a thief's, so they take nothing away, and what they add only warns.
         let is_added = |hole: &Hole| shown.iter().all(|it| !it.positions.contains(&hole.positions.start));
-        let added = holes.into_iter().filter(is_added).map(|hole| Hole { fate: Fate::Abandoned, ..hole });
+        let added = holes.into_iter().filter(is_added).map(|hole| Hole { fate: Fate::Alleged, ..hole });
         holes = shown.iter().cloned().chain(added).collect();
     }
     holes.extend(holes_short_of_trust(roster, producer, runs));
@@ -494,7 +496,7 @@ impl Losses {
                 Fate::Backlog => Absence::OnTheirWay,
                 Fate::HeldUp if is_at_end(hole) => Absence::ReportedHeldUp,
                 Fate::HeldUp => Absence::HeldUp,
-                Fate::Abandoned => Absence::Abandoned,
+                Fate::Abandoned | Fate::Alleged => Absence::Abandoned,
                 Fate::Rumoured => Absence::Rumoured,
                 Fate::Lost if is_at_end(hole) => Absence::Reported,
                 Fate::Lost => Absence::Lost,
