@@ -14,3 +14,6 @@ Of two concurrent admissions under one name, the one that replaces a gateway des
 
 **Attacked.** The script found all well. But a settlement holds only while both gateways are members. Once either is removed, the loser's files are back under the station's name, and its own name is "not found". If the winner is the one removed,
 a name that both saved reads as the loser left it, with a warning of the conflict, and `admit --replaces` refused the winner.
+
+**Still open.** `Stations::settle` looks only at members. A fix must judge each settlement by who was a member in its own past, and take the replacements of a loser along with it. That changes the format's rule for stations, in both readers,
+and there was no time to do so and test it. It was not tried. `testing/known/bugs/W77_removal_undoes_the_settlement_of_a_station.py` shows it.
