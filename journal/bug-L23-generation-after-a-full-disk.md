@@ -18,3 +18,7 @@ run without the fix. The tester's script failed five times in six, and now passe
 
 **Cost.** 1.3 kB in `identity/envelopes` for each analyst and generation, on the laptop that minted it. Up to 1 MiB of memory on an archive whose disk is full. Once in about 4,000 times `recover keys` finds no lower id. It then
 recovers what there is, fails, and says to remove the laptop that minted the generation.
+
+**A test that failed now and then.** A tester saw `a_generation_that_the_store_had_no_room_for_opens_to_every_laptop` wait in vain for `keys_stuck`, on a busy machine. The test was wrong to take its disk to stay full.
+A save of the roster cuts its reserve to length, and only then sets room aside again. If the store tried again in between, it took the envelopes, and the alert rightly ended. With `fallocate` delayed by 1.5 s, the test failed in that way.
+It now keeps `data/files` on another disk, so that only the store is full, and passes with that delay. Its checks and limits are the same.

@@ -16,6 +16,9 @@ fn a_generation_that_the_store_had_no_room_for_opens_to_every_laptop() -> Result
     fs::rename(admin.data_dir(), &aside)?;
     let Some(_disk) = own_disk(&admin.data_dir(), 64 * MIB) else { return Ok(()) };
     copy_folder(&aside, &admin.data_dir())?;
+    // A save of the roster frees its reserve for a moment, and on the same disk the envelopes could slip into that room.
+    fs::remove_dir_all(admin.data_dir().join("files"))?;
+    std::os::unix::fs::symlink(aside.join("files"), admin.data_dir().join("files"))?;
     admin.start()?;
     admin.sync()?;
     let filler = admin.data_dir().join("filler");
