@@ -11,3 +11,6 @@
 **Cost.** While a bucket is down, retiring another archive may take `--force`, even if all that matters is on the first one's own disk. `below_three` still waits for an audit, and `archive_cold_store_down` stands meanwhile.
 
 **Attacked.** A tester tried a running laptop, and a removal just after the bucket was emptied. Both refused. Just after that archive restarts it has yet to report the outage, and `remove` went ahead in four runs of four. Four seconds later it refused.
+
+**Second fix.** An archive that has a bucket in use now asks it once before its first heartbeat (`TieredDisk::probe`). One that has not answered in 5 s counts as down until it does, so a silent bucket delays a start by that long.
+`an_archive_that_has_just_started_does_not_pass_for_one_whose_bucket_answers` covers it.

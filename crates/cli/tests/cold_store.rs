@@ -226,6 +226,21 @@ fn a_removal_does_not_count_on_copies_in_a_bucket_that_is_down() -> Result<()> {
 }
 
 #[test]
+fn an_archive_that_has_just_started_does_not_pass_for_one_whose_bucket_answers() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    mesh.fleet.enrol(Role::Archive, 1)?;
+    mesh.fleet["archive-3"].start()?;
+    mesh.fleet.converge()?;
+    mesh.fleet["analyst-0"].stop();
+    mesh.cold().kill();
+    mesh.server.stop();
+    mesh.cold().start()?;
+    let refusal = mesh.fleet["analyst-0"].remove("archive-1", &[]).unwrap_err().to_string();
+    assert!(refusal.contains("4 objects"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn an_outage_raises_an_alert_and_costs_no_object_and_no_receipt() -> Result<()> {
     let mut mesh = Mesh::start()?;
     mesh.server.stop();

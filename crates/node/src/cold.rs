@@ -16,6 +16,9 @@ use crate::{Alerts, Error, Fault, Folder, Options, Result};
 /// How long a recovery waits for a bucket that is failing.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long a start waits to learn whether the bucket answers.
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(5);
+
 /// How soon an outage is passed on to the other archives.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -59,7 +62,14 @@ impl Bucket {
         }
         let local_bytes =
             options.cold_store.as_ref().filter(|_| options.moves_files).map(|cold| cold.local_bytes);
-        Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })
+        let (disk, bucket) =
+            Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })?;
+        if let Some(tier) = bucket.0.as_ref().filter(|_| options.moves_files) {
+            // A removal counts on the copies of an archive whose heartbeat names no outage, and that goes for its first.
+            tier.probe(FIRST_ANSWER_WAIT);
+            bucket.track_outage(&cx.alerts);
+        }
+        Ok((disk, bucket))
     }
 
     fn over(local: Arc<dyn Disk>, options: tier::Options) -> Result<(Arc<dyn Disk>, Self)> {

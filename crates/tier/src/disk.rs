@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -113,6 +113,28 @@ impl TieredDisk {
             runtime.shutdown_timeout(RETRY_AFTER);
         })?;
         Ok(Some(Self { tier, worker: Some((stop, thread)) }))
+    }
+
+    /// Blocks until [`status`](Self::status) can say whether what has moved is in reach, which it cannot at first.
+    /// A bucket that takes longer than `limit` counts as down until it answers.
+    pub fn probe(&self, limit: Duration) {
+        if matches!(stubs::is_in_use(&*self.tier.local), Ok(false)) {
+            return;
+        }
+        let (tier, (noted, first)) = (self.tier.clone(), mpsc::channel());
+        self.tier.runtime.spawn(async move {
+            let answer = tokio::time::timeout(limit, tier.bucket.check_landmark()).await;
+            let mut outcome = match answer {
+                Ok(answer) => tier.note(answer),
+                Err(_) => tier.note(Err("it has not answered since this node started")),
+            };
+            noted.send(()).ok();
+            while outcome.is_none() {
+                tokio::time::sleep(RETRY_AFTER).await;
+                outcome = tier.note(tier.bucket.check_landmark().await);
+            }
+        });
+        first.recv().ok();
     }
 
     /// How the bucket is doing.
