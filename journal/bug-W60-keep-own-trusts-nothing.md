@@ -12,3 +12,6 @@
 
 **Attacked.** A tester tried a running laptop, two of three archives dark, and `recover restate`. All that had arrived stayed trusted. But `remove --trust-through` on such a laptop refuses where another's succeeds, and gives a removed laptop as one reason
 though there is none. It changes nothing, and offers `--trust-batch`.
+
+**Second fix.** The check that no removed laptop could open the object's capsule looked only in the store, where such a laptop keeps no other machine's. It now fetches what it lacks (`Admin::secret_capsules`).
+`an_admin_that_keeps_only_its_own_objects_can_trust_through_one` was refused before. With no archive in reach it still is.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use blindmesh_seal::{MachineId, Signer};
+use blindmesh_seal::{Capsule, CapsuleId, MachineId, Signer};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 
 use crate::catalog;
@@ -96,6 +96,11 @@ impl Reader {
     /// Lists these producers' batches, as far as the archives in reach hand them over.
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
         self.parts.checker.list_batches_of(producers).await;
+    }
+
+    /// Fetches those of these capsules that the archives in reach have, and that this machine can open.
+    pub async fn fetch_capsules(&self, ids: &[CapsuleId]) -> Vec<Capsule> {
+        self.parts.capsules.copies_of(ids).await
     }
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and

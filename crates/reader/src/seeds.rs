@@ -150,6 +150,16 @@ impl Capsules {
         (cached, missing)
     }
 
+    /// The archives' copies of those of these capsules that open.
+    pub async fn copies_of(&self, ids: &[CapsuleId]) -> Vec<Capsule> {
+        let (mesh, mut copies) = (self.network.roster().mesh(), Vec::new());
+        for lot in ids.chunks(QUERY_CAPSULES).take_while(|_| self.can_fetch()) {
+            let seeds = self.fetch_from(|| self.network.sources(None), lot.to_vec(), Effort::Hurried).await;
+            copies.extend(seeds.openers.values().filter_map(|keyed| Some(parse_keyed(mesh, keyed)?.0)));
+        }
+        copies
+    }
+
     /// Opens capsules from what a pin has kept, or else from what archives send.
     pub async fn open_afresh(
         &self,

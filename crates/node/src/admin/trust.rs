@@ -1,5 +1,6 @@
 //! Choosing which batches of a machine to trust, and vouching for those of one that is out.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_reader::SuspectFiles;
@@ -164,8 +165,8 @@ impl Admin {
             return Err(AdminError::NotItsObject { object, name, station }.into());
         }
         let holders = places.iter().map(|place| place.batch).collect();
-        let is_secret = |capsule| self.is_secret(capsule, leaving);
-        log.check_links_are_secret(&holders, &holders, is_secret)
+        let secret = self.secret_capsules(&log, &holders, leaving).await?;
+        log.check_links_are_secret(&holders, &holders, |it| secret.contains(&it))
             .map_err(|why| self.unclear(producer, why))?;
         let proved = self.proved_by(producer, &log, &places).await?;
         let unclear = |why: Unclear| self.unclear(producer, why.with_proof(&log, &proved));
@@ -177,16 +178,37 @@ impl Admin {
             // What archives had before that object was saved was there before the theft, whoever can open it.
             let sure = log.witnessed(&line, &self.stamped_before(producer, last.labels.newest_ns).await);
             let choices = log.ends_of(&sure).chain(log.ends_of(&line)).map(|it| it.batch.id).collect();
-            log.check_links_are_secret(&(&line - &sure), &choices, is_secret)
+            let unsure = &line - &sure;
+            let secret = self.secret_capsules(&log, &unsure, leaving).await?;
+            log.check_links_are_secret(&unsure, &choices, |it| secret.contains(&it))
                 .map_err(|why| self.unclear(producer, why))?;
         }
         Ok(log.tips(&line))
     }
 
-    /// Whether no analyst that is out, or is `leaving`, can open a capsule. One that cannot be read proves nothing.
-    fn is_secret(&self, capsule: CapsuleId, leaving: &[MachineId]) -> bool {
-        let capsule = self.store.read_here(|store| store.capsule(&capsule)).ok().flatten();
-        capsule.is_some_and(|it| !self.driver.roster().was_open_to_those_out(&it, leaving))
+    /// Those of these batches' capsules that no analyst that is out, or is `leaving`, can open. One that cannot be had
+    /// proves nothing.
+    async fn secret_capsules(
+        &self,
+        log: &Log,
+        batches: &Batches,
+        leaving: &[MachineId],
+    ) -> Result<BTreeSet<CapsuleId>> {
+        let (mut capsules, mut lacking) = (Vec::new(), Vec::new());
+        for id in BTreeSet::from_iter(batches.iter().filter_map(|&id| Some(log.get(id)?.capsule))) {
+            match self.store.read_here(|store| store.capsule(&id)) {
+                Ok(Some(capsule)) => capsules.push(capsule),
+                // A laptop that keeps only its own objects stores no other machine's.
+                Ok(None) | Err(_) => lacking.push(id),
+            }
+        }
+        capsules.extend(self.reader.get()?.fetch_capsules(&lacking).await);
+        let roster = self.driver.roster();
+        Ok(capsules
+            .iter()
+            .filter(|it| !roster.was_open_to_those_out(it, leaving))
+            .map(|it| it.id())
+            .collect())
     }
 
     /// The batches that the disk which saved the object at these places had saved by then.
