@@ -10,7 +10,7 @@ use blindmesh_seal::{MachineId, Signer};
 
 use crate::graph::Graph;
 use crate::past::Index;
-use crate::trust::tips_in;
+use crate::trust::{Decisions, tips_in};
 use crate::{Deed, Error, Roster, Tip, Trust};
 
 fn is_cutoff(graph: &Graph, record: Index) -> bool {
@@ -39,21 +39,29 @@ fn positions_in(mut tips: Vec<Tip>) -> u64 {
 
 impl Roster {
     /// For each cut-off of a machine that has not had its way: its author, and the runs that it, or an admin in office who
-    /// had seen it, trusts. A trusted batch that is in none of those runs is to be read with a warning.
+    /// had seen it, chose to trust. A trusted batch that is in none of those runs is to be read with a warning.
     pub fn overridden_cutoffs(&self, machine: MachineId) -> impl Iterator<Item = (MachineId, Vec<Tip>)> {
-        let (graph, decisions, is_out) =
-            (self.graph(), &self.state().decisions, self.member(machine).is_none());
+        self.cutoffs_overridden_by(&self.state().decisions, machine)
+    }
+
+    pub(crate) fn cutoffs_overridden_by(
+        &self,
+        decisions: &Decisions,
+        machine: MachineId,
+    ) -> impl Iterator<Item = (MachineId, Vec<Tip>)> {
+        let (graph, is_out) = (self.graph(), self.member(machine).is_none());
         let is_undone = move |cutoff| {
             graph.restatements.iter().any(|&it| graph.saw(it, cutoff) && graph.lists(it, machine))
         };
         let cutoffs = graph.removals_of(machine).filter(move |&it| is_cutoff(graph, it));
         cutoffs.filter(move |&it| is_out && !is_undone(it)).filter_map(move |cutoff| {
-            // What the recovery key trusts is only carried forward.
+            // An admin's plain removal is no judgement, and the recovery key's other records only carry trust forward.
             let is_informed = |record: Index| {
                 let it = graph.record(record);
-                let is_carried =
-                    it.author() == self.recovery_id() && !matches!(it.deed(), Deed::Remove { .. });
-                graph.saw(record, cutoff) && !is_carried
+                let is_removal = matches!(it.deed(), Deed::Remove { .. });
+                let is_choice =
+                    if it.author() == self.recovery_id() { is_removal } else { !is_removal || it.is_wary() };
+                graph.saw(record, cutoff) && is_choice
             };
             let (informed, others): (Vec<_>, Vec<_>) =
                 decisions.said(graph, machine).partition(|&(record, _)| is_informed(record));

@@ -41,6 +41,8 @@ pub struct TrustChange {
     pub with: Vec<Tip>,
     /// If they are not.
     pub without: Vec<Tip>,
+    /// Whether reads warn of a cut-off even if they are heeded. Adopting their deeds must not end that.
+    pub is_doubted: bool,
 }
 
 impl Roster {
@@ -89,6 +91,7 @@ impl Roster {
             let change = TrustChange {
                 with: with.trusted(view.graph, machine),
                 without: without.trusted(view.graph, machine),
+                is_doubted: self.cutoffs_overridden_by(&with, machine).next().is_some(),
             };
             if self.standing(machine) != Standing::Member && change.with != change.without {
                 deeds.trust.insert(machine, change);
@@ -134,8 +137,11 @@ impl Roster {
             deeds.allowances.extend(ended.map(|bytes| (producer, bytes)));
         }
         for machine in graph.machines().filter(|it| !admins.contains(it) && !harmed.is_member(*it)) {
-            let change =
-                TrustChange { with: with.trusted(graph, machine), without: without.trusted(graph, machine) };
+            let change = TrustChange {
+                with: with.trusted(graph, machine),
+                without: without.trusted(graph, machine),
+                is_doubted: self.cutoffs_overridden_by(&with, machine).next().is_some(),
+            };
             if !unharmed.is_member(machine) && change.with != change.without {
                 deeds.trust.insert(machine, change);
             } else if unharmed.is_member(machine) && harmed.standing(machine) == Standing::Void {
@@ -164,15 +170,18 @@ impl Roster {
         next.restore(signer, restored)?;
         let undecided = Vec::from_iter(unchanged.iter().copied().filter(|object| next.is_undecided(object)));
         next.confirm(signer, &undecided)?;
-        for (&machine, TrustChange { with, .. }) in trust {
+        for (&machine, TrustChange { with, is_doubted, .. }) in trust {
             let wanted = vec![Trust { machine, tips: with.into() }];
             // Only a removal can take trust away.
             if next.trusted(machine).is_some_and(|now| now.iter().any(|tip| !with.contains(tip))) {
                 next.cut_off(signer, wanted.clone())?;
+            } else if *is_doubted {
+                // To vouch would be to overrule the cut-off.
+                next.remove(signer, wanted.clone())?;
             }
             next.vouch(signer, next.still_untrusted(wanted))?;
         }
-        next.dismiss_cutoffs(signer, |_, machine| trust.contains_key(&machine))?;
+        next.dismiss_cutoffs(signer, |_, machine| trust.get(&machine).is_some_and(|it| !it.is_doubted))?;
         for (producer, &monthly_bytes) in allowances {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
         }

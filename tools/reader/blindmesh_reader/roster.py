@@ -153,8 +153,12 @@ class State:
             ):
                 continue
             later = (it for it in self._trusting(machine) if self.seen(it, cutoff))
-            informed = (it for it in later if it.author != self.recovery or it.deed == Deed.REMOVE)
+            informed = filter(self._is_choice, later)
             yield {tip for record in (cutoff, *informed) for tip in record.trusts[machine]}
+
+    def _is_choice(self, record):
+        is_removal = record.deed == Deed.REMOVE
+        return is_removal if record.author == self.recovery else not is_removal or record.is_wary
 
     def tips_before(self, machine, successor, is_named):
         """`is_named(id)` says whether one of the successor's capsules names that record."""

@@ -182,6 +182,44 @@ fn what_a_former_admins_cutoff_left_out_is_read_with_a_warning_until_an_admin_de
 }
 
 #[test]
+fn a_removal_that_chooses_nothing_does_not_end_the_warning_of_a_former_admins_cutoff() -> Result<()> {
+    for is_adopted in [false, true] {
+        let mesh = Mesh::running(1, 3, 3)?;
+        let admin = &mesh["analyst-0"];
+        let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+        mesh["gateway-0"].put_replicated("level", b"forged")?;
+        if is_adopted {
+            mesh["analyst-2"].remove("gateway-0", &[])?;
+        }
+        mesh["analyst-1"].remove("gateway-0", &["--trust-through", &honest])?;
+        remove_the_laptop(admin, &[])?;
+        if is_adopted {
+            admin.remove("analyst-2", &["--keep-deeds"])?;
+        } else {
+            admin.remove("gateway-0", &[])?;
+        }
+        let (bytes, warning) = read_level(admin)?;
+        assert!(bytes == "forged" && warning.contains("chose not to trust"), "{bytes}: {warning}");
+        admin.output(admin.command(["vouch", "gateway-0"]))?;
+        assert_eq!(read_level(admin)?, ("forged".to_owned(), String::new()));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_admin_that_keeps_only_its_own_objects_can_trust_through_one() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    mesh["analyst-0"].set_flags(["--keep", "own"]);
+    mesh.start_all()?;
+    let honest = mesh["gateway-0"].put_replicated("level", b"honest")?.id.to_string();
+    mesh["gateway-0"].put_replicated("level", b"forged")?;
+    mesh["analyst-0"].remove("gateway-0", &["--trust-through", &honest])?;
+    mesh["analyst-1"].sync()?;
+    assert_eq!(read_level(&mesh["analyst-1"])?.0, "honest");
+    Ok(())
+}
+
+#[test]
 fn an_admin_that_keeps_only_its_own_objects_trusts_all_that_has_arrived() -> Result<()> {
     let mesh = Mesh::enrolled(1, 3, 2)?;
     mesh["analyst-0"].set_flags(["--keep", "own"]);

@@ -97,7 +97,7 @@ impl Admin {
                 .collect(),
             ended: None,
         };
-        for (&machine, TrustChange { with, without }) in trust {
+        for (&machine, TrustChange { with, without, .. }) in trust {
             let (with, without) = (self.count(machine, with), self.count(machine, without));
             outline.trust.push(Retrusted { with, without });
         }
