@@ -66,6 +66,9 @@ pub struct Ledger {
     pub failed_disks: BTreeSet<usize>,
     pub nudged: BTreeMap<usize, SyncId>,
     pub synced: BTreeMap<usize, SyncId>,
+    pub replicated: Vec<BatchRef>,
+    /// For some laptops, what each must list at the very moment when its latest sync returns.
+    pub due_at_sync: BTreeMap<usize, Vec<BatchRef>>,
     /// Who was given each generation's secret.
     readers: BTreeMap<GenerationId, Vec<MachineId>>,
     capsules: BTreeMap<CapsuleId, Target>,
@@ -142,6 +145,7 @@ impl World {
             // A batch that was adopted may name more than its publisher could read.
             ids.extend(found);
         }
+        self.ledger.replicated.push(batch);
         ids.iter().for_each(|id| {
             _ = self.ledger.objects.entry(*id).and_modify(|object| object.is_replicated = true)
         });

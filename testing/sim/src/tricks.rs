@@ -103,7 +103,10 @@ impl World {
         self.run_within(SAVE_BOUND, World::check_drained)?;
         let is_laptop = |&machine: &usize| self.machines[machine].role == Role::Analyst;
         let laptops = Vec::from_iter(self.members().into_iter().filter(is_laptop));
-        laptops.iter().try_for_each(|&laptop| self.nudge(laptop))?;
+        for &laptop in &laptops {
+            self.ledger.due_at_sync.insert(laptop, self.ledger.replicated.clone());
+            self.nudge(laptop)?;
+        }
         self.run_until(|world| {
             let is_waiting = |&n: &usize| world.machines[n].role == Role::Analyst && !world.has_synced(n);
             let waiting = world.members().into_iter().find(is_waiting);
@@ -111,9 +114,28 @@ impl World {
                 Err(Violation::Read(format!("{}'s sync never returned", world.machines[n].name)))
             })
         })?;
-        // The check scans the disk, which the last batch may take a job to reach.
+        // Its store has listed each batch in time. This check scans the disk, which the last may take a job to reach.
         self.run_for(SECOND)?;
         laptops.into_iter().try_for_each(|laptop| self.check_catalog(laptop))
+    }
+
+    /// A read may follow at once, so nothing that arrives after the sync has returned counts.
+    pub fn check_sync(&mut self, process @ (laptop, _): Process) -> Result<(), Violation> {
+        if !self.has_synced(laptop) {
+            return Ok(());
+        }
+        for batch in self.ledger.due_at_sync.remove(&laptop).unwrap_or_default() {
+            let is_listed = |engine: &mut Engine, _: Now| {
+                let holdings = engine.holdings();
+                let runs = holdings.runs(Shelf::Listed, batch.producer);
+                (batch.first..batch.end()).all(|at| runs.iter().any(|run| run.positions().contains(&at)))
+            };
+            if !self.call(process, is_listed) {
+                let name = &self.machines[laptop].name;
+                return Err(Violation::Read(format!("{name}'s sync returned before it listed {batch:?}")));
+            }
+        }
+        Ok(())
     }
 
     fn check_catalog(&self, laptop: usize) -> Result<(), Violation> {

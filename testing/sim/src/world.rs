@@ -280,7 +280,10 @@ impl World {
                 self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone())
             }
             Event::Replicated { batch, ids, holders } => return self.check_replicated(batch, ids, &holders),
-            Event::Synced(id) => _ = self.ledger.synced.insert(process.0, id),
+            Event::Synced(id) => {
+                self.ledger.synced.insert(process.0, id);
+                return self.check_sync(process);
+            }
             Event::Refused { peer, reason } => return self.check_refusal(process.0, peer, reason),
             _ => {}
         }

@@ -57,6 +57,21 @@ fn arrivals_come_in_order_across_restarts() {
     assert_eq!(seen, log.iter().rev().map(|parcel| parcel.reference()).collect::<Vec<_>>());
 }
 
+/// A cursor may start over with each new index.
+#[test]
+fn every_arrival_comes_and_in_order_though_each_restart_rebuilds_the_index() {
+    let (log, disk) = (Producer::new(0).small_log(12), MemDisk::new());
+    let (mut cursor, mut stored) = (Cursor::default(), Vec::new());
+    for parcel in log.iter().rev() {
+        let mut store = open(&disk, &options());
+        store.put(&parcel.batch, Bodies::Absent).unwrap();
+        stored.push(parcel.reference());
+        let (batches, next) = store.arrivals(cursor, log.len()).unwrap();
+        assert!(!batches.is_empty() && stored.ends_with(&batches));
+        cursor = minicbor::decode(&minicbor::to_vec(next).unwrap()).unwrap();
+    }
+}
+
 #[test]
 fn putting_a_batch_again_writes_nothing() {
     let (producer, disk) = (Producer::new(0), MemDisk::new());

@@ -13,7 +13,7 @@ use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SID
 use crate::line::Uplink;
 use crate::news::News;
 use crate::query::Asker;
-use crate::wire::{Footing, Lane, Message, ProducerRuns, Reply, Want};
+use crate::wire::{Footing, Lane, Message, ProducerRuns, Query, Reply, Want};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -305,6 +305,14 @@ fn a_line_of_our_own_that_crawls_is_shared_by_two_answers_at_most_and_the_first_
             assert_ne!(peer, first);
         }
         assert!(open <= 2);
+        // An honest archive shows the batch that it is sending.
+        for news in scene.kit.news() {
+            let News::Ask { asker: Asker::Audit(archive), query, .. } = news else { continue };
+            let Query::Batches { positions, .. } = query else { panic!("{query:?}") };
+            let shown = vec![Sample::new(GATEWAYS[0], positions.start, 10).batch.bytes().clone()];
+            scene.follower.on_audit_reply(&mut scene.kit.cx(), archive, Some(Reply::Batches(shown)));
+        }
+        assert_eq!(scene.follower.claims().live(), ARCHIVES.len());
     }
 }
 

@@ -433,6 +433,11 @@ mod tests {
     }
 
     #[test]
+    fn no_honest_archive_overdraws_a_budget_while_junk_waits_for_the_response() -> Result<(), Violation> {
+        play(Siege { junk_bytes: 1_000_000, junk_syncs: 30, budget: Some(5_000_000), ..FAST })
+    }
+
+    #[test]
     fn an_archive_is_not_blamed_for_lacking_the_junk_that_a_gateway_has() -> Result<(), Violation> {
         let mut play = Play::begin(Siege { budget: Some(5_000_000), ..FAST }, Rng::with_seed(0), false);
         play.world.network.severed.extend(THIEFS.map(|archive| (GATEWAY, archive)));

@@ -78,7 +78,7 @@ fn a_claim_of_a_queue_gains_no_time_by_hanging_up_or_by_our_restarts() {
             }
             let conn = gateway.check_in(ARCHIVES[0]);
             gateway.publisher.on_queue(&mut gateway.kit.cx(), conn, u32::MAX);
-            let is_left = (0..80).any(|_| {
+            let is_left = (0..70).any(|_| {
                 gateway.upload(conn);
                 gateway.publisher.on_progress(&mut gateway.kit.cx(), conn, u64::MAX);
                 closes(&gateway.wait(SECOND, Some(conn)))
