@@ -263,7 +263,10 @@ fn an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_ne
     await_reads(&mesh["analyst-1"], &history)?;
 
     // An archive that fills now is given the garbage, and must be given the reseals with it.
-    let new_archive = mesh.admit_and_start("analyst-1", Role::Archive)?;
+    let new_archive = mesh.add(Role::Archive);
+    new_archive.add_flags(["--retire-after", "0s"]);
+    mesh.fleet.admit(&mesh["analyst-1"], std::slice::from_ref(&new_archive), false)?;
+    new_archive.start()?;
     new_archive.sync()?;
     (0..3).for_each(|old| mesh[&*format!("archive-{old}")].kill());
     mesh["analyst-1"].stop();
@@ -272,12 +275,12 @@ fn an_admins_garbage_rewrap_costs_no_key_through_erasure_a_second_removal_and_ne
 
     (0..3).try_for_each(|old| mesh[&*format!("archive-{old}")].start())?;
     mesh["analyst-1"].remove("analyst-0", &[])?;
-    mesh["archive-0"].wait_for("the erasure", |it| {
-        (it.roster.removed, it.access.to_rewrap, it.access.to_erase) == (2, 0, 0)
-    })?;
-    let (mut thief, archive) = (Attacker::stealing(&[&mesh["analyst-0"]]), &mesh["archive-0"]);
-    thief.read_disk(archive);
-    assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
+    await_erasure(&mesh, "analyst-1")?;
+    for archive in [&mesh["archive-0"], &new_archive] {
+        let mut thief = Attacker::stealing(&[&mesh["analyst-0"]]);
+        thief.read_disk(archive);
+        assert!(history.iter().all(|object| thief.has_seen(object) && !thief.opens(object, archive)));
+    }
     await_reads(&mesh["analyst-1"], &history)
 }
 

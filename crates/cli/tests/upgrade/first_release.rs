@@ -36,6 +36,21 @@ fn archives_with_alert(fleet: &Fleet) -> Result<usize> {
 
 #[test]
 #[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_read_gives_the_last_version_though_the_first_releases_clock_went_back() -> Result<()> {
+    let fleet = old_mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    upgrade_all_but_gateways(&fleet)?;
+    gateway.set_env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    gateway.set_env("FAKETIME", "-1h");
+    gateway.set_env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    gateway.put_replicated("before", b"later")?;
+    let read = analyst.plain_command(["get", "gateway-0/before"]).output()?;
+    assert_eq!((&*read.stdout, &*read.stderr), (&b"later"[..], &b""[..]));
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
 fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
     let fleet = old_mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
