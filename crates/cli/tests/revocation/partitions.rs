@@ -125,3 +125,26 @@ fn an_admin_rebuilds_a_mesh_that_has_one_archive_left() -> Result<()> {
     }
     await_reads(&mesh["analyst-0"], [&early, &backlog])
 }
+
+#[test]
+fn a_laptops_sync_lists_what_only_archives_that_it_cannot_dial_hold() -> Result<()> {
+    let mesh = Mesh::running(1, 5, 1)?;
+    let (laptop, near) = (&mesh["analyst-0"], [&mesh["archive-0"], &mesh["archive-1"]]);
+    near.iter().chain([&laptop]).for_each(|node| _ = node.stop());
+    mesh.partition(&["analyst-0", "archive-2 archive-3 archive-4"]);
+    write(&mesh["gateway-0"], "photo", 8 << 20)?;
+    mesh["gateway-0"].sync()?;
+    for archive in near {
+        archive.add_flags(["--rate-limit", "10kB"]);
+        archive.start()?;
+    }
+    laptop.start()?;
+    // Its dials have to fail first.
+    wait_until("a sync to list it", || {
+        laptop.sync()?;
+        let listed = laptop.plain_command(["ls", "--names", "--stale", "--no-wait"]).output()?.stdout;
+        Ok(String::from_utf8_lossy(&listed).contains("photo"))
+    })?;
+    assert_eq!(near[0].status()?.objects.held + near[1].status()?.objects.held, 0);
+    Ok(())
+}

@@ -172,7 +172,7 @@ impl Checker {
     pub async fn list_what_is_beyond_reach(&self) -> Result<()> {
         let reach = self.network.reach();
         let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
-        if is_any(Reach::Followed) && is_any(Reach::Unfollowed) {
+        if is_any(Reach::Followed) && (is_any(Reach::Unfollowed) || is_any(Reach::Detour)) {
             self.hear_archives("").await?;
         }
         Ok(())

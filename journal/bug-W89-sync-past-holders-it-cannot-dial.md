@@ -1,0 +1,15 @@
+# W89: a laptop's `sync` succeeded without what only archives behind a firewall held
+
+**How it showed.** A reviewer of the changed tests found it, once the simulator judged a laptop's sync at the moment when it returns (`--tricks`, seed 338). On real processes, a laptop could dial two of five archives, which
+lagged. The other three had signed for an object. `sync` exited 0, three times of three, and the laptop did not list it. A read that asked the archives was right, and one that did not had its usual warning.
+
+**Cause.** The follower fetches only from archives that it is connected to. `sync` then asks the rest through another archive, but it did so only if one of them had no address.
+
+**Fix.** It does so too if one has an address that cannot be dialled, and another archive reaches it (`list_what_is_beyond_reach`).
+
+**Test.** `a_laptops_sync_lists_what_only_archives_that_it_cannot_dial_hold` timed out without the fix.
+
+**Cost.** On such a laptop, each `sync` makes one roll call, as a read does.
+
+**Still open.** While dials to all the honest holders hang, and have yet to fail, no detour is taken. That lasts for up to 30 s, and a `sync` then succeeds as it does when they are dark.
+Seed 338 still fails, since its dials hang and the simulator has no reader.
