@@ -192,17 +192,6 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W49](bug-W49-a-loss-comes-to-doubt-a-later-file.md) | A loss came to cast doubt on a file that was proved later |
 | [W50](bug-W50-rotten-envelope.md) | `verify` passed a rotten envelope |
 | [W51](bug-W51-renamed-file-warns.md) | A renamed file warns of rows that it did not lose |
-| [W61](bug-W61-unknown-s3-call.md) | An S3 call that the server did not know overwrote the object |
-| [W62](bug-W62-replaced-during-a-look.md) | A file that was replaced during a look was cut to the old one's length |
-| [W63](bug-W63-verify-read-the-cache.md) | `verify` read the kernel's cache |
-| [W66](bug-W66-renamed-after-a-kill.md) | After a kill in mid-save, a renamed file was a conflict |
-| [W68](bug-W68-one-failed-look.md) | One look that missed a file dropped the rows of those deleted before it |
-| [W69](bug-W69-rotation-by-copy.md) | A rotation by copying dropped the rows of deleted files |
-| [W70](bug-W70-read-error-split-a-file.md) | A read error that passed dropped deleted rows from their name |
-| [W71](bug-W71-card-swapped-between-looks.md) | A card that was swapped between two looks lost its rows in silence |
-| [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
-| [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
-| [W87](bug-W87-loss-of-a-cards-first-objects.md) | The loss of a card's first objects was forgotten |
 | [W52](bug-W52-admitted-in-a-split.md) | An archive that was admitted in a split hid replicated writes |
 | [W53](bug-W53-parting-note-and-a-ticket.md) | A parting note answered for a removal that came in a ticket |
 | [W54](bug-W54-removal-forgets-a-loss.md) | Removing a gateway forgot the loss that it had signed |
@@ -230,9 +219,15 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W77](bug-W77-contested-station.md) | A station that two admins gave away at once misled in three ways |
 | [W78](bug-W78-later-admin-distrusts-what-was-kept.md) | A later admin's plain `remove` trusted nothing of a replacement |
 | [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
+| [W80](bug-W80-refused-write-of-the-cursor.md) | One refused write of `outbox/cursor` left a false conflict for good |
+| [W81](bug-W81-write-off-hides-an-earlier-position.md) | After a restart, a loss that was written off hid a new one |
+| [W82](bug-W82-second-rot-forgotten.md) | An archive that had mended the first of two rots called itself whole |
+| [W83](bug-W83-stale-receipt-in-one-session.md) | Within one session, a receipt counted after its signer had lost its disk |
 | [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
 | [W85](bug-W85-offline-laptop-has-nothing-to-rewrap.md) | A laptop with no archive in reach said that nothing was left to rewrap |
 | [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
+| [W87](bug-W87-loss-of-a-cards-first-objects.md) | The loss of a card's first objects was forgotten |
+| [W89](bug-W89-sync-past-holders-it-cannot-dial.md) | A laptop's `sync` succeeded without what only archives behind a firewall held |
 
 ### What a thief can do
 
@@ -349,7 +344,12 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H60](bug-H60-monitors-bad-inode.md) | A start did not name a bad inode in `monitor` |
 | [H61](bug-H61-rows-before-a-long-tail.md) | Rows before a long unended tail were not saved |
 | [H62](bug-H62-export-holds-back-a-generation.md) | After a removal, what came by courier was closed to later analysts |
+| [H63](bug-H63-backup-over-a-gateway.md) | A backup that was copied over a gateway's folder made replicated objects pass for lost |
+| [H64](bug-H64-restart-ends-over-allowance.md) | A restart alone told that `over_allowance` had ended |
 | [H65](bug-H65-rescue-without-its-bucket.md) | `recover read` wrote nothing if the archive's bucket was gone or down |
 | [H66](bug-H66-ended-alert-comes-back.md) | An alert that had ended came back when every archive crashed |
+| [H67](bug-H67-old-write-error-stops-a-start.md) | A write error from before a kill stopped the next start |
+| [H68](bug-H68-stalled-one-way.md) | On thin lines, a live archive passed for dark for a few seconds |
 | [H69](bug-H69-parts-made-no-way.md) | A gateway's spare copies did not make way for an upload in parts |
 | [H70](bug-H70-empty-upload-spoiled-the-next.md) | After an empty file, the AWS CLI failed its next upload |
+| [H73](bug-H73-courier-only-image-keeps-its-alert.md) | A gateway that only exports could not end its loss's alert after an image was put back |

@@ -12,4 +12,4 @@ lagged. The other three had signed for an object. `sync` exited 0, three times o
 **Cost.** On such a laptop, each `sync` makes one roll call, as a read does.
 
 **Still open.** While dials to all the honest holders hang, and have yet to fail, no detour is taken. That lasts for up to 30 s, and a `sync` then succeeds as it does when they are dark.
-Seed 338 still fails, since its dials hang and the simulator has no reader.
+The script in `testing/known` shows that. Seed 338 still fails, since its dials hang and the simulator has no reader.
