@@ -107,6 +107,11 @@ impl Roster {
         self.graph().index(id).map(|index| self.graph().record(index))
     }
 
+    /// How many records one had seen, which is the same in every copy.
+    pub fn depth(&self, id: &RecordId) -> Option<usize> {
+        self.graph().index(id).map(|index| self.graph().past(index).len())
+    }
+
     /// Every record, parents first.
     pub fn records(&self) -> impl Iterator<Item = &Record> {
         self.graph().records().map(|(_, record)| record)

@@ -211,6 +211,8 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 
 /// Notes in one message. Their signatures take about 6 ms to check.
 pub const NOTES_PER_MESSAGE: usize = 128;
+/// A message of notes ends with the one that takes it to this size, so that it fits a frame however many heads they name.
+pub const NOTE_MESSAGE_BYTES: usize = FRAME_BYTES / 2;
 /// Notes from one archive that wait to be checked.
 pub const WAITING_NOTE_BYTES: usize = 4 * MIB;
 /// The envelopes that spread: about 24,000. A node keeps at most as many others.
@@ -221,6 +223,8 @@ pub const EARLY_ENVELOPE_BYTES: usize = MIB;
 pub const SUBTREES_PER_MESSAGE: usize = 32;
 /// Rewraps that travel with one capsule.
 pub const REWRAPS_PER_CAPSULE: usize = 32;
+/// None is added once they take this much. Only those that name over a hundred heads come to that.
+pub const REWRAP_BYTES_PER_CAPSULE: usize = 128 * KIB;
 /// The largest reseal that is taken from another archive, which could send any junk as one.
 pub const RESEAL_BYTES: usize = 32 * KIB;
 /// How long a pull of notes may go on without bringing one.

@@ -40,7 +40,7 @@ use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
 
 use crate::cx::Cx;
-use crate::limits::{NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
+use crate::limits::{NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::wire::{NoteMessage, Topic};
@@ -91,6 +91,22 @@ impl Keys {
             Topic::Rewraps => &mut self.rewraps,
         }
     }
+}
+
+/// Divides notes among messages.
+fn lots(notes: &[Note]) -> impl Iterator<Item = Vec<bytes::Bytes>> {
+    let mut rest = notes.iter().map(|note| note.bytes().clone());
+    std::iter::from_fn(move || {
+        let (mut lot, mut bytes) = (Vec::new(), 0);
+        while lot.len() < NOTES_PER_MESSAGE
+            && bytes < NOTE_MESSAGE_BYTES
+            && let Some(note) = rest.next()
+        {
+            bytes += note.len();
+            lot.push(note);
+        }
+        (!lot.is_empty()).then_some(lot)
+    })
 }
 
 fn is_envelope(note: &Note) -> bool {

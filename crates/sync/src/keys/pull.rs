@@ -3,12 +3,12 @@
 //! We pull from one peer at a time, since after that the others mostly have nothing new.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::NoteId;
+use blindmesh_seal::{Note, NoteId};
 use bytes::Bytes;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::limits::{HEDGE, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
+use crate::limits::{HEDGE, NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
 use crate::refusal::Handled;
 use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree, Topic};
 use crate::{ConnId, Now};
@@ -24,6 +24,8 @@ pub(super) struct Pull {
     /// Still to be looked into, depth first, so that there are never many.
     subtrees: Vec<Subtree>,
     lacking: Vec<NoteId>,
+    /// Those of the latest `Want`.
+    wanted: Vec<NoteId>,
     /// When it began, or last brought a new note. A liar's tree can go on for ever.
     progress_at: Now,
 }
@@ -44,8 +46,8 @@ impl Keys {
         let mut pulls = [Topic::Envelopes, Topic::Rewraps].into_iter();
         if let Some((conn, topic, root)) = pulls.find_map(|topic| self.peer_with_news(cx, topic)) {
             let (subtrees, progress_at) = (vec![Subtree::ROOT], cx.now);
-            let pull =
-                Pull { topic, root, step: 0, asked: Vec::new(), subtrees, lacking: Vec::new(), progress_at };
+            let (asked, lacking, wanted) = Default::default();
+            let pull = Pull { topic, root, step: 0, asked, subtrees, lacking, wanted, progress_at };
             self.continue_pull(cx, conn, pull);
         }
     }
@@ -85,6 +87,7 @@ impl Keys {
                 self.peers.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
                 return self.start_pull(cx);
             }
+            pull.wanted.clone_from(&ids);
             NoteMessage::Want { step, ids }
         } else {
             pull.asked = pull.subtrees.split_off(pull.subtrees.len().saturating_sub(SUBTREES_PER_MESSAGE));
@@ -114,6 +117,13 @@ impl Keys {
         step: u64,
         notes: Vec<Bytes>,
     ) -> Handled {
+        // The rest may not have fitted.
+        if let Some(pull) = self.pulls.get_mut(&conn).filter(|pull| pull.step == step)
+            && notes.iter().map(Bytes::len).sum::<usize>() >= NOTE_MESSAGE_BYTES
+            && let Some(Ok(last)) = notes.last().map(|it| Note::parse_trusted(cx.roster.mesh(), it.clone()))
+        {
+            pull.lacking.extend(pull.wanted.drain(..).skip_while(|id| *id != last.id()).skip(1));
+        }
         if self.pulls.get(&conn).is_none_or(|pull| pull.topic == Topic::Rewraps) {
             return self.queue_notes(cx, conn, notes, Some(step));
         }
@@ -150,7 +160,8 @@ impl Keys {
             self.unanswered.insert(conn, (step, ids));
         } else {
             // One that cannot be read is left out, and the peer pulls it from another.
-            let notes = read.into_iter().flatten().flatten().map(|note| note.bytes().clone()).collect();
+            let notes = Vec::from_iter(read.into_iter().flatten().flatten());
+            let notes = super::lots(&notes).next().unwrap_or_default();
             cx.send(conn, &Message::Notes(NoteMessage::Give { step, notes }));
         }
     }

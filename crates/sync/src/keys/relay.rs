@@ -12,7 +12,7 @@ use minicbor::bytes::ByteVec;
 
 use crate::cx::Cx;
 use crate::keys::Keys;
-use crate::limits::{COPIES, RELAYED_ENVELOPES};
+use crate::limits::{COPIES, NOTE_MESSAGE_BYTES, RELAYED_ENVELOPES};
 use crate::peers::{Conn, Peer};
 use crate::refusal::Handled;
 use crate::wire::Message;
@@ -125,6 +125,8 @@ impl Keys {
         let envelopes = self.envelopes_at_hand(cx);
         let shared =
             envelopes.iter().filter(|it| is_shared(it.generation()) && is_by_a_member(cx.roster, it));
+        // Too many of those would not fit a frame.
+        let shared = shared.filter(|it| it.bytes().len() <= NOTE_MESSAGE_BYTES / RELAYED_ENVELOPES);
         shared.map(|envelope| envelope.bytes().clone()).take(RELAYED_ENVELOPES).collect()
     }
 

@@ -5,6 +5,7 @@
 //! A thief can get ahead in that order while it is a member. So a node also keeps as many of those that reached it first,
 //! which no thief can precede, and they spread again once it is out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use blindmesh_roster::Roster;
@@ -42,7 +43,7 @@ pub(super) fn surplus(me: MachineId, stored: &[Note], spreading: &BTreeSet<NoteI
 /// How many bytes members can still grant, without pushing out what members have granted.
 pub fn room_for_grants(roster: &Roster, stored: &[Note]) -> usize {
     let granted =
-        stored.iter().filter(|note| super::is_live(roster, note) && rank(roster, note) < Rank::ByOneOut);
+        stored.iter().filter(|note| super::is_live(roster, note) && rank(roster, note) <= Rank::ByAMember);
     ENVELOPE_BYTES.saturating_sub(granted.map(|note| note.bytes().len()).sum())
 }
 
@@ -52,7 +53,8 @@ enum Rank {
     /// There is one for each generation, so the phrase opens them all, whatever a thief signs.
     ForThePhrase,
     ByAMember,
-    ByOneOut,
+    /// The latest generation first. A thief's flood stays for good, and must not push out what came after its removal.
+    ByOneOut(Reverse<Option<usize>>),
 }
 
 fn rank(roster: &Roster, note: &Note) -> Rank {
@@ -67,7 +69,7 @@ fn rank(roster: &Roster, note: &Note) -> Rank {
     } else if is_by_a_member {
         Rank::ByAMember
     } else {
-        Rank::ByOneOut
+        Rank::ByOneOut(Reverse(roster.depth(&note.generation())))
     }
 }
 

@@ -9,13 +9,13 @@ use bytes::Bytes;
 
 use super::WRITES;
 
-use super::{are_trustworthy, is_envelope, is_live, slot};
+use super::{are_trustworthy, is_envelope, is_live, lots, slot};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::keys::Keys;
 use crate::limits::{
-    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, RESEAL_BYTES, REWRAPS_PER_CAPSULE,
-    UNKEYED_EACH, UNKEYED_RUNS,
+    BACKLOG_PAUSE_BYTES, COLD_WAITERS, NOTES_PER_MESSAGE, QUERY_CAPSULES, RESEAL_BYTES,
+    REWRAP_BYTES_PER_CAPSULE, REWRAPS_PER_CAPSULE, UNKEYED_EACH, UNKEYED_RUNS,
 };
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -57,8 +57,7 @@ impl Keys {
         if let Some(conn) = cx.conns.to_archive(archive) {
             self.push_notes(cx, &[conn], rewraps);
         } else if let Some(&(conn, _)) = self.archive_reports(cx).get(&archive) {
-            for lot in rewraps.chunks(NOTES_PER_MESSAGE) {
-                let notes = lot.iter().map(|note| note.bytes().clone()).collect();
+            for notes in lots(rewraps) {
                 cx.send(conn, &Message::Notes(NoteMessage::PassOn { archive, notes }));
             }
         }
@@ -72,8 +71,7 @@ impl Keys {
     }
 
     pub(super) fn push_notes(&mut self, cx: &mut Cx, conns: &[ConnId], notes: &[Note]) {
-        for lot in notes.chunks(NOTES_PER_MESSAGE) {
-            let lot = lot.iter().map(|note| note.bytes().clone()).collect();
+        for lot in lots(notes) {
             cx.send_all(conns, &Message::Notes(NoteMessage::Push(lot)));
         }
     }
@@ -344,7 +342,14 @@ pub(crate) fn keyed(cx: &mut Cx, id: CapsuleId, with_keys: bool) -> Stored<Optio
     // A crash can leave two, and the longer then holds the other.
     let reseals = rewraps.extract_if(.., |note| note.is_reseal());
     let reseal = reseals.max_by_key(|note| note.bytes().len()).map(|note| note.bytes().to_vec().into());
-    rewraps.sort_by_key(|note| !is_live(cx.roster, note));
+    let is_bulky = |note: &Note| note.bytes().len() > REWRAP_BYTES_PER_CAPSULE / REWRAPS_PER_CAPSULE;
+    rewraps.sort_by_key(|note| (!is_live(cx.roster, note), is_bulky(note)));
+    let mut bytes = 0;
+    rewraps.retain(|note| {
+        let has_room = bytes < REWRAP_BYTES_PER_CAPSULE;
+        bytes += note.bytes().len();
+        has_room
+    });
     let rewraps = rewraps.iter().take(REWRAPS_PER_CAPSULE).map(|note| note.bytes().clone()).collect();
     Ok(Some(Keyed { capsule: capsule.to_bytes(), rewraps, reseal }))
 }

@@ -4,6 +4,7 @@ use super::*;
 use crate::Access;
 use crate::job::Outcome;
 use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, request, sealing_key, signer};
+use crate::limits::{FRAME_BYTES, REPLY_BYTES, REWRAPS_PER_CAPSULE};
 use crate::wire::Message;
 
 /// An archive that holds one capsule, which a laptop that has since been removed could open.
@@ -260,4 +261,79 @@ fn a_thiefs_envelopes_take_bounded_room_and_neither_erase_earlier_ones_nor_keep_
         flood.reverse();
     }
     assert_eq!(digests.len(), 1);
+}
+
+#[test]
+fn envelopes_that_name_a_thousand_heads_are_all_pulled_in_messages_that_fit_a_frame() {
+    let mut roster = Kit::new(ARCHIVES[0]).roster;
+    let mint = |number| roster.mint(&signer(ADMIN), sealing_key(&format!("key {number}"))).unwrap().id();
+    let generations = Vec::from_iter((0..NOTES_PER_MESSAGE / 2).map(mint));
+    let gateway = |number| request(&format!("gauge {number}"), Role::Gateway);
+    let admit = |number| roster.admit(&signer(ADMIN), &[gateway(number)], false).map(drop).unwrap();
+    (0..500).for_each(admit);
+    let heads = Heads::new(roster.records().map(|record| record.id()));
+    let subject = Subject::Envelope { recipient: id(ADMIN) };
+    let sign = |&generation| {
+        Note::sign(&signer(ADMIN), &heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+    };
+    let envelopes = Vec::from_iter(generations.iter().map(sign));
+
+    let mut ends = [0, 1].map(|at| {
+        let (mut kit, mut keys) = (Kit::new(ARCHIVES[at]), Keys::default());
+        kit.roster = roster.clone();
+        keys.start(&mut kit.cx());
+        keys.add_notes(&mut kit.cx(), if at == 0 { &envelopes } else { &[] }).unwrap();
+        kit.store.commit().unwrap();
+        keys.on_committed(&mut kit.cx());
+        let other = kit.peer(ARCHIVES[1 - at]);
+        keys.on_greeted(&mut kit.cx(), other.conn);
+        (kit, keys, other)
+    });
+    for from in [0, 1].repeat(20) {
+        let (kit, _, other) = &mut ends[from];
+        for message in kit.sent(other.conn) {
+            let (Message::Notes(message), (kit, keys, other)) = (message, &mut ends[1 - from]) else {
+                continue;
+            };
+            assert!(minicbor::to_vec(&message).unwrap().len() < FRAME_BYTES);
+            keys.on_message(&mut kit.cx(), *other, message).unwrap();
+        }
+    }
+    assert_eq!(ends[1].0.store.envelopes().unwrap().len(), envelopes.len());
+}
+
+#[test]
+fn rewraps_that_name_a_thousand_heads_neither_overflow_a_reply_nor_crowd_out_an_honest_one() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
+    let made_up = |number: u32| RecordId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+    let (heads, subject) = (Heads::new((0..1024).map(made_up)), Subject::Rewrap { capsule });
+    for number in 0..REWRAPS_PER_CAPSULE {
+        let generation = kit.roster.mint(&signer(ADMIN), sealing_key(&format!("key {number}"))).unwrap().id();
+        let note = Note::sign(&signer(ADMIN), &heads, generation, subject, &vec![0; subject.payload_len()]);
+        kit.store.put_note(&note.unwrap()).unwrap();
+    }
+    let sent = keyed(&mut kit.cx(), capsule, true).unwrap().unwrap();
+    assert!(sent.notes().map(|note| note.len()).sum::<usize>() < (FRAME_BYTES - REPLY_BYTES) / 2);
+    assert!(sent.notes().any(|note| note.len() < 1 << 10));
+}
+
+#[test]
+fn an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed() {
+    let (mut kit, mut keys) = (Kit::new(ARCHIVES[0]), Keys::default());
+    let subject = Subject::Envelope { recipient: id(ADMIN) };
+    let envelope = |author: &str, heads: &Heads, generation| {
+        Note::sign(&signer(author), heads, generation, subject, &vec![0; subject.payload_len()]).unwrap()
+    };
+    let made_up = |number: u32| RecordId::from_bytes(blake3::hash(&number.to_le_bytes()).into());
+    let (heads, old) = (Heads::new((0..1024).map(made_up)), kit.roster.current_generation().unwrap());
+    let flood = Vec::from_iter((0..1024).map(|author| envelope(&format!("key {author}"), &heads, old)));
+    let new = kit.roster.mint(&signer(ADMIN), sealing_key("second generation")).unwrap().id();
+    // A thief can choose its ids. Here it is easier to choose a high one for the other.
+    let later = (0..1024).map(|author| envelope(&format!("retired {author}"), kit.roster.heads(), new));
+    let later = later.max_by_key(Note::id).unwrap();
+    keys.start(&mut kit.cx());
+    keys.add_notes(&mut kit.cx(), &flood).unwrap();
+    keys.add_notes(&mut kit.cx(), std::slice::from_ref(&later)).unwrap();
+    assert!(kit.store.has_note(&later.id()) && keys.envelopes.contains(&later.id()));
 }

@@ -227,6 +227,18 @@ fn a_gateway_that_keeps_all_has_not_caught_up_when_its_link_drops_and_dials_agai
 }
 
 #[test]
+fn a_gateway_that_keeps_all_does_not_catch_up_with_an_archive_that_is_back_with_an_empty_disk() {
+    let (mut ring, keeper) = (with_one_object(), STOLEN_GATEWAY);
+    hold_batches_back(&mut ring);
+    ring.start(keeper, |config| config.keep = blindmesh_sync::Keep::All);
+    ring.run_for(3 * SECOND);
+    ARCHIVES.into_iter().for_each(|archive| ring.stop(archive));
+    ring.start(EMPTIED, |_| {});
+    ring.run_for(130 * SECOND);
+    assert_eq!(state(&mut ring, keeper), State::CatchingUp);
+}
+
+#[test]
 fn a_gateway_that_has_reached_no_archive_since_its_start_cannot_tell_that_all_is_well() {
     let mut ring = archives();
     for (offline, is_unsure) in [(Some(GATEWAY), true), (None, false)] {
