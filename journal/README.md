@@ -219,9 +219,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W77](bug-W77-contested-station.md) | A station that two admins gave away at once misled in three ways |
 | [W78](bug-W78-later-admin-distrusts-what-was-kept.md) | A later admin's plain `remove` trusted nothing of a replacement |
 | [W79](bug-W79-touch-ended-a-warning.md) | A `touch` ended the warning of lost rows |
+| [W80](bug-W80-refused-write-of-the-cursor.md) | One refused write of `outbox/cursor` left a false conflict for good |
+| [W81](bug-W81-write-off-hides-an-earlier-position.md) | After a restart, a loss that was written off hid a new one |
+| [W82](bug-W82-second-rot-forgotten.md) | An archive that had mended the first of two rots called itself whole |
+| [W83](bug-W83-stale-receipt-in-one-session.md) | Within one session, a receipt counted after its signer had lost its disk |
 | [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
 | [W85](bug-W85-offline-laptop-has-nothing-to-rewrap.md) | A laptop with no archive in reach said that nothing was left to rewrap |
 | [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
+| [W88](bug-W88-caught-up-with-an-empty-archive.md) | A gateway that keeps all caught up with an archive that had an empty disk |
 
 ### What a thief can do
 
@@ -252,6 +257,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T23](bug-T23-cutoff-undone.md) | `remove --trust-through` was undone in silence |
 | [T24](bug-T24-honest-archive-blamed-for-junk.md) | A gateway blamed an honest archive for a thief's junk |
 | [T25](bug-T25-dashboard-names-a-file.md) | A gateway's dashboard named a file that it could not save |
+| [T26](bug-T26-notes-that-overflow-a-frame.md) | A few dozen of a thief's notes stopped laptops from reading, even after its removal |
 
 ### What one hostile archive can do
 
@@ -338,7 +344,11 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H60](bug-H60-monitors-bad-inode.md) | A start did not name a bad inode in `monitor` |
 | [H61](bug-H61-rows-before-a-long-tail.md) | Rows before a long unended tail were not saved |
 | [H62](bug-H62-export-holds-back-a-generation.md) | After a removal, what came by courier was closed to later analysts |
+| [H63](bug-H63-backup-over-a-gateway.md) | A backup that was copied over a gateway's folder made replicated objects pass for lost |
+| [H64](bug-H64-restart-ends-over-allowance.md) | A restart alone told that `over_allowance` had ended |
 | [H65](bug-H65-rescue-without-its-bucket.md) | `recover read` wrote nothing if the archive's bucket was gone or down |
 | [H66](bug-H66-ended-alert-comes-back.md) | An alert that had ended came back when every archive crashed |
+| [H67](bug-H67-old-write-error-stops-a-start.md) | A write error from before a kill stopped the next start |
+| [H68](bug-H68-stalled-one-way.md) | On thin lines, a live archive passed for dark for a few seconds |
 | [H69](bug-H69-parts-made-no-way.md) | A gateway's spare copies did not make way for an upload in parts |
 | [H70](bug-H70-empty-upload-spoiled-the-next.md) | After an empty file, the AWS CLI failed its next upload |

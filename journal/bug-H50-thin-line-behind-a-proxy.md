@@ -15,3 +15,6 @@ With windows kept for that long, the fetch raised nothing in 200 s, and 20 archi
 
 **Cost.** Only on such connections: more pings, and a round trip or two more for a parcel of over 8 KiB after a pause of 50 ms and two round trips. `Hello` gains a trailing field. An earlier build ignores it, and still fills the proxy from its end.
 A line that turns thin in the midst of a fast transfer is overfilled once, which can still end its connections and raise `holders_dark` for a while.
+
+**Attacked.** Six archives each dialled through a proxy with a round trip of 0.2 s, and two of them ran 313f794. 30 MB reached all six in 5 s. A wiped one of each build refilled in 5 s, though every connection was cut and a source was paused. No alert stayed.
+The false alarm that is left showed in three runs of three, when the line fell from 1 MB to 2 kB a second. It is a known issue, with a script.

@@ -9,3 +9,5 @@
 **Test.** `copies_of_what_is_replicated_make_way_for_the_parts_of_an_upload` failed without the fix.
 
 **Cost.** One more job for a thread at each write of a spool or a large object. It was not timed.
+
+**Attacked.** A card full of spare copies took eight uploads in parts at once, beside eight empty files. It refused one that was larger than the card, and then took the next. All read back. The script that showed the bug finds all well.

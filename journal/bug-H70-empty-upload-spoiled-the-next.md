@@ -9,3 +9,5 @@
 **Test.** `the_answer_to_an_empty_upload_is_not_taken_for_the_next` failed without the fix.
 
 **Cost.** A new connection after each such upload.
+
+**Attacked.** The AWS CLI copied that folder three times with no failure, and boto3 sent eight empty files among eight large ones at once, which all read back. Nothing was found.

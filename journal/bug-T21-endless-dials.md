@@ -46,3 +46,8 @@ All 274 files read back, with no alert. Power cuts were not tried.
 To see whether giving way harms an honest storm, 240 gateways with a file each came up at once, on a link with a round trip of 0.3 s, at three archives that had 64 places each. All were replicated within 15 s, and none dialled again in the ten seconds after that.
 
 **Attacked again.** By reading only: no crash between the steps of `spent-NAME` was found to lose or blank a live log. But the new name hid deletions from the simulator's check, and three planted tests failed. It now counts that rename as one.
+
+**Attacked.** A tester filled both sets on three real archives, with 1,024 envelopes of 33 kB whose ids were low. That first showed [T26](bug-T26-notes-that-overflow-a-frame.md). With that mended, `sync` ended before and after the thief's removal, and earlier data was read.
+But the flood outlasts its author. The honest admin minted another generation and was lost, and a spare admin removed it before it had synced. The lost one's envelopes then ranked with the flood, and the spare could not read what had been saved since.
+Among the envelopes of those who are out, the latest generation's now go first (`an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed`, which failed before), and the spare reads it.
+By reading, a thief that is still a member can have the envelopes erased of a generation that is minted after its flood, the phrase's among them. If no laptop is left with that key, the data takes the phrase, which opens each capsule with no envelope.

@@ -10,3 +10,6 @@ If it had only just started, a drop of one second made that `sync` wait for ever
 **Test.** `a_gateway_that_keeps_all_has_not_caught_up_when_its_link_drops_and_dials_again_until_it_has` failed without the fix. The script that showed the bug now sees `sync` time out.
 
 **Cost.** Such a gateway goes on dialling, with its usual backoff, until it has caught up. One that keeps only its own objects is as before.
+
+**Attacked.** On real processes, in the midst of a `sync`: the link dropped four times, the archive was killed, and the link was cut for 20 s. Each `sync` ended with all the files. The cut cost 40 dials to four archives, and no busy loop.
+An archive that came back wiped did end it early, which is [W88](bug-W88-caught-up-with-an-empty-archive.md).

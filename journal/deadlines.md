@@ -31,3 +31,5 @@ The changes to `WANT_TIMEOUT`, `FAREWELL`, `BUCKET_TIMEOUT` and the dashboard's 
 `last_words_are_sent_for_as_long_as_they_are_arriving_and_no_longer` and `a_bucket_is_waited_for_while_its_archive_says_that_it_answers_but_not_for_ever` failed without them. The last holds only the rule: no slow
 bucket was played, and nor was a slow reader of the dashboard. They cost time against a liar. One that drips small batches holds a request for up to 64 times what they should take, and one that is alone in claiming
 some bytes, and keeps putting them off, holds a read for 90 minutes and not 5.
+
+**Attacked.** A tester read those four changes, and found no fault. None of them was played.

@@ -26,7 +26,8 @@ with Mesh() as mesh:
     put_many(gauge, [(f"{number}.jpg", os.urandom(200_000)) for number in range(FILES)])
     gauge.call("export", mesh.root / "courier")
     line.rate = 1_000_000
-    subprocess.Popen(thin.command("import", mesh.root / "courier"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    importing = thin.command("import", mesh.root / "courier")
+    subprocess.Popen(importing, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     until(lambda: sum(map(held, others)) >= 10, "nothing spreads")
     race(sum(map(held, others)) < 2 * FILES, "the transfer has ended")
     if FAULT:

@@ -268,7 +268,7 @@ fn envelopes_that_name_a_thousand_heads_are_all_pulled_in_messages_that_fit_a_fr
     let mut roster = Kit::new(ARCHIVES[0]).roster;
     let mint = |number| roster.mint(&signer(ADMIN), sealing_key(&format!("key {number}"))).unwrap().id();
     let generations = Vec::from_iter((0..NOTES_PER_MESSAGE / 2).map(mint));
-    let gateway = |number| request(&format!("gauge {number}"), Role::Gateway);
+    let gateway = |number| request(&format!("gauge-{number}"), Role::Gateway);
     let admit = |number| roster.admit(&signer(ADMIN), &[gateway(number)], false).map(drop).unwrap();
     (0..500).for_each(admit);
     let heads = Heads::new(roster.records().map(|record| record.id()));
