@@ -1,6 +1,6 @@
 """An archive is sending to the others through a proxy, and its line turns thin in the midst of that. What it had sent
-for the fast line lies in the proxy, and its pings wait behind it. It calls healthy archives dark. That breaks "a healthy
-mesh raises no alarm".
+for the fast line lies in the proxy, and its pings wait behind it. It calls healthy archives dark. That breaks "a
+healthy mesh raises no alarm".
 
 Right: it raises no `holders_dark`.
 """
