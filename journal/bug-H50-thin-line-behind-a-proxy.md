@@ -17,4 +17,4 @@ With windows kept for that long, the fetch raised nothing in 200 s, and 20 archi
 A line that turns thin in the midst of a fast transfer is overfilled once, which can still end its connections and raise `holders_dark` for a while.
 
 **Attacked.** Six archives each dialled through a proxy with a round trip of 0.2 s, and two of them ran 313f794. 30 MB reached all six in 5 s. A wiped one of each build refilled in 5 s, though every connection was cut and a source was paused. No alert stayed.
-The false alarm that is left showed in three runs of three, when the line fell from 1 MB to 2 kB a second. It is a known issue, with a script.
+The false alarm that is left showed in four runs of four, when the line fell from 1 MB to 2 kB a second. It is a known issue, with a script.

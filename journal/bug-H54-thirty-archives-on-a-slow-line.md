@@ -41,4 +41,4 @@ While it is over a second, an answer that is arriving is not asked for again. An
 **Cost.** For 30 s after three archives of five were slow, a laptop gives a frozen one five times that round trip, and 50 s at most, before it asks another. A read that began before any round trip was slow can still ask twice for its first 256 kB.
 While a read fills the line, a heartbeat can still be too late, and its archive is dark until the next.
 
-**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in three runs of three, and not on the same line with no read. That is a known issue, with a script. Nothing else was tried.
+**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. That is a known issue, with a script. Nothing else was tried.

@@ -4,8 +4,11 @@
 
 **Cause.** The gateway aimed afresh at what the next archive claimed, as soon as that had answered a ping. Its welcome was still the one from the session before.
 
-**Fix.** It has not caught up unless the archive of its present session has welcomed it (`engine/goals.rs`).
+**Fix, in part.** It has not caught up unless the archive of its present session has welcomed it (`engine/goals.rs`).
 
 **Test.** `a_gateway_that_keeps_all_does_not_catch_up_with_an_archive_that_is_back_with_an_empty_disk` failed without the fix. The script that showed the bug now sees `sync` time out.
 
 **Cost.** None that was seen. Nobody else has attacked this fix.
+
+**Still open.** An archive welcomes a gateway once its roster is fresh, which is before it has refilled. So if the others are back too, the `sync` still exits 0 with what the wiped one has so far.
+The gateway should go by the footing in that archive's `Pong`, and ask again or move on. That has not been tried.
