@@ -228,6 +228,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
 | [W87](bug-W87-loss-of-a-cards-first-objects.md) | The loss of a card's first objects was forgotten |
 | [W89](bug-W89-sync-past-holders-it-cannot-dial.md) | A laptop's `sync` succeeded without what only archives behind a firewall held |
+| [W88](bug-W88-caught-up-with-an-empty-archive.md) | A gateway that keeps all caught up with an archive that had an empty disk |
 
 ### What a thief can do
 
@@ -258,6 +259,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T23](bug-T23-cutoff-undone.md) | `remove --trust-through` was undone in silence |
 | [T24](bug-T24-honest-archive-blamed-for-junk.md) | A gateway blamed an honest archive for a thief's junk |
 | [T25](bug-T25-dashboard-names-a-file.md) | A gateway's dashboard named a file that it could not save |
+| [T26](bug-T26-notes-that-overflow-a-frame.md) | A few dozen of a thief's notes stopped laptops from reading, even after its removal |
 
 ### What one hostile archive can do
 
