@@ -67,6 +67,12 @@ impl Engine {
             return self.on_frame(conn, frame?);
         }
         let expense = frame.as_ref().map_or(Some(Expense::Talk), |frame| self.price(conn, frame, bytes));
+        // It was let through on the share for records, whatever it has turned out to be.
+        if expense.is_some_and(|it| it != Expense::Records)
+            && self.is_long_for_a_shunned_witness(conn, bytes as u64)
+        {
+            self.charge(conn, Expense::Records, bytes);
+        }
         let is_asking_again = matches!(frame, Ok(Frame::Message(Message::Want(_) | Message::Lack(_))));
         let (queued_bytes, first_record) =
             (self.out.queued_bytes(conn), frame.as_ref().ok().and_then(first_record));
@@ -172,14 +178,24 @@ impl Engine {
         }
     }
 
-    /// A frame costs as it arrives. A witness is called even if it is shunned, but not for one that is long.
+    /// A frame costs as it arrives. A witness is called even if it is shunned, and a long frame may be a removal.
+    /// So it is cut only once its share for records is spent too.
     pub(super) fn check_unframed(&mut self, conn: ConnId) {
         let is_too_long = self.conns.get(conn).is_some_and(|open| {
-            open.is_witness && open.unframed_bytes > GRACE_BYTES && self.conns.tabs.is_shunned(open.peer)
+            self.is_long_for_a_shunned_witness(conn, open.unframed_bytes)
+                && open.unframed_bytes > self.conns.tabs.left(open.peer, Expense::Records)
         });
         if is_too_long && !self.may_need_many_records(conn) {
             self.refuse(conn, Refusal::TooMuch);
         }
+    }
+
+    fn is_long_for_a_shunned_witness(&self, conn: ConnId, bytes: u64) -> bool {
+        bytes > GRACE_BYTES
+            && self
+                .conns
+                .get(conn)
+                .is_some_and(|open| open.is_witness && self.conns.tabs.is_shunned(open.peer))
     }
 
     /// A connection is ending, perhaps inside a frame.

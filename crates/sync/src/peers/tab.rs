@@ -2,7 +2,7 @@
 //!
 //! An archive has little to say but answers, so it earns its bytes by what the gateway sends of its own accord. The rest
 //! goes on its *tab*, which outlasts connections and restarts, and ends with the month. One that has overdrawn its tab
-//! is *shunned*: it is the last choice, and each connection gives it only room enough to tell of a removal.
+//! is *shunned*: it is the last choice. Whatever it owes, each connection gives it room enough to tell of a removal.
 
 use std::collections::BTreeMap;
 
@@ -121,6 +121,10 @@ impl Tabs {
 
     fn owed(&self, archive: MachineId, expense: Expense) -> u64 {
         self.by_archive.get(&archive).map_or(0, |tab| tab.owed[expense as usize])
+    }
+
+    pub fn left(&self, archive: MachineId, expense: Expense) -> u64 {
+        self.limit(expense).saturating_sub(self.owed(archive, expense))
     }
 
     /// What three archives in turn ask for is really lost, so the third has no limit.

@@ -4,8 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use blindmesh_sync::LinkCosts;
+use blindmesh_roster::{Request, Role, Trust};
+use blindmesh_seal::{MachineKey, SeededEntropy};
 use blindmesh_sync::wire::{Contents, Message, Want};
+use blindmesh_sync::{Embargo, LinkCosts};
 
 use crate::*;
 
@@ -103,4 +105,84 @@ fn archives_that_have_all_lost_more_than_their_shares_are_mended_all_the_same() 
     let offers = offers.take();
     assert_eq!(BTreeSet::from_iter(&offers).len(), 30);
     assert!(offers.len() as u64 * 100_000 < BUDGET, "{}", offers.len());
+}
+
+/// A gateway that shuns one archive for the copies that it has asked for. An honest one asks if a thief's archives keep theirs back.
+fn gateway_that_shuns() -> Ring {
+    let mut ring = gateway_with_copies(2);
+    cost_of(&mut ring, ask_for_copies);
+    ARCHIVES.into_iter().for_each(|archive| ring.start(archive, |_| {}));
+    ring
+}
+
+/// Plays syncs in which that archive passes no records on. At each call it sends this frame in pieces, as a radio would.
+/// Says how many bytes the gateway has read of those.
+fn cost_of_calls(ring: &mut Ring, syncs: u32, long_frame: &Message) -> u64 {
+    ring.tap = Box::new(|from, sent| match (from, message(sent.clone())) {
+        (HOSTILE, Some(Message::Records { .. } | Message::Removal(..))) => Vec::new(),
+        _ => vec![sent],
+    });
+    let (long_frame, mut cost, mut called) = (frame(long_frame), 0, BTreeSet::new());
+    for step in 0..60 * syncs {
+        let now = ring.now;
+        if step % 60 == 0 {
+            ring.engine(GATEWAY).sync(now);
+        }
+        ring.run_for(SECOND);
+        let is_call =
+            |&line: &Line| line.0 == GATEWAY && ring.far_end(line).is_some_and(|far| far.0 == HOSTILE);
+        let Some(line) = ring.lines().into_iter().find(is_call).filter(|&it| called.insert(it)) else {
+            continue;
+        };
+        for piece in long_frame.chunks(1400) {
+            if ring.lines().contains(&line) {
+                ring.engine(GATEWAY).count_received(line.1, piece.len());
+                cost += piece.len() as u64;
+                ring.settle();
+            }
+        }
+        if ring.lines().contains(&line) {
+            ring.inject(line, long_frame.clone());
+        }
+    }
+    cost
+}
+
+/// Gives that archive alone a removal of more than 40 KiB.
+fn long_removal(ring: &mut Ring) -> Message {
+    let (mut roster, mut entropy, now) = (CAST.roster.clone(), SeededEntropy::new([3; 32]), ring.now);
+    let request = |number| {
+        let key = MachineKey::generate(&mut entropy);
+        Request::new(&key, Role::Gateway, &format!("thiefs-{number}"), None, None, None).unwrap()
+    };
+    roster.admit(&CAST.signers[ADMIN], &Vec::from_iter((0..1_500).map(request)), false).unwrap();
+    for who in ARCHIVES.into_iter().chain([GATEWAY]) {
+        ring.engine(who).add_roster(now, &roster).unwrap();
+    }
+    ring.run_for(60 * SECOND);
+    let thiefs = roster.members().filter(|it| CAST.roster.member(it.id).is_none());
+    let targets = thiefs.map(|it| Trust { machine: it.id, tips: [].into() }).collect();
+    let removal = roster.remove(&CAST.signers[ADMIN], targets).unwrap().bytes().clone();
+    assert!(removal.len() > 50_000, "{}", removal.len());
+    let now = ring.now;
+    ring.engine(HOSTILE).add_roster(now, &roster).unwrap();
+    Message::Removal(removal, None)
+}
+
+#[test]
+fn an_archive_that_is_shunned_for_copies_can_still_show_a_long_removal() {
+    let mut ring = gateway_that_shuns();
+    let removal = long_removal(&mut ring);
+    assert!(cost_of_calls(&mut ring, 25, &removal) > 0, "it was never called");
+    assert_eq!(ring.engine(GATEWAY).embargo(), Some(Embargo::Awaited));
+}
+
+#[test]
+fn a_shunned_witness_has_only_one_share_for_long_frames_whatever_they_hold() {
+    let mut ring = gateway_that_shuns();
+    long_removal(&mut ring);
+    let talk = Message::Unreachable(vec![CAST.signers[HOSTILE].id(); 8_000]);
+    // Beyond its share it has 40 KiB at each call. All 25 frames would be 6.8 MB.
+    let cost = cost_of_calls(&mut ring, 25, &talk);
+    assert!((1..BUDGET / 2).contains(&cost), "{cost}");
 }
