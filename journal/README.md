@@ -252,6 +252,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T23](bug-T23-cutoff-undone.md) | `remove --trust-through` was undone in silence |
 | [T24](bug-T24-honest-archive-blamed-for-junk.md) | A gateway blamed an honest archive for a thief's junk |
 | [T25](bug-T25-dashboard-names-a-file.md) | A gateway's dashboard named a file that it could not save |
+| [T27](bug-T27-shunned-archive-cannot-show-a-long-removal.md) | An archive that a gateway shunned could not show it a long removal |
+| [T28](bug-T28-records-sent-back.md) | An archive sent a gateway's records back, and was blamed for it |
 
 ### What one hostile archive can do
 

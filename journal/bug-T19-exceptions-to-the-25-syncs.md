@@ -32,7 +32,10 @@ A restatement that is lost after a gateway was shown it still takes a visit. It 
 show the admission of his laptop, which lay between the two. A restatement would have to name the one that it replaces, and we have not built that. The alert rests on what running archives remember.
 
 The search for eclipses found one more, in one of 7,000 seeds: 5002872, at commit 47f9e154. A round of witnesses begins to dial only once some archive has been heard. A thief had removed the honest archives, and admitted a hundred that never answer,
-so the gateway spent minutes on each search for one of the thief's, which then fell silent. It had 25 times its interval, and far fewer than 25 rounds. Later changes of timing hide it in that seed, and nothing has cured it.
+so the gateway spent minutes on each search for one of the thief's, which then fell silent. Later changes of timing hide it in that seed, and nothing has cured it.
+A replay at that commit shows how. Archives that are out come last in a search, which dialled 65 dark ones 2.5 s apart, and the gateway then gave the silent one two minutes. So a round took about 315 s, with an interval of 60 s.
+The simulator counts a sync after 300 s at the latest, so its 25 held fewer rounds than the 24 that a turn can take. With the usual interval of an hour, such a search loses no round.
+The cure is to dial witnesses before anybody has been heard, which a gateway whose link is down would pay for at every sync. We have not done that.
 
-By reading, an archive that is shunned for spending a gateway's budget (A09) cannot show it a removal of more than 40 KiB in a call. T24 closed the easy ways in which a thief could have an honest one shunned.
+An archive that is shunned for spending a gateway's budget (A09), and has spent its share for records too (T27), cannot show it a removal of more than 40 KiB in a call. T24 and T28 closed the easy ways in which a thief could bring that about.
 A frame cannot be checked before its end, so the cure would let a hostile archive spend half a megabyte on each call.

@@ -4,6 +4,7 @@
 //! does, they first list the records that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::empty;
 use std::time::Duration;
 
 use blindmesh_roster::{Record, Role, Roster, Standing};
@@ -32,6 +33,8 @@ struct Exchange {
     /// How many records we had when we last made sure that the peer had them all. Heads would not do,
     /// since a flood can keep a new record out of them.
     shared: usize,
+    /// The records that we have taken from a group that has not ended. Its heads do not show yet that it has them.
+    taken: Vec<RecordId>,
     has_listed_records: bool,
     /// Records that await the rest of their group, and the memory that they take.
     pending: Vec<Bytes>,
@@ -53,6 +56,7 @@ impl Exchanges {
         let exchange = Exchange {
             their_heads,
             shared: 0,
+            taken: Vec::new(),
             has_listed_records: false,
             pending: Vec::new(),
             pending_bytes: 0,
@@ -106,6 +110,11 @@ impl Exchanges {
         }
         if let Some(heads) = heads {
             exchange.their_heads = heads.clone();
+            exchange.taken.clear();
+        } else {
+            exchange
+                .taken
+                .extend(roster.beyond_first(cx.roster.record_count(), empty()).iter().map(Record::id));
         }
         self.bound_pending(cx);
         Ok((roster.record_count() > cx.roster.record_count()).then_some(roster))
@@ -189,7 +198,7 @@ impl Exchange {
             self.outgoing.drop_records();
         }
         let shared = if open.role.is_some() { self.shared } else { 0 };
-        let mut records = cx.roster.beyond_first(shared, known.into_iter());
+        let mut records = cx.roster.beyond_first(shared, known.into_iter().chain(self.taken.iter().copied()));
         match cx.roster.standing(open.peer) {
             Standing::Member => {}
             Standing::Stranger => return,

@@ -447,6 +447,21 @@ mod tests {
     }
 
     #[test]
+    fn an_archive_is_not_blamed_for_junk_that_reaches_a_gateway_during_a_visit() -> Result<(), Violation> {
+        let junk = with_junk(3_000_000, "for the gateway");
+        (0..3).try_for_each(|seed| {
+            let mut play =
+                Play::begin(Siege { budget: Some(5_000_000), ..FAST }, Rng::with_seed(seed), false);
+            play.world.network.severed.extend(THIEFS.map(|archive| (GATEWAY, archive)));
+            (0..2).try_for_each(|_| play.sync())?;
+            play.hand_over(&[GATEWAY], &junk)?;
+            (0..10).try_for_each(|_| play.sync())?;
+            assert!(HONEST.iter().all(|&archive| play.world.machines[archive].roster.knows(junk.heads())));
+            Ok(())
+        })
+    }
+
+    #[test]
     fn archives_raise_no_progress_only_until_the_thiefs_are_out_and_they_are_a_quorum()
     -> Result<(), Violation> {
         let mut play = Play::begin(FAST, Rng::with_seed(0), false);

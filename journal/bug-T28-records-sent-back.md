@@ -1,0 +1,13 @@
+# T28: an archive sent a gateway's records back, and was blamed for it
+
+**How it showed.** `archives_that_are_said_to_be_out_are_not_blamed_for_a_thiefs_junk` failed once with `too_much`, while W52 was being fixed. A developer traced that at the same commit.
+The archive was one of the thief's, but ran the ordinary engine, so it could happen to an honest one.
+
+**Cause.** A gateway got 3 MB of a thief's junk during a visit, and passed it on in a group of many frames. The archive took each frame as it came. Its roster had then grown beyond the heads that the gateway
+had last declared, so it sent those records back. Both ways went on its tab, which has room for the roster once (T24). So a thief could have an honest archive shunned, and the radio carried the junk once more.
+
+**Fix.** Each end remembers which records it has taken from a group that has not ended, and does not send those back (`membership/exchange.rs`).
+
+**Test.** `an_archive_is_not_blamed_for_junk_that_reaches_a_gateway_during_a_visit`, in which the gateway blamed an honest archive before.
+
+**Cost.** None. An archive of an earlier build still sends them back.
