@@ -186,3 +186,14 @@ fn a_shunned_witness_has_only_one_share_for_long_frames_whatever_they_hold() {
     let cost = cost_of_calls(&mut ring, 25, &talk);
     assert!((1..BUDGET / 2).contains(&cost), "{cost}");
 }
+
+/// The known issue T19. Long frames that were cut spend the share just as this talk does.
+#[test]
+#[should_panic(expected = "it has not heard")]
+fn an_archive_that_has_spent_its_share_for_records_can_still_show_a_long_removal() {
+    let mut ring = gateway_that_shuns();
+    let removal = long_removal(&mut ring);
+    cost_of_calls(&mut ring, 25, &Message::Unreachable(vec![CAST.signers[HOSTILE].id(); 8_000]));
+    cost_of_calls(&mut ring, 25, &removal);
+    assert_eq!(ring.engine(GATEWAY).embargo(), Some(Embargo::Awaited), "it has not heard");
+}
