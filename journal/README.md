@@ -222,6 +222,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W84](bug-W84-empty-file-passed-for-a-log.md) | A file that had been empty passed for a log |
 | [W85](bug-W85-offline-laptop-has-nothing-to-rewrap.md) | A laptop with no archive in reach said that nothing was left to rewrap |
 | [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
+| [W90](bug-W90-deleted-rows-are-never-replaced.md) | Three more ways for deleted rows to drop out of a name in silence |
+| [W91](bug-W91-rotation-ends-a-warning.md) | A rotation onto a deleted log's name ended the warning of the file's old name |
+| [W92](bug-W92-deleted-rows-that-are-still-silent.md) | Deleted rows can still drop out of a name in silence (open) |
 
 ### What a thief can do
 

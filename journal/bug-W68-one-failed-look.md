@@ -8,6 +8,6 @@
 
 **Test.** `a_file_that_a_look_could_not_list_goes_on_as_itself` found two versions without the fix, and `a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted` a file that was vouched for.
 
-**Cost.** While any file gives such an error, with `watch_unsaved` standing, a log that its logger deletes and later makes again warns. So does one that had continued deleted files, which the histories' model calls a false alarm (seed 13178): nothing tells that from a file that was only away.
+**Cost.** While any file gives such an error, with `watch_unsaved` standing, a log that its logger deletes and later makes again warns. So does one that had continued deleted files, and rightly, as [W90](bug-W90-deleted-rows-are-never-replaced.md) says of the histories' seed 13178.
 
 **Attacked.** Its script passed, with a failing card and with a folder that was moved away and back. No other fault was tried.

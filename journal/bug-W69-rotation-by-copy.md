@@ -8,6 +8,6 @@
 
 **Test.** `a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted` failed without the fix.
 
-**Cost.** Such a name warns, and S3 refuses it, until it is settled or next replaced. A file whose join was in doubt, or that has been renamed since, is still taken to be replaced on purpose.
+**Cost.** Such a name warns, and S3 refuses it, until it is settled or next replaced. A file whose join was in doubt, or that has been renamed since, was still taken to be replaced on purpose, until [W90](bug-W90-deleted-rows-are-never-replaced.md)'s rule took the place of this fix.
 
 **Attacked.** Its script passed, with a copy and with compression. But a rename onto the name of a deleted file still hid rows: [W86](bug-W86-rotated-onto-a-deleted-name.md).

@@ -188,6 +188,8 @@ class Dataset:
         """The last part of each earlier file of its name that no gateway saw the logger replace."""
         station = self.roster.machines[last.producer].station
         while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
+            for rotated in self._parts.get((last.producer, last.label.part.file - 1), [])[:1]:
+                yield from self._cut_off(rotated)
             parts = self._parts[last.producer, last.label.part.file]
             start = min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
             name = start and start.label.name

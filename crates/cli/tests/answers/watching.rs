@@ -372,6 +372,25 @@ fn the_warning_of_lost_rows_follows_a_file_that_is_rotated() -> Result<()> {
 }
 
 #[test]
+fn the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_deleted_one() -> Result<()> {
+    let station = Station::new()?;
+    let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    fs::write(&log, "1\n3\n")?;
+    fs::write(&rotated, "0\n")?;
+    // An open file is not deleted.
+    let _open = fs::File::open(&log)?;
+    station.watch(&["--watch-delete", "--watch-finished-after", "1s"])?;
+    station.wait_to_read("level.csv", "1\n3\n")?;
+    wait_until("the rotated file to be deleted", || Ok(!rotated.exists()))?;
+    fs::rename(log, rotated)?;
+    assert_eq!(station.wait_to_read("level.csv.1", "1\n3\n")?, Read::against("1\n3\n", &["0\n", "1\n2\n"]));
+    Ok(())
+}
+
+#[test]
 fn a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;
@@ -599,7 +618,7 @@ fn a_file_renamed_onto_the_name_of_a_later_and_deleted_one_is_the_latest() -> Re
     drop(held_open);
     wait_until_deleted()?;
     station.sync_and_kill()?;
-    assert_eq!(station.read("event.csv")?, Read::plainly(&(rows + "new,last\n")));
+    assert_eq!(station.read("event.csv")?, Read::against(&(rows + "new,last\n"), &["old,1\n"]));
     Ok(())
 }
 

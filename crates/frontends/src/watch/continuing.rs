@@ -4,7 +4,8 @@
 //! replaced the file. If the watcher deleted it, the logger may have meant to append, so the new file *continues*
 //! it, and is kept until the logger shows what it does. [The join](super::joins) may be in doubt until then. And if
 //! nobody saw what happened, it may have been a power cut or another card. The new file is then *unvouched*, and
-//! a reader that finds rows missing from it says so. Whatever a gateway forgets can thus only add a warning.
+//! a reader that finds rows missing from it says so. So is any file that takes a name from rows that the watcher deleted,
+//! however it came there.
 
 use std::fs::File;
 use std::io;
@@ -90,6 +91,11 @@ impl Cursor {
         self.origin == Origin::Lost && self.earlier.may_be_unsent && !self.earlier.is_only_held_up
     }
 
+    /// Whether its name reads as rows that the watcher deleted. No logger can have meant to replace those.
+    pub fn has_deleted_rows(&self) -> bool {
+        self.is_deleted || self.earlier.len > 0
+    }
+
     /// Whether the outbox may have the only copy of some rows of its name.
     pub fn has_unsent_deleted_rows(&self) -> bool {
         self.is_deleted || self.earlier.may_be_unsent
@@ -115,7 +121,8 @@ impl Cursor {
     pub fn continued_by(&self, next: &Self, name: &str, file: &File) -> io::Result<Option<Self>> {
         // With no hash of a short file, only its time hints that this is a copy of it.
         let may_be_copy = next.stamp.len == self.stamp.len && !next.stamp.was_written_since(self.stamp);
-        if !self.is_deleted || self.origin == Origin::Lost || self.habit == Habit::Rewrites || may_be_copy {
+        let would_have_stayed = self.is_deleted && !self.is_taken_away;
+        if !would_have_stayed || self.origin == Origin::Lost || self.habit == Habit::Rewrites || may_be_copy {
             return Ok(None);
         }
         let earlier = Earlier {
@@ -159,8 +166,6 @@ impl Cursor {
         let is_shorter = stamp.len < self.saved.len;
         Ok(match self.habit {
             _ if self.is_deleted || self.has_lost_its_start() => true,
-            // Its logger never had the deleted rows, so no copy that it made of this file has them.
-            _ if self.earlier.len > 0 && self.earlier.join == Join::Sure && !self.is_renamed => true,
             Habit::Rewrites => false,
             // A logger that has a power cut of its own, or whose old card is put back, does so in plain view.
             _ if was_seen_to_go => {

@@ -426,6 +426,114 @@ fn a_log_that_is_rotated_onto_the_name_of_a_deleted_one_is_unvouched() {
 }
 
 #[test]
+fn deleted_rows_are_warned_of_though_their_join_was_in_doubt() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv", "1\n");
+    logger.pause_until_deleted("a.csv");
+    logger.append("a.csv", "2\n");
+    logger.round();
+    assert!(logger.is_in_doubt("a.csv"));
+    fs::copy(logger.path("a.csv"), logger.path("a.csv.1")).unwrap();
+    fs::write(logger.path("a.csv"), "3\n").unwrap();
+    logger.round();
+    assert!(logger.is_unvouched("a.csv"));
+}
+
+/// Saves a file in one go, under a number that is vouched for.
+fn put_in_place_of_another(logger: &mut Logger, name: &str, text: &str) {
+    for text in ["replaced\n", text] {
+        fs::write(logger.path(name), text).unwrap();
+        logger.round();
+    }
+    assert!(!logger.is_unvouched(name));
+}
+
+#[test]
+fn deleted_rows_are_warned_of_whatever_takes_the_name_to_which_they_were_rotated() {
+    for how in 0..12 {
+        let (goes, is_restarted, is_renamed) = (how % 3, how / 3 % 2 == 1, how >= 6);
+        let mut logger = with_a_continued_log();
+        logger.rename("a.csv", "a.csv.1");
+        logger.round();
+        match goes {
+            0 => logger.pause_until_deleted("a.csv.1"),
+            1 => fs::remove_file(logger.path("a.csv.1")).unwrap(),
+            _ => {}
+        }
+        put_in_place_of_another(&mut logger, "b.csv", "the next day's\n");
+        if is_restarted {
+            logger.restart();
+        }
+        let before = logger.saved.iter().rfind(|saved| saved.0 == "a.csv.1").unwrap().1.file;
+        if is_renamed {
+            logger.rename("b.csv", "a.csv.1");
+        } else {
+            fs::write(logger.path("a.csv.1"), "the next day's\n").unwrap();
+        }
+        logger.round();
+        let is_continued = logger.saved.last().unwrap().1.file == before;
+        assert_eq!(is_continued, goes == 0 && !is_renamed, "{how}");
+        assert!(is_continued || logger.is_unvouched("a.csv.1"), "{how}");
+    }
+}
+
+#[test]
+fn deleted_rows_are_warned_of_though_their_file_was_written_in_one_go() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    logger.append("a.csv.1", "1\n");
+    logger.pause_until_deleted("a.csv.1");
+    put_in_place_of_another(&mut logger, "a.csv", "the next day's\n");
+    logger.rename("a.csv", "a.csv.1");
+    logger.round();
+    assert_eq!((&*logger.read("a.csv.1"), logger.is_unvouched("a.csv.1")), ("the next day's\n", true));
+}
+
+#[test]
+fn deleted_rows_that_a_rotation_cannot_take_along_are_warned_of_under_their_old_name() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for row in ["1\n", "2\n"] {
+        logger.append("a.csv.1", row);
+        logger.round();
+    }
+    logger.append("a.csv", "3\n");
+    logger.pause_until_deleted("a.csv");
+    logger.append("a.csv", "4\n");
+    logger.round();
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", "5\n");
+    logger.round();
+    assert!(logger.is_unvouched("a.csv") && logger.is_unvouched("a.csv.1"));
+}
+
+#[test]
+fn deleted_rows_go_along_a_chain_of_rotations_and_nothing_is_saved_twice() {
+    let mut logger = with_a_continued_log();
+    let whole = logger.read("a.csv");
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", "3\n");
+    logger.round();
+    logger.rename("a.csv.1", "a.csv.2");
+    logger.rename("a.csv", "a.csv.1");
+    assert_eq!(logger.round(), 0);
+    assert_eq!([logger.read("a.csv.1"), logger.read("a.csv.2")], ["3\n", &whole]);
+}
+
+#[test]
+fn a_long_file_that_was_away_for_a_look_keeps_the_deleted_rows_before_it() {
+    let mut logger = with_a_continued_log();
+    logger.append("a.csv", &rows("new", 1000));
+    logger.round();
+    let whole = logger.read("a.csv");
+    for (from, to) in [("a.csv", ".away"), (".away", "a.csv")] {
+        logger.rename(from, to);
+        logger.round();
+    }
+    logger.append("a.csv", "3\n");
+    logger.round();
+    assert!(logger.read("a.csv") == whole + "3\n");
+}
+
+#[test]
 fn a_file_that_was_empty_for_a_while_is_no_sign_that_its_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     logger.write_at("state.txt", "", UNIX_EPOCH + HOUR);
@@ -878,7 +986,8 @@ fn a_file_that_is_slowly_overwritten_is_joined_once_and_says_so_and_then_reads_a
         logger.round();
         let (read, is_joined) = (logger.read("state.txt"), logger.saved.last().unwrap().1.is_joined());
         assert_eq!((&*read, is_joined), if turn == 0 { ("OK\nFAILED\n", true) } else { (text, false) });
-        assert!(!logger.is_unvouched("state.txt") || is_joined);
+        // The first to be seen in another's place takes the name from the deleted one too.
+        assert!(logger.is_unvouched("state.txt") == (turn == 1) || is_joined);
     }
     logger.now += 5 * HOUR;
     logger.pause_until_deleted("state.txt");

@@ -95,6 +95,9 @@ pub struct Cursor {
     /// Once it is deleted, if its rows have times.
     #[n(19)]
     pub ending: Option<Ending>,
+    /// Whether it is kept as deleted only for the files that it continued. Something else took its own away.
+    #[cbor(n(20), default)]
+    pub is_taken_away: bool,
 }
 
 /// How the start of a file was saved.
@@ -138,6 +141,7 @@ impl Cursor {
             row_shape: None,
             opening: None,
             ending: None,
+            is_taken_away: false,
         }
     }
 
