@@ -13,7 +13,7 @@ A cursor is kept for as long as its name reads as such rows, even if the logger 
 
 **Tests that changed.** Two had asserted the silence, and now assert the warning: `a_file_renamed_onto_the_name_of_a_later_and_deleted_one_is_the_latest`, and `a_file_that_is_slowly_overwritten...` at the third content alone.
 The histories' model called the warning of seed 13178 a false alarm. It is true: the watcher deleted `a.csv`, the file that continued it was renamed to `b.csv`, and the logger then deleted that.
-The model had noted the deletion only under the first name. It now also allows a warning of a version that has deleted rows.
+The model had noted the deletion only under the first name. It now also allows a warning of a version that has deleted rows, or whose name has had such rows since (seed 661, where those are not yet published).
 
 **Cost.** A file of state that was deleted once warns for one more of its contents, and S3 refuses it for that long: it leaves the same as a log that is copied elsewhere and emptied.
 A file that is renamed onto any deleted file of rows is sent a second time, and warns. A cursor gains a last field.
