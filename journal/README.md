@@ -225,6 +225,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W90](bug-W90-deleted-rows-are-never-replaced.md) | Three more ways for deleted rows to drop out of a name in silence |
 | [W91](bug-W91-rotation-ends-a-warning.md) | A rotation onto a deleted log's name ended the warning of the file's old name |
 | [W92](bug-W92-deleted-rows-that-are-still-silent.md) | Deleted rows can still drop out of a name in silence (open) |
+| [W95](bug-W95-kill-in-a-gathering.md) | A kill during a gathering parted a file from its deleted rows |
 
 ### What a thief can do
 

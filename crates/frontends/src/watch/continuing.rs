@@ -43,6 +43,9 @@ pub struct Earlier {
     /// Whether the file was last started over only for what could not be read just then.
     #[cbor(n(5), default)]
     is_only_held_up: bool,
+    /// The position after their last part, if that was not known to be replicated.
+    #[n(6)]
+    unsent_until: Option<u64>,
 }
 
 /// What the logger has been seen to do under a name.
@@ -117,6 +120,14 @@ impl Cursor {
         }
     }
 
+    /// The same, for an outbox that lacks its last part. The rows of deleted files stay if it `has` the position after them.
+    pub fn start_over_after(&mut self, has: impl Fn(u64) -> bool) {
+        let may_stay = self.earlier.may_be_unsent && !self.is_deleted && !self.has_lost_its_start();
+        let kept_until = self.earlier.unsent_until.filter(|&end| may_stay && has(end));
+        self.start_over();
+        (self.unsent_until, self.earlier.is_only_held_up) = (kept_until, kept_until.is_some());
+    }
+
     /// The cursor of the next file of its name, if that is to continue this one.
     pub fn continued_by(&self, next: &Self, name: &str, file: &File) -> io::Result<Option<Self>> {
         // With no hash of a short file, only its time hints that this is a copy of it.
@@ -132,6 +143,7 @@ impl Cursor {
             may_be_unsent: self.unsent_until.is_some(),
             join: self.join_with(name, file, next.stamp.len)?,
             is_only_held_up: false,
+            unsent_until: self.unsent_until,
         };
         let &Self { mark, unsent_from, unsent_until, has_overwritten, .. } = self;
         let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };

@@ -29,7 +29,8 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     let is_ahead = |cursor: &Cursor| {
         cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
     };
-    if cursors.update_unsent(u64::MAX, is_ahead, Cursor::start_over) > 0 {
+    let has = |end: u64| possible.contains(&end) && end <= held.start;
+    if cursors.update_unsent(u64::MAX, is_ahead, |cursor| cursor.start_over_after(has)) > 0 {
         cursors.sync_soon();
     }
     let (now, before) = (Losses::of(outbox), cursors.losses());

@@ -390,6 +390,22 @@ fn deleted_rows_stay_in_their_name_while_the_outbox_cannot_be_read_and_leave_onl
 }
 
 #[test]
+fn deleted_rows_stay_in_their_name_if_the_outbox_has_shrunk_to_no_less_than_them() {
+    for (end, held_from, stays) in
+        [(2, None, true), (2, Some(1), true), (2, Some(0), false), (0, None, false)]
+    {
+        let mut logger = with_a_continued_log();
+        assert_eq!(logger.outbox.end, 3);
+        (logger.outbox.end, logger.outbox.maybe_held_from) = (end, held_from);
+        logger.restart();
+        logger.round();
+        let earlier = if stays { rows("old", 10) } else { String::new() };
+        assert_eq!(logger.read("a.csv"), earlier + "1\n2\n");
+        assert!(stays || logger.is_unvouched("a.csv"));
+    }
+}
+
+#[test]
 fn a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted() {
     let mut logger = with_a_continued_log();
     fs::copy(logger.path("a.csv"), logger.path("a.csv.1")).unwrap();

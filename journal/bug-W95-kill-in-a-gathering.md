@@ -1,0 +1,12 @@
+# W95: a kill during a gathering parted a file from its deleted rows
+
+**How it showed.** Under `--watch-delete`, with no link, a file was deleted and made again. The gateway was killed just after it had gathered the held rows.
+Every part arrived, but `get` gave 99 of 5,599 bytes, with a lasting warning. A tester who checked a record of clients against the promises found it.
+
+**Cause.** The outbox had shrunk, so the cursor was ahead of it, and started over. The deleted rows were then taken for lost, though they lay before the held ones.
+
+**Fix.** A cursor keeps the position at which its deleted rows end. If the outbox has that, before any that is held, the file is saved again after them (`Cursor::start_over_after`).
+
+**Test.** `deleted_rows_stay_in_their_name_if_the_outbox_has_shrunk_to_no_less_than_them`. The tester's script failed without the fix, and passes with it.
+
+**Cost.** A cursor gains a field. One from an earlier build lacks it, and parts its file as before. So does a file whose deleted rows were themselves among the held ones.
