@@ -8,6 +8,6 @@
 **Fix.** If the old number was unvouched, the new one is the next. A reader of an unvouched file also looks back from the file whose number is one less (`Rivals::rotated_to`), and so does the Python reader.
 To keep the warning under the old name would have had S3 refuse the logger's present file for good.
 
-**Test.** `the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_deleted_one`.
+**Test.** `the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_deleted_one` failed on the build before W90. A script that showed only this bug failed there too, and passes now.
 
 **Cost.** One more lookup for each unvouched file that a read goes through. An earlier reader gives only the new name's warning.

@@ -7,6 +7,6 @@ Every part arrived, but `get` gave 99 of 5,599 bytes, with a lasting warning. A 
 
 **Fix.** A cursor keeps the position at which its deleted rows end. If the outbox has that, before any that is held, the file is saved again after them (`Cursor::start_over_after`).
 
-**Test.** `deleted_rows_stay_in_their_name_if_the_outbox_has_shrunk_to_no_less_than_them`. The tester's script failed without the fix, and passes with it.
+**Test.** `deleted_rows_stay_in_their_name_if_the_outbox_has_shrunk_to_no_less_than_them` failed without the fix, and so did the tester's script.
 
 **Cost.** A cursor gains a field. One from an earlier build lacks it, and parts its file as before. So does a file whose deleted rows were themselves among the held ones.
