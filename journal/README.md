@@ -227,11 +227,13 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W85](bug-W85-offline-laptop-has-nothing-to-rewrap.md) | A laptop with no archive in reach said that nothing was left to rewrap |
 | [W86](bug-W86-rotated-onto-a-deleted-name.md) | A log that was rotated onto a deleted one's name hid that one's rows |
 | [W87](bug-W87-loss-of-a-cards-first-objects.md) | The loss of a card's first objects was forgotten |
-| [W89](bug-W89-sync-past-holders-it-cannot-dial.md) | A laptop's `sync` succeeded without what only archives behind a firewall held |
 | [W88](bug-W88-caught-up-with-an-empty-archive.md) | A gateway that keeps all caught up with an archive that had an empty disk |
+| [W89](bug-W89-sync-past-holders-it-cannot-dial.md) | A laptop's `sync` succeeded without what only archives behind a firewall held |
 | [W90](bug-W90-deleted-rows-are-never-replaced.md) | Three more ways for deleted rows to drop out of a name in silence |
 | [W91](bug-W91-rotation-ends-a-warning.md) | A rotation onto a deleted log's name ended the warning of the file's old name |
 | [W92](bug-W92-deleted-rows-that-are-still-silent.md) | Deleted rows can still drop out of a name in silence (open) |
+| [W93](bug-W93-second-round-of-receipts.md) | The second round of receipts could count a stale one too |
+| [W94](bug-W94-whole-within-two-seconds.md) | A signer that is wiped and whole again within 2 s still counts |
 | [W95](bug-W95-kill-in-a-gathering.md) | A kill during a gathering parted a file from its deleted rows |
 
 ### What a thief can do
@@ -360,4 +362,6 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H68](bug-H68-stalled-one-way.md) | On thin lines, a live archive passed for dark for a few seconds |
 | [H69](bug-H69-parts-made-no-way.md) | A gateway's spare copies did not make way for an upload in parts |
 | [H70](bug-H70-empty-upload-spoiled-the-next.md) | After an empty file, the AWS CLI failed its next upload |
+| [H71](bug-H71-keep-own-shows-an-ended-alert.md) | A laptop with `--keep own` shows a gateway's alert that has ended |
+| [H72](bug-H72-rot-in-the-cursors-name.md) | Rot in the name that repeats the cursor made a false loss, or hid a real one |
 | [H73](bug-H73-courier-only-image-keeps-its-alert.md) | A gateway that only exports could not end its loss's alert after an image was put back |

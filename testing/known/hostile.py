@@ -1,20 +1,12 @@
 """A seized archive that says what it likes, and a stolen gateway that publishes what it likes."""
 
-import os
 import socket
-import struct
 import time
 
-import cbor2
-from blake3 import blake3
-from blindmesh_reader.conventions import chacha20, keyed
-from cryptography.hazmat.primitives import hpke
-from cryptography.hazmat.primitives.asymmetric import mlkem
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
 
-from .keys import Key, affinity, id_of, varint
+from .keys import Key, id_of, varint
 from .links import endpoint, in_background
-from .wire import URGENT, Line, dial
+from .wire import Line
 
 
 class Seized:
@@ -137,89 +129,3 @@ class Seized:
 def label(name, flags=0, fields=b"", time_ms=None):
     time_ms = int(time.time() * 1000) if time_ms is None else time_ms
     return varint(flags) + time_ms.to_bytes(6, "little") + fields + name.encode()
-
-
-class Thief:
-    """Signs batches with a stolen gateway's key, as FORMAT.md has them, and uploads them to an archive."""
-
-    def __init__(self, gateway, archive):
-        gateway.stop()
-        self.key, self.line, self.sealing_keys = Key(gateway), dial(gateway, archive), {}
-        roster = (gateway.dir / "identity" / "roster").read_bytes()
-        while roster:
-            length = int.from_bytes(roster[:4], "little")
-            body, roster = roster[4 : 4 + length - 64], roster[4 + length :]
-            kind, *fields = cbor2.loads(body[2:])[2]
-            if kind in (0, 4):
-                self.sealing_keys[kind] = (self.key.digest("record", body), fields[0])
-        self.position, self.prev = int.from_bytes(os.urandom(6), "big"), None
-        self.start_capsule()
-
-    def start_capsule(self, is_garbage=False, dots=b""):
-        seed, (generation, readers_key), heads = os.urandom(32), self.sealing_keys[4], self.line.heads
-        header = (
-            bytes([3 if dots else 1, 1])
-            + self.key.id
-            + struct.pack("<H", len(heads))
-            + b"".join(heads)
-            + dots
-            + b"\0"
-            + generation
-            + keyed(seed, b"commit")
-        )
-        suite = hpke.Suite(hpke.KEM.MLKEM768_X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.CHACHA20_POLY1305)
-        public = lambda key: hpke.MLKEM768X25519PublicKey(
-            mlkem.MLKEM768PublicKey.from_public_bytes(key[:1184]), X25519PublicKey.from_public_bytes(key[1184:])
-        )
-        seal = lambda key: (
-            os.urandom(1168) if is_garbage else suite.encrypt(seed, public(key), info=self.key.digest("seal", header))
-        )
-        seals = [seal(self.sealing_keys[0][1]), seal(readers_key)]
-        header += b"".join(blake3(it).digest() for it in seals)
-        self.capsule, self.capsule_id = header + b"".join(seals), self.key.digest("capsule", header)
-        self.links = [keyed(seed, b"chain" + self.capsule_id)]
-        self.next_link = 0
-
-    def item(self, link, plain_label, payload=b"", body=None):
-        """With a `body`, that ciphertext is listed as it is."""
-        while len(self.links) <= link:
-            self.links.append(keyed(self.links[-1], b"next"))
-        key = os.urandom(32)
-        bound = keyed(key, b"object" + self.key.mesh + self.key.id)
-        if body is None:
-            sealed = chacha20(keyed(bound, b"body\1\3"), payload)
-            body = b"\1\3" + keyed(keyed(bound, b"tag\1\3"), sealed) + sealed
-        id = blake3(body).digest()
-        sealed = chacha20(keyed(bound, b"label stream" + id), plain_label)
-        sealed += keyed(keyed(bound, b"label check" + id), sealed)[:4]
-        record = bytes(a ^ b for a, b in zip(key, keyed(self.links[link], b"wrap" + id)))
-        return id + record + varint(len(body)) + varint(len(sealed)) + sealed, body
-
-    def publish(self, *objects, era=(1, 0), wait=True):
-        """Each object is the arguments of `item`, but for the link. Returns the batch's id once it has its receipts."""
-        items, bodies = zip(*(self.item(self.next_link + index, *it) for index, it in enumerate(objects)))
-        batch = (
-            b"\3\1"
-            + varint(bool(self.prev))
-            + self.key.id
-            + struct.pack("<QH", self.position, len(items))
-            + self.capsule_id
-            + struct.pack("<H", self.next_link)
-        )
-        batch += (self.prev or b"") + varint(era[0]) + struct.pack("<I", era[1]) + b"".join(items)
-        self.line.say("Offer", URGENT, [0, [self.position, sum(map(len, bodies))]], 0)
-        self.line.data(URGENT, b"".join(bodies))
-        self.line.say("Capsule", [self.capsule, []])
-        self.line.frame(0x20 + URGENT, self.key.sign("batch", batch))
-        self.position, self.next_link, self.prev = (
-            self.position + len(items),
-            self.next_link + len(items),
-            self.key.digest("batch", batch),
-        )
-        if wait and self.line.until("Receipts", "Lack", "Decline")[0] != "Receipts":
-            raise ValueError("the archive did not take it")
-        return self.prev
-
-
-def first_choice(gateway, archives):
-    return min(archives, key=lambda archive: affinity(id_of(gateway), id_of(archive)))

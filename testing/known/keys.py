@@ -70,9 +70,3 @@ class Key:
 
 def varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def affinity(gateway, archive):
-    """By their ids. A gateway dials first the archive for which this is least."""
-    mixed = (int.from_bytes(gateway[:8], "big") ^ int.from_bytes(archive[:8], "big")) * 0x9E3779B97F4A7C15 % 2**64
-    return (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93 % 2**64

@@ -5,7 +5,7 @@ Right: after a `sync`, the alert has ended there too.
 """
 
 from ..mesh import Mesh, alerts, preload, syncs_until
-from ..outcome import FAULT, until, verdict, within
+from ..outcome import FAULT, verdict, within
 
 FAILING_FSYNC = """
 #include <errno.h>
