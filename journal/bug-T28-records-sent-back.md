@@ -11,3 +11,9 @@ had last declared, so it sent those records back. Both ways went on its tab, whi
 **Test.** `an_archive_is_not_blamed_for_junk_that_reaches_a_gateway_during_a_visit`, in which the gateway blamed an honest archive before.
 
 **Cost.** None. An archive of an earlier build still sends them back.
+
+**Searched.** Fresh seeds of seven of the simulator's modes, about 17,000 in all, found three failures. Each fails without this fix too, and none is fixed.
+
+- `--siege` 72000078: an honest archive that is said to be out sends 6 MB of junk in one group, and is hung up on for `too_much`. By reading, that is the bound on an outsider's group in `membership/exchange.rs`, which shuns nobody.
+- `--mishaps` 73000520: a batch is called replicated that is not durable on one archive. The mishap makes a courier's receipts itself, from whatever it finds on archives' disks, and that archive had only just asked for the batch. So it looks like a fault of the simulator.
+- `--erasure` 72000172: after two removals, an analyst holds one object that never gets three copies, and raises `not_replicating`. It was not traced.
