@@ -235,6 +235,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W93](bug-W93-second-round-of-receipts.md) | The second round of receipts could count a stale one too |
 | [W94](bug-W94-whole-within-two-seconds.md) | A signer that is wiped and whole again within 2 s still counts |
 | [W95](bug-W95-kill-in-a-gathering.md) | A kill during a gathering parted a file from its deleted rows |
+| [W98](bug-W98-version-on-one-slow-archive.md) | A version that only one slow archive has is missed with no warning |
 
 ### What a thief can do
 
@@ -365,3 +366,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H71](bug-H71-keep-own-shows-an-ended-alert.md) | A laptop with `--keep own` shows a gateway's alert that has ended |
 | [H72](bug-H72-rot-in-the-cursors-name.md) | Rot in the name that repeats the cursor made a false loss, or hid a real one |
 | [H73](bug-H73-courier-only-image-keeps-its-alert.md) | A gateway that only exports could not end its loss's alert after an image was put back |
+| [H74](bug-H74-refilled-archive-never-signs.md) | A refilled archive never signed for a backlog from before a removal |
+| [H75](bug-H75-sealed-twin-stops-reads.md) | A sealed twin of a replicated batch stops reads of its station |
