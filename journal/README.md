@@ -235,6 +235,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W93](bug-W93-second-round-of-receipts.md) | The second round of receipts could count a stale one too |
 | [W94](bug-W94-whole-within-two-seconds.md) | A signer that is wiped and whole again within 2 s still counts |
 | [W95](bug-W95-kill-in-a-gathering.md) | A kill during a gathering parted a file from its deleted rows |
+| [W96](bug-W96-rotated-before-it-is-saved.md) | A file that is rotated before it is saved takes the warning of deleted bytes away (open) |
+| [W97](bug-W97-rotation-during-a-stop.md) | A rotation onto a deleted log's name, during a stop, warns of rows that were only renamed (open) |
 
 ### What a thief can do
 

@@ -14,3 +14,6 @@
 
 **Second fix.** An archive that has a bucket in use now asks it once before its first heartbeat (`TieredDisk::probe`). One that has not answered in 5 s counts as down until it does, so a silent bucket delays a start by that long.
 `an_archive_that_has_just_started_does_not_pass_for_one_whose_bucket_answers` covers it.
+
+**Attacked again.** Another tester started an archive whose bucket was silent, refused connections, or was empty. Each had the alert at once, and the silent one took 5 s to start. `remove` was tried in the first two, and refused.
+The alert ended within a second of the objects' return, a stop did not hang, and a healthy bucket raised none.

@@ -19,3 +19,6 @@ In two it was read with no word, after an admin who had seen the lapsed cut-off 
 
 **Second fix.** An admin's plain removal no longer counts as a decision about a cut-off that it had seen, so the warning stays. `--keep-deeds` keeps a warning that stood while those deeds were heeded: it signs that trust
 as a plain removal, and dismisses nothing. `a_removal_that_chooses_nothing_does_not_end_the_warning_of_a_former_admins_cutoff` covers both, and read the forgery with no word before. The cost is one `vouch` more after a thief's cut-off.
+
+**Attacked again.** After a cut-off had lapsed, another tester removed the admin behind the plain removal with `--keep-deeds`, and then the admin who had done that, likewise. Reads warned of the forgery throughout.
+A plain `remove` by an admin who knew the gateway to be out was refused. One by an admin who did not was not tried.

@@ -12,4 +12,6 @@ No envelope of over 8 KiB is given to a gateway to relay. That was found by read
 **Test.** `envelopes_that_name_a_thousand_heads_are_all_pulled_in_messages_that_fit_a_frame` and `rewraps_that_name_a_thousand_heads_neither_overflow_a_reply_nor_crowd_out_an_honest_one` failed without the fix.
 Both scripts that showed the bug now find all well.
 
-**Cost.** None below 4 KiB a note, which is about 80 heads. An earlier build does not ask again for the rest of a `Give` until its next pull. Nobody else has attacked this fix.
+**Cost.** None below 4 KiB a note, which is about 80 heads. An earlier build does not ask again for the rest of a `Give` until its next pull.
+
+**Attacked.** A tester read the change, and reran the floods of envelopes and of rewraps on real processes. Laptops synced and read, before the thief's removal and after. No other flood was tried.

@@ -15,3 +15,5 @@ Both use engines in memory. It was not tried on real processes.
 **Still open,** under T19. An archive that has spent its share for records too is cut as before, until the gateway's roster grows or the month ends. T24 and T28 closed the ways that we know in which a thief could bring that about by signing.
 One who can cut the gateway's link in the middle of long frames still can. `an_archive_that_has_spent_its_share_for_records_can_still_show_a_long_removal` is expected to fail.
 A signature covers a record's every byte, so nothing can be checked before its end, and without the cut a hostile archive could spend a megabyte on each call.
+
+**Attacked.** A tester only read the change, and found nothing.

@@ -15,3 +15,5 @@ though there is none. It changes nothing, and offers `--trust-batch`.
 
 **Second fix.** The check that no removed laptop could open the object's capsule looked only in the store, where such a laptop keeps no other machine's. It now fetches what it lacks (`Admin::secret_capsules`).
 `an_admin_that_keeps_only_its_own_objects_can_trust_through_one` was refused before. With no archive in reach it still is.
+
+**Attacked again.** Another tester ran `--trust-through` on such a laptop: stopped, running, with an archive dark, and after an analyst's removal. Each time the honest version was read, and the forgery was suspect.

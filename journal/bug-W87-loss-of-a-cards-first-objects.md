@@ -17,3 +17,5 @@ None gave an older version in silence. Two of the first 72 had done so without t
 
 **What is left.** An earlier build does not name its lost object, so only its alert tells. A card that never heard of another has no era in its report. If it sent nothing, then once another card has visited,
 the newest card in the log is taken to be the later one. That is wrong for a replacement that only ever exported, until its own replacement has published. This was not played.
+
+**Attacked.** Another tester read the change, and played 24 more random histories of saves, rot, write-offs, new cards and images on real processes. None gave an older version in silence.

@@ -8,7 +8,9 @@
 
 **Test.** `a_gateway_that_keeps_all_does_not_catch_up_with_an_archive_that_is_back_with_an_empty_disk` failed without the fix. The script that showed the bug now sees `sync` time out.
 
-**Cost.** None that was seen. Nobody else has attacked this fix.
+**Cost.** None that was seen.
 
 **Still open.** An archive welcomes a gateway once its roster is fresh, which is before it has refilled. So if the others are back too, the `sync` still exits 0 with what the wiped one has so far.
 The gateway should go by the footing in that archive's `Pong`, and ask again or move on. That has not been tried.
+
+**Attacked.** A tester read the change, and reran the script that showed the bug, whose `sync` timed out as it should. Nothing new was tried.

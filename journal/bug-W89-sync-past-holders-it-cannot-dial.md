@@ -13,3 +13,6 @@ lagged. The other three had signed for an object. `sync` exited 0, three times o
 
 **Still open.** While dials to all the honest holders hang, and have yet to fail, no detour is taken. That lasts for up to 30 s, and a `sync` then succeeds as it does when they are dark.
 The script in `testing/known` shows that. Seed 338 still fails, since its dials hang and the simulator has no reader.
+
+**Attacked.** A tester had three laptops, with the default `keep`, `own` and `all`, dial only two of five archives. Each `sync` took about a second at most and listed the newest object, also with one of the far archives paused, and then another killed.
+The near archives did not lag in that run.

@@ -19,3 +19,10 @@ The model had noted the deletion only under the first name. It now also allows a
 A file that is renamed onto any deleted file of rows is sent a second time, and warns. A cursor gains a last field.
 
 **What is left** is [W92](bug-W92-deleted-rows-that-are-still-silent.md).
+
+**Attacked.** A tester played 24 random histories of appends, deletions, rotations, copies, kills and stops on real processes, and reran three of the scripts that showed the bug, which now pass.
+That and reading found [W96](bug-W96-rotated-before-it-is-saved.md), [W97](bug-W97-rotation-during-a-stop.md) and a third case of W92. In one more history, deleted rows went unnamed by a read that gave its most, three warnings.
+Another left rows unnamed by a read that warned of others. That may be the same limit, but it did not repeat when it was looked into.
+
+The tester also read the changed tests. Both of the watcher's still assert one exact answer. Their silence was right for the loggers that they had in mind, but the watcher cannot tell those from one that loses rows.
+The model's new excuse loosens only its check for false alarms, and is narrower than the one that it had for a deleted file's first name. The two seeds were not replayed.

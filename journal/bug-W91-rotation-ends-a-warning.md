@@ -11,3 +11,6 @@ To keep the warning under the old name would have had S3 refuse the logger's pre
 **Test.** `the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_deleted_one` failed on the build before W90. A script that showed only this bug failed there too, and passes now.
 
 **Cost.** One more lookup for each unvouched file that a read goes through. An earlier reader gives only the new name's warning.
+
+**Attacked.** A tester rotated a log onto the same deleted name five times, on real processes. Reads warned of each earlier file, and a warning that had been settled stayed so.
+The random histories of W90 had chains of rotations too. They led to [W97](bug-W97-rotation-during-a-stop.md).

@@ -10,4 +10,6 @@
 **What was weighed.** If each later file were unvouched too, every rotation would add a conflict, and S3 would refuse the logger's one file for good, since a gateway does not know what is settled.
 If every rename onto an unknown name began again, each log that is rotated to a dated name would be sent twice. A fix needs a part to say that the file before it was deleted, which a label cannot yet. That was not built.
 
-**Test.** The two `W92` scripts in `testing/known/bugs`. `ls --versions` has the rows in both.
+**Test.** The `W92` scripts in `testing/known/bugs`. `ls --versions` has the rows in both cases.
+
+**A third case.** A tester who attacked W90 found that the warning also ends if its file is moved away for one look, and comes back unchanged. It is then saved again as a file whose forerunner was seen to go. That has a script too.

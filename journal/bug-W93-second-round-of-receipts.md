@@ -11,3 +11,6 @@ An archive that signs on one connection after another is asked last, and its rec
 **Test.** `so_is_one_of_the_second_round_if_another_signer_has_joined` failed without the fix. The script with real archives now passes. No test plays the hostile archive.
 
 **Cost.** One more round trip between archives, whenever a new signer joins a later round that is slow.
+
+**Attacked.** A tester read the change, and reran the script with two wipes, which passes. With four slow archives, and 25 kills and pauses among them, all 8 of `put --wait` ended, within 20 s each, and read back with two archives dark.
+No hostile archive was played.
