@@ -17,7 +17,5 @@ had last declared, so it sent those records back. Both ways went on its tab, whi
 - `--siege` 72000078: an honest archive that is said to be out sends 6 MB of junk in one group, and is hung up on for `too_much`. By reading, that is the bound on an outsider's group in `membership/exchange.rs`, which shuns nobody.
 - `--mishaps` 73000520: a batch is called replicated that is not durable on one archive. The mishap makes a courier's receipts itself, from whatever it finds on archives' disks, and that archive had only just asked for the batch. So it is a fault of the simulator: that archive was not among the three that really signed.
 - `--erasure` 72000172: after two removals, an analyst holds one object that never gets three copies, and raises `not_replicating`. It is [H74](bug-H74-refilled-archive-never-signs.md).
-- `--mishaps` 73000520: a batch is called replicated that is not durable on one archive. The mishap makes a courier's receipts itself, from whatever it finds on archives' disks, and that archive had only just asked for the batch. So it looks like a fault of the simulator.
-- `--erasure` 72000172: after two removals, an analyst holds one object that never gets three copies, and raises `not_replicating`. It was not traced.
 
 **Attacked.** A tester only read the change, and found nothing.
