@@ -26,3 +26,5 @@ But each that read no replies could also leave 512 queries waiting, of 14 kB eac
 **Tried, and not kept.** With half the budget for uploads, 64 MiB, those alone took 146 MiB. The script then took 258 MiB, and 271 with longer lists: about 70 for queues and frames, and 40 to 55 for lists. Other settings of the allocator
 saved 10 at most. So that would have made storms queue sooner, and still not kept the bound. One budget for both cannot keep it either, since uploads that came first cannot be pushed out.
 What is left to try is to tighten the archives' bounds while uploads hold much, and to drop the archive that holds the most.
+
+With later changes the script peaked at 246 MiB, so its liars now send lists twice as long. The archive then took 259 MiB. The script ends as soon as the bound is passed, and the peak depends on timing, so it counts as a race.

@@ -27,7 +27,7 @@ def upload(line):
 
 
 def take_room(line):
-    for _ in range(3):
+    for _ in range(6):
         line.say("Have", [[os.urandom(32), [[0, 1, None, bytes(32)]]] for _ in range(2_700)], False)
     # It reads no reply, so these fill its queue, and the rest have to wait.
     for number in range(4):
@@ -48,4 +48,4 @@ with Mesh() as mesh:
     for line in lies:
         in_background(take_room, line)
     within(30, lambda: peak_kib(victim) > ROOM_KIB)
-    verdict(peak_kib(victim) <= ROOM_KIB, f"it took {peak_kib(victim) >> 10} MiB")
+    verdict(peak_kib(victim) <= ROOM_KIB, f"it took {peak_kib(victim) >> 10} MiB", is_race=FAULT)
