@@ -1,12 +1,15 @@
 """The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
 
 import re
+import sys
 from datetime import datetime, timedelta, timezone
+from functools import partial
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
 
 from .program import NotWhole, Program
+from .queries import Queries
 
 # Each block costs a process and a round trip to the archives, so blocks are large.
 BLOCK_BYTES = 16 << 20
@@ -30,6 +33,7 @@ class FileSystem(AbstractFileSystem):
     def __init__(self, dir=None, stale=False, **options):
         super().__init__(**options)
         self._program = Program(dir, stale)
+        self._queries = Queries(self._program.warn)
 
     @classmethod
     def _strip_protocol(cls, path):
@@ -97,14 +101,30 @@ class FileSystem(AbstractFileSystem):
     def isdir(self, path):
         return self._type(path) == "directory"
 
+    def size(self, path):
+        details = self.info(path)
+        return (self._queries.asked_about(details) if _is_url(path) else details)["size"]
+
     def modified(self, path):
         """DuckDB keeps what it has read while this stays in the same second. So a version that shares its second with
         one that this process has seen is dated later. `info` has the logger's own time."""
         details = self.info(path)
+        if _is_url(path):
+            details = self._queries.asked_about(details, is_dated=True)
         time, fingerprint = details["mtime"], details["fingerprint"]
         while _DATED.setdefault((details["name"], int(time.timestamp())), fingerprint) != fingerprint:
             time += timedelta(seconds=1)
         return time
+
+    def open(self, path, *arguments, **options):
+        if "duckdb" not in sys.modules or not _is_url(path) or arguments != ("rb",) or options:
+            return super().open(path, *arguments, **options)
+        latest = self._open(path).details
+        return self._queries.open(latest, lambda details: File(self, details, BLOCK_BYTES, "readahead"))
+
+    def cat_file(self, path, *arguments, **options):
+        """fsspec's own would open a URL just as DuckDB does."""
+        return super().cat_file(self._strip_protocol(path), *arguments, **options)
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, version=None, **options):
         if mode != "rb":
@@ -115,6 +135,9 @@ class FileSystem(AbstractFileSystem):
         return File(self, details, block_size or BLOCK_BYTES, options.get("cache_type", "readahead"))
 
     def _read(self, details, start, end):
+        end = min(end, details["size"])
+        if start >= end:
+            return b""
         which = ["--version", details["version"], "--fingerprint", details["fingerprint"]]
         arguments = [*which, f"--range={start}-{end - 1}", "--", details["name"]]
         data = self._program.output("get", *arguments)
@@ -164,15 +187,13 @@ class File(AbstractBufferedFile):
 
     def __init__(self, filesystem, details, block_size, cache_type):
         self.details = details
+        # As a method it would make a cycle with the cache, and DuckDB closes a file only by dropping it.
+        self._fetch_range = partial(filesystem._read, details)
         super().__init__(filesystem, details["name"], block_size=block_size, cache_type=cache_type, size=details["size"])
 
     def __reduce__(self):
         """fsspec's own would open the name afresh in the other process, and so read its latest version."""
         return _reopen, (self.fs, self.details, self.blocksize, self.cache.name, self.loc)
-
-    def _fetch_range(self, start, end):
-        end = min(end, self.size)
-        return self.fs._read(self.details, start, end) if start < end else b""
 
 
 def _reopen(filesystem, details, block_size, cache_type, place):
@@ -189,6 +210,10 @@ def _file(line):
 
 def _folder(name):
     return {"name": name, "type": "directory", "size": 0}
+
+
+def _is_url(path):
+    return isinstance(path, str) and path.startswith("blindmesh://")
 
 
 def _as_folder(path):

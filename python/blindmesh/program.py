@@ -57,8 +57,11 @@ class Program:
         if ended.returncode != 0:
             raise (NotWhole if ended.returncode == EXIT_NOT_WHOLE else Error)(said)
         if said:
-            warnings.warn_explicit(said, Doubt, "blindmesh", 0, registry=self._warned)
+            self.warn(said)
         return ended.stdout
+
+    def warn(self, text):
+        warnings.warn_explicit(text, Doubt, "blindmesh", 0, registry=self._warned)
 
     def lines(self, verb, *arguments):
         return [json.loads(line) for line in self.output(verb, "--json", *arguments).splitlines()]

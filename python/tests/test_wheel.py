@@ -180,6 +180,58 @@ class Reading(unittest.TestCase):
             run(self.program, "--dir", self.root / "barometer", "put", "--wait", "--name", file.name, file)
             self.assertEqual(database.sql(f"from read_parquet('blindmesh://barometer/{file.name}')").fetchall(), [(level,)])
 
+    def test_a_query_reads_one_version_of_a_name_that_is_saved_meanwhile(self):
+        import duckdb
+        import pandas
+
+        database = duckdb.connect()
+        database.register_filesystem(self.mesh)
+        for name, encode in [("meanwhile.csv", "to_csv"), ("meanwhile.parquet", "to_parquet")]:
+            file = self.temporary / name
+
+            def save(level, rows):
+                getattr(pandas.DataFrame({"level": [level] * rows}), encode)(file, index=False)
+                os.utime(file, (1_700_000_000 + level, 1_700_000_000 + level))
+                run(self.program, "--dir", self.root / "barometer", "put", "--wait", "--name", name, file)
+
+            def query():
+                return database.execute(f"select max(level), count(*) from 'blindmesh://barometer/{name}'").fetchone()
+
+            def open_and_save(*arguments, really_open=self.mesh.open):
+                opened = really_open(*arguments)
+                if not saved:
+                    saved.append(save(2, 500))
+                return opened
+
+            with self.subTest(name):
+                saved = []
+                save(1, 1000)
+                with unittest.mock.patch.object(self.mesh, "open", open_and_save):
+                    self.assertIn(query(), [(1, 1000), (2, 500)])
+                self.assertEqual(query(), (2, 500))
+
+    def test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv(self):
+        import duckdb
+
+        database = duckdb.connect()
+        database.register_filesystem(self.mesh)
+        for level, cursor in enumerate([database.cursor(), database.cursor()]):
+            name = self.put("left-open.csv", b"level\n%d\n" % level)
+            self.assertEqual(cursor.execute(f"select max(level) from 'blindmesh://{name}'").fetchone(), (level,))
+
+    def test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest(self):
+        import duckdb  # noqa: F401
+
+        name = self.put("twice", b"older")
+        url = f"blindmesh://{name}"
+        with self.mesh.open(url, "rb"):
+            self.mesh.modified(url)
+            self.put("twice", b"the newer")
+            with self.assertWarnsRegex(sys.modules["blindmesh"].Doubt, "saved again"), self.mesh.open(url, "rb") as again:
+                self.assertEqual((again.read(), self.mesh.size(url)), (b"older", 5))
+            self.assertEqual((self.mesh.cat_file(url), self.mesh.size(name)), (b"the newer", 9))
+        self.assertEqual(self.mesh.size(url), 9)
+
     def test_a_station_is_asked_about_without_those_whose_names_begin_with_its_own(self):
         program = self.mesh._program
         with unittest.mock.patch.object(program, "lines", wraps=program.lines) as lines:

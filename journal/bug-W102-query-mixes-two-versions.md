@@ -1,0 +1,12 @@
+# W102: DuckDB mixed two versions of a name
+
+**How it showed.** A tester of the clients found it, with no fault. If a name was saved again during a query through the Python package, a CSV was cut to the new version's size, and a Parquet file's old bytes were cached
+under the new date, so that every later query gave them. It showed in 47 of 200 rounds.
+
+**Cause.** DuckDB opens a URL, and then asks for its size and date by name. Each of those looked the name up afresh. It also opens a Parquet file again in each thread, and reads all by the first one's footer.
+
+**Fix.** `python/blindmesh/queries.py` answers for the file that the asking thread has open, and gives a Parquet file's later openings the version of the first. An open file no longer has a cycle of references, since DuckDB closes one only by dropping it.
+
+**Test.** `test_a_query_reads_one_version_of_a_name_that_is_saved_meanwhile` and `test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest`. Both failed without the fix.
+
+**Cost.** Nothing tells one query from another. So while one has a Parquet file open, another that begins after a save reads the open version too. Both then warn.

@@ -1,0 +1,47 @@
+"""Keeps each of DuckDB's queries to one version of a name.
+
+DuckDB calls `open(url, "rb")`, and then asks for the size and the date by the URL, and not of the open file. It dates only
+the files that it reads in pieces, such as Parquet. It opens those again in each thread, and takes all to be one file.
+"""
+
+import threading
+import weakref
+from dataclasses import dataclass
+
+
+@dataclass
+class _Opening:
+    file: weakref.ref
+    details: dict
+    thread: int
+    is_dated: bool = False
+
+
+class Queries:
+    """The files that are open in DuckDB's way. `latest` is always what a name's `info` has just given."""
+
+    def __init__(self, warn):
+        self._warn, self._openings, self._lock = warn, [], threading.Lock()
+
+    def open(self, latest, make_file):
+        with self._lock:
+            details = self._choose(latest, lambda opening: opening.is_dated)
+            file = make_file(details)
+            self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident()))
+            return file
+
+    def asked_about(self, latest, is_dated=False):
+        """The version that this thread opened last, if it is still open."""
+        with self._lock:
+            return self._choose(latest, lambda opening: opening.thread == threading.get_ident(), is_dated)
+
+    def _choose(self, latest, is_wanted, is_dated=False):
+        self._openings = [opening for opening in self._openings if not getattr(opening.file(), "closed", True)]
+        found = [opening for opening in self._openings if opening.details["name"] == latest["name"] and is_wanted(opening)]
+        if not found:
+            return latest
+        found[-1].is_dated |= is_dated
+        # Nothing tells a later query from the one that has the file open, so an older version is never given in silence.
+        if found[-1].details["fingerprint"] != latest.get("fingerprint"):
+            self._warn(f"{latest['name']} was saved again while a query had it open. This is the version that was open.")
+        return found[-1].details
