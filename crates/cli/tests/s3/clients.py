@@ -280,6 +280,17 @@ def no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current():
     assert synced.returncode and honest in synced.stderr, synced
 
 
+def no_head_lets_a_copy_of_a_doubtful_file_pass_for_current():
+    gateway, analyst = client("gateway-0"), client("analyst-0")
+    honest = gateway.put_object(Bucket=BUCKET, Key="level", Body=b"honest", Metadata={"md5chksum": "kept"})["VersionId"]
+    gateway.put_object(Bucket=BUCKET, Key="level", Body=b"forged")
+    settle()
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+    head = analyst.head_object(Bucket=BUCKET, Key="gateway-0/level", ChecksumMode="ENABLED")
+    assert (head["ETag"], head["Metadata"], head["ContentLength"]) == ('"doubtful-1"', {}, 6), head
+    assert not [field for field in head if field.startswith("Checksum")], head
+
+
 def a_list_of_versions_goes_on_after_a_file_that_has_grown():
     def log(name, parts):
         with open(f"logger/{name}", "ab") as file:

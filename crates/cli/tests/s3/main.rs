@@ -73,6 +73,7 @@ tests! {
     no_form_of_signature_outlives_its_date: 0,
     a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted: 1,
     no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
+    no_head_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
     a_list_of_versions_goes_on_after_a_file_that_has_grown: 1,
     an_upload_is_completed_though_its_client_has_given_up: 1,
     an_upload_is_either_aborted_or_saved: 1,

@@ -17,8 +17,8 @@ use super::read::{modified, signed, signed_count};
 
 const MAX_KEYS: i32 = 1000;
 
-/// The ETag that a listing gives for a file whose read would be refused. It is no copy's.
-const DOUBTFUL_TAG: &str = "doubtful-1";
+/// The ETag that a listing or a `HEAD` gives for a file whose read would be refused. It is no copy's.
+pub(super) const DOUBTFUL_TAG: &str = "doubtful-1";
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.');
 

@@ -4,7 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use blindmesh_node::{Contents, Doubts, File, ReadError, Reader, Stat, Target, Warn};
 use futures_util::{StreamExt, stream};
-use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderValue, IF_RANGE, LAST_MODIFIED};
+use hyper::header::{
+    ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
+};
 use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
 use s3s::dto::*;
@@ -17,7 +19,7 @@ use super::details::{CONTENT_HEADERS, Details, KeptPart};
 use super::doubt::{BacklogWait, Warnings};
 use super::error::to_s3;
 use super::key::name_of;
-use super::list::page_size;
+use super::list::{DOUBTFUL_TAG, page_size};
 
 /// A file that has been opened, with all that its label says.
 pub(super) struct Opened {
@@ -96,9 +98,7 @@ impl Bucket {
         };
         let Description { content_range, mut headers, .. } = opened.describe(asked, warnings).await?;
         if version_id.is_none() {
-            // As in a listing, it has no date by which a client could take its copy for current.
-            headers.insert(LAST_MODIFIED, HeaderValue::from_static("Thu, 01 Jan 1970 00:00:00 GMT"));
-            headers.remove("x-amz-meta-mtime");
+            headers = unrecognisable(&headers);
         }
         let status = content_range.as_ref().map(|_| StatusCode::PARTIAL_CONTENT);
         let output = HeadObjectOutput { content_range, version_id, ..Default::default() };
@@ -255,6 +255,15 @@ impl Opened {
         }
         headers
     }
+}
+
+/// The headers of a doubtful file. As in a listing, they have nothing by which a client could take its copy for current.
+fn unrecognisable(headers: &HeaderMap) -> HeaderMap {
+    let kept = |name| Some((HeaderName::clone(name), headers.get(name)?.clone()));
+    let mut bare: HeaderMap = [CONTENT_LENGTH, CONTENT_TYPE, ACCEPT_RANGES].iter().filter_map(kept).collect();
+    bare.insert(LAST_MODIFIED, HeaderValue::from_static("Thu, 01 Jan 1970 00:00:00 GMT"));
+    bare.extend(HeaderValue::try_from(format!("\"{DOUBTFUL_TAG}\"")).map(|tag| (ETAG, tag)));
+    bare
 }
 
 fn find_part(parts: &[KeptPart], number: PartNumber) -> S3Result<(std::ops::Range<u64>, &KeptPart)> {
