@@ -8,6 +8,7 @@ use blindmesh_frontends::words::{ago_s, in_order, span_s};
 use blindmesh_node::{Node, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::sync::Mutex;
 
 use super::Context;
 use crate::local::{Call, Caller};
@@ -136,6 +137,9 @@ impl Call for Stations {
             node.role() != Role::Gateway,
             "a gateway knows nothing of stations: ask an archive or an analyst"
         );
+        // Where none is running, each call has a monitor of its own, and would save over another's change.
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+        let turn = ONE_AT_A_TIME.lock().await;
         let monitor = match &caller.monitor() {
             Some(running) => running.clone(),
             None => Monitor::open(node).await,
@@ -143,6 +147,7 @@ impl Call for Stations {
         if let Some((names, expectation)) = &self.0 {
             monitor.expect(names, *expectation).await?;
         }
+        drop(turn);
         let mut stations = monitor.stations();
         if let Some((names, _)) = &self.0 {
             stations.retain(|view| names.contains(&view.station));

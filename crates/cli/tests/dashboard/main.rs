@@ -139,6 +139,18 @@ fn prometheus_accepts_the_metrics_and_every_rule_has_its_own() {
 }
 
 #[test]
+fn a_laptop_that_counts_no_copies_does_not_tell_prometheus_that_it_is_watching() {
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (laptop, archive) = (&fleet["analyst-0"], serve(&fleet["archive-0"]));
+    laptop.add_flags(["--keep", "own"]);
+    let address = serve(laptop);
+    laptop.output(laptop.command(["sync"])).unwrap();
+    assert!(get(&address, "/metrics").1.contains("\nblindmesh_ready 0"));
+    wait_until("an archive that is", || Ok(get(&archive, "/metrics").1.contains("\nblindmesh_ready 1")))
+        .unwrap();
+}
+
+#[test]
 fn it_only_reads_and_only_for_this_machine() {
     let fleet = Fleet::found(BINARY).unwrap();
     let address = serve(&fleet["analyst-0"]);

@@ -51,6 +51,24 @@ fn refusal(node: &Node, args: &[&str]) -> Result<String> {
 }
 
 #[test]
+fn limits_that_are_set_at_once_with_no_running_node_all_hold() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Gateway, 4)?;
+    let (laptop, names) = (&mesh["analyst-0"], ["gateway-0", "gateway-1", "gateway-2", "gateway-3"]);
+    laptop.stop();
+    for hours in 1..=20 {
+        std::thread::scope(|scope| {
+            let set = |name| scope.spawn(move || expect(laptop, &[name, "--within", &format!("{hours}h")]));
+            names.map(set).into_iter().try_for_each(|command| command.join().unwrap())
+        })?;
+        for name in names {
+            assert_eq!(station(laptop, name)?["limit_s"], hours * 3600, "{name}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_gateway_that_checks_in_with_no_data_is_told_of_whatever_its_clock_says() -> Result<()> {
     let (mesh, webhook) = (mesh()?, Webhook::http());
     let (gateway, archive) = (&mesh["gateway-0"], &mesh["archive-0"]);

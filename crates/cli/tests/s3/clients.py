@@ -291,6 +291,22 @@ def no_head_lets_a_copy_of_a_doubtful_file_pass_for_current():
     assert not [field for field in head if field.startswith("Checksum")], head
 
 
+def a_doubtful_file_that_is_empty_is_not_read_from_its_listing():
+    import s3fs
+
+    gateway, s3 = client("gateway-0"), NODES["analyst-0"]["s3"]
+    honest = gateway.put_object(Bucket=BUCKET, Key="level", Body=b"")["VersionId"]
+    gateway.put_object(Bucket=BUCKET, Key="level", Body=b"forged")
+    settle()
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+    bucket = s3fs.S3FileSystem(key=s3["access_key"], secret=s3["secret_key"], endpoint_url=client("analyst-0").meta.endpoint_url)
+    (path,) = bucket.glob(f"{BUCKET}/gateway-0/*")
+    try:
+        raise AssertionError(bucket.open(path).read())
+    except OSError as error:
+        assert "suspect" in str(error), error
+
+
 def a_list_of_versions_goes_on_after_a_file_that_has_grown():
     def log(name, parts):
         with open(f"logger/{name}", "ab") as file:

@@ -74,6 +74,7 @@ tests! {
     a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted: 1,
     no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
     no_head_lets_a_copy_of_a_doubtful_file_pass_for_current: 1,
+    a_doubtful_file_that_is_empty_is_not_read_from_its_listing: 1,
     a_list_of_versions_goes_on_after_a_file_that_has_grown: 1,
     an_upload_is_completed_though_its_client_has_given_up: 1,
     an_upload_is_either_aborted_or_saved: 1,

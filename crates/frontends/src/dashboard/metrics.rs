@@ -108,7 +108,12 @@ impl Metrics {
 
     fn this_node(&mut self, status: &Status) {
         let (link, counters) = (&status.link, &status.counters);
-        self.one("ready", "Whether this node has caught up.", u8::from(status.state == State::Ready));
+        let is_ready = status.state == State::Ready && status.unsure.is_none();
+        self.one(
+            "ready",
+            "Whether this node has caught up, and can tell whether all is well.",
+            u8::from(is_ready),
+        );
         self.each(
             "alert",
             "The alerts of status.",

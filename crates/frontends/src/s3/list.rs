@@ -61,7 +61,8 @@ impl Bucket {
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
         // A listing cannot warn. But a client that finds no date and another ETag fetches the file, and is then told why.
         let describe = |((file, attributes), is_doubtful): ((Stat, _), bool)| Object {
-            size: Some(signed(file.size)),
+            // Nobody fetches a file that has no bytes.
+            size: Some(signed(file.size.max(u64::from(is_doubtful)))),
             e_tag: Some(if is_doubtful {
                 ETag::Strong(DOUBTFUL_TAG.into())
             } else {
