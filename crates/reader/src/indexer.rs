@@ -326,7 +326,8 @@ impl Indexer {
         blocking(move || {
             let mut slot = this.writer.lock();
             let writer = slot.take().map_or_else(|| this.catalog.writer(), Ok)?;
-            work(slot.insert(writer))
+            // If a rollback could not read, SQLite goes on believing the pages that it failed to commit.
+            work(slot.insert(writer)).inspect_err(|_| *slot = None)
         })
         .await
     }

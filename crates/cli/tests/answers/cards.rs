@@ -782,16 +782,12 @@ ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
 fn a_gateway_whose_card_hangs_on_its_index_says_so_and_goes_on_saving() -> Result<()> {
     let fleet = mesh()?;
     let gateway = &fleet["gateway-0"];
-    let [source, library, hang] = ["hang.c", "hang.so", "hang"].map(|name| fleet.root().join(name));
-    fs::write(&source, HANGING_INDEX)?;
-    assert!(
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?.success()
-    );
+    let hang = fleet.root().join("hang");
     gateway.start()?;
     // So many that a start does not read all of the index.
     (0..200).try_for_each(|number| gateway.put_replicated(&number.to_string(), b"1.42").map(drop))?;
     gateway.stop();
-    gateway.set_env("LD_PRELOAD", &library.to_string_lossy());
+    preload(gateway, HANGING_INDEX)?;
     gateway.set_env("HANG_WHILE", &hang.to_string_lossy());
     gateway.start()?;
 

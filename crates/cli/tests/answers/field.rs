@@ -136,3 +136,13 @@ pub fn fill_to_the_last_block(path: &Path) -> Result<()> {
     (0..).try_for_each(write).ok();
     Ok(())
 }
+
+/// Has a node's later processes call these C functions in place of the system's.
+pub fn preload(node: &Node, code: &str) -> Result<()> {
+    let [source, library] = ["c", "so"].map(|ending| node.dir().with_extension(ending));
+    fs::write(&source, code)?;
+    let mut cc = std::process::Command::new("cc");
+    assert!(cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?.success());
+    node.set_env("LD_PRELOAD", &library.to_string_lossy());
+    Ok(())
+}

@@ -615,6 +615,82 @@ fn a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position(
 }
 
 #[test]
+fn what_an_image_loses_may_be_later_than_all_that_its_original_saved() -> Result<()> {
+    for is_by_courier in [false, true] {
+        let mesh = mesh()?;
+        let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        gateway.put_replicated("first", b"1.21")?;
+        let image = Image::of(gateway)?;
+        gateway.put_replicated("other", b"")?;
+        gateway.put_replicated("rating", b"older")?;
+
+        image.restore(gateway)?;
+        save_and_rot(gateway, "rating")?;
+        if is_by_courier {
+            let stick = mesh.root().join("stick").to_string_lossy().into_owned();
+            exit_code(gateway, &["export", &stick])?;
+            answer(analyst, &["import", &stick])?;
+        } else {
+            assert_eq!(exit_code(gateway, &["sync"])?, 1);
+        }
+        wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/first"])? == UNHEALTHY))?;
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+        answer(gateway, &["write-off"])?;
+        gateway.put_replicated("later", b"1.57")?;
+        assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+    }
+    Ok(())
+}
+
+/// While the first file is there, the catalog cannot be written. A write that fails makes the second, and then reads fail too.
+const FAILING_CATALOG: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int fd) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/catalog/") && !access(getenv("FAIL_WHILE"), F_OK);
+}
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    return fails(fd) && !access(getenv("HAS_FAILED"), F_OK) ? (errno = EIO, -1) : syscall(SYS_pread64, fd, to, length, at);
+}
+ssize_t pwrite64(int fd, const void *from, size_t length, off64_t at) {
+    return fails(fd) ? (close(creat(getenv("HAS_FAILED"), 0600)), errno = EIO, -1) : syscall(SYS_pwrite64, fd, from, length, at);
+}
+"#;
+
+#[test]
+fn a_version_whose_commit_to_the_catalog_failed_is_read_once_the_disk_is_well() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let [fail, failed] = ["fail", "failed"].map(|name| mesh.root().join(name));
+    analyst.stop();
+    preload(analyst, FAILING_CATALOG)?;
+    analyst.set_env("FAIL_WHILE", &fail.to_string_lossy());
+    analyst.set_env("HAS_FAILED", &failed.to_string_lossy());
+    analyst.start()?;
+    gateway.put_replicated("rating", b"older")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "older");
+
+    std::fs::write(&fail, [])?;
+    gateway.put_replicated("rating", b"newer")?;
+    wait_until("a write to fail", || Ok(failed.exists()))?;
+    wait_for_alert(analyst, "catalog_behind")?;
+    std::fs::remove_file(&fail)?;
+    analyst.sync()?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "newer");
+    Ok(())
+}
+
+#[test]
 fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);

@@ -59,7 +59,8 @@ impl Locker {
                 self.folder.mend()?;
                 self.transact(&mut slot, &work)
             }
-            result => result,
+            // If a rollback could not read, SQLite goes on believing the pages that it failed to commit.
+            result => result.inspect_err(|_| *slot = self.folder.connect().ok()),
         }
     }
 

@@ -231,6 +231,13 @@ impl Absent {
         self.add_before(positions, next_outbox);
     }
 
+    /// Adds a hole of which positions say nothing, but that a batch at `goes_on_at` would be later.
+    pub(super) fn add_hole_on_a_branch(&mut self, positions: Range<u64>, goes_on_at: u64) {
+        self.hole_ends.push(goes_on_at);
+        self.is_located = false;
+        self.add(positions);
+    }
+
     /// The position that follows each hole, if all that is absent is holes in this producer's log.
     pub(crate) fn hole_ends_of(&self, producer: MachineId) -> Option<&[u64]> {
         (producer == self.producer && !self.hole_ends.is_empty()).then_some(&self.hole_ends)
@@ -238,7 +245,7 @@ impl Absent {
 
     /// Positions tell what came first only in a log that has not forked.
     pub(crate) fn located_in(mut self, runs: &[Run]) -> Self {
-        self.is_located = !runs.is_empty() && runs.windows(2).all(|pair| pair[0].end <= pair[1].start);
+        self.is_located &= !runs.is_empty() && runs.windows(2).all(|pair| pair[0].end <= pair[1].start);
         self
     }
 

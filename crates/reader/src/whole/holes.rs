@@ -33,11 +33,13 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
     /// If only a report tells of it: how far that says that it may reach.
     reported_end: Option<u64>,
+    /// If another copy of its disk has used the positions after it: where its own goes on, or else where the log ends.
+    goes_on_at: Option<u64>,
 }
 
 impl Hole {
     fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
-        Self { positions, fate, next_outbox, reported_end: None }
+        Self { positions, fate, next_outbox, reported_end: None, goes_on_at: None }
     }
 
     fn end(&self) -> u64 {
@@ -163,6 +165,11 @@ fn with_reports(
     // While anything waits, a report does not say that the log is done as far as its last loss.
     for lost in latest.lost.iter().flatten() {
         holes.extend(unshown_loss(log, runs, &holes, latest, lost));
+    }
+    for lost in latest.last_lost.iter().flatten().filter(|it| latest.lost.contains(&Some(**it))) {
+        let goes_on_at = branch_after(log, runs, latest, lost);
+        let holes = holes.iter_mut().filter(|hole| hole.positions.contains(&lost.position));
+        holes.for_each(|hole| hole.goes_on_at = goes_on_at.or(hole.goes_on_at));
     }
     holes
 }
@@ -343,6 +350,32 @@ fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, acco
         let fate = if lost.is_kept { Fate::Abandoned } else { Fate::Lost };
         holes.push(Hole::new(lost.position..end, fate, next_outbox));
     }
+}
+
+/// If the present disk lost this object, and an earlier copy of it had used later positions: where the present one goes on.
+fn branch_after(log: &impl Log, runs: &[Run], account: Account, lost: &LostObject) -> Option<u64> {
+    let in_its_place = log.batches_at(lost.position);
+    let is_shown = |era| runs.iter().any(|run| log.last_era(run) >= Some(era));
+    let is_unshown = account.takeover.is_some_and(|it| !is_shown(it.era));
+    if in_its_place.iter().any(|it| lost.is_in(it)) || in_its_place.is_empty() && !is_unshown {
+        return None;
+    }
+    let (life, their_era) = (lost.after.life, in_its_place.iter().filter_map(era_of).max());
+    let is_own = |batch: &Batch| {
+        era_of(batch) > their_era
+            || batch.dot().life == life
+            || log.capsule(batch.capsule()).is_some_and(|it| it.after().iter().any(|dot| dot.life == life))
+    };
+    let goes_on = |run: &&Run| {
+        let is_first = |batch: &Batch| batch.first() == run.start && batch.prev() == run.base;
+        !is_unshown
+            && run.start > lost.position
+            && log.batches_at(run.start).iter().filter(|it| is_first(it)).any(is_own)
+    };
+    let later = runs.iter().filter(|run| (2..ONE_OUTBOX).contains(&run.end.saturating_sub(lost.position)));
+    let (own, others): (Vec<&Run>, Vec<&Run>) = later.partition(goes_on);
+    let end = others.iter().map(|run| run.end).max()?;
+    Some(own.first().map_or(end, |run| run.start))
 }
 
 /// An object that its producer has lost or could not read, if the log has nothing at its position and no hole has it yet.
@@ -580,7 +613,10 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.add_hole(hole.positions.clone(), hole.next_outbox);
+        match hole.goes_on_at {
+            Some(position) => entry.add_hole_on_a_branch(hole.positions.clone(), position),
+            None => entry.add_hole(hole.positions.clone(), hole.next_outbox),
+        }
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }

@@ -78,6 +78,8 @@ pub struct Account {
     pub overruled: [Option<SignedLoss>; DISKS],
     /// Objects that it has signed that it lost, whenever that was.
     pub lost: LostObjects,
+    /// Those of them that its present disk names: the last that it lost, and the last that it could not read.
+    pub last_lost: [Option<LostObject>; 2],
 }
 
 /// One disk's last word on what it had lost.
@@ -99,7 +101,8 @@ impl Account {
         // A gap that nothing follows is no loss at the log's end.
         let last_gap = unused.into_iter().flatten().find(|gap| Some(gap.end) == done_before);
         let done_before = last_gap.map(|gap| gap.start).or(done_before);
-        Self { done_before, has_alert, is_signed, kept, takeover, unused, ..Self::default() }
+        let last_lost = [report.lost, report.unread];
+        Self { done_before, has_alert, is_signed, kept, takeover, unused, last_lost, ..Self::default() }
     }
 }
 
@@ -382,8 +385,8 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // Those are passed on by themselves.
-            (report.lost, report.unread, report.alarm) = (None, None, None);
+            // That is passed on by itself.
+            report.alarm = None;
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
