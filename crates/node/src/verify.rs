@@ -60,7 +60,7 @@ pub(crate) fn drop_caches(folder: &Path) -> io::Result<()> {
 
 /// The same for all of a folder's folders. Whatever cannot be opened is left for the check itself to find.
 ///
-/// Databases are left alone, and so is the top, which has the index: closing one would drop this process's lock on it.
+/// Closing a database would drop this process's lock on it. So those see to their own, and the top, which has the index, is left.
 pub(crate) fn drop_caches_below(data: &Path) {
     let inside = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     let files = inside(data).flat_map(|folder| inside(&folder.path()));

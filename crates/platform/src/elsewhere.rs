@@ -39,6 +39,11 @@ pub fn drop_cache(_: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Nor for this.
+pub fn drop_cache_if_open(_: &Path) -> io::Result<()> {
+    Ok(())
+}
+
 /// Nothing here says whether a file is in use, so there is never one.
 pub struct Lease(File);
 

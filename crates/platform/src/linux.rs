@@ -1,9 +1,9 @@
 //! What only Linux can do. `elsewhere.rs` has the same items for other systems.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxFlags};
@@ -43,6 +43,22 @@ pub fn allocate(file: &File, len: u64) -> io::Result<()> {
 /// lets the next fsync succeed. Once they are dropped, this process and the next read what the disk really has.
 pub fn drop_cache(file: &File) -> io::Result<()> {
     Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
+}
+
+/// The same for those of this process's open files whose paths begin as this one does, such as a database and its log. To open
+/// and close one of those again would drop the lock on it.
+#[allow(unsafe_code, reason = "the descriptors belong to SQLite")]
+pub fn drop_cache_if_open(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?.into_os_string();
+    let is_meant = |open: PathBuf| open.as_os_str().as_encoded_bytes().starts_with(path.as_encoded_bytes());
+    for entry in fs::read_dir("/proc/self/fd")?.flatten() {
+        let number = entry.file_name().to_str().and_then(|it| it.parse().ok());
+        if let Some(number) = number.filter(|_| fs::read_link(entry.path()).is_ok_and(is_meant)) {
+            // SAFETY: it touches no memory. If the number has just been closed or used again, it fails or costs a read.
+            unsafe { libc::posix_fadvise(number, 0, 0, libc::POSIX_FADV_DONTNEED) };
+        }
+    }
+    Ok(())
 }
 
 /// The kernel's word that nothing else has a file open or mapped, under any name and as any user.

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::{ptr, slice};
 
+use blindmesh_platform::files::drop_cache_if_open;
 use blindmesh_store::replay::{self, FRAME_HEADER_BYTES, is_page};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_io_methods, sqlite3_vfs};
 use rusqlite::{Connection, OpenFlags};
@@ -60,6 +61,14 @@ pub(crate) fn open_unchecked(path: &Path) -> rusqlite::Result<Connection> {
     // SAFETY: the system's layer, and so its name, lasts as long as the process.
     let name = unsafe { CStr::from_ptr((*system_layer()).zName) };
     Connection::open_with_flags_and_vfs(path, OpenFlags::default(), name)
+}
+
+/// Has this connection's next reads come from the medium, and not from SQLite's cache or the kernel's.
+pub(crate) fn forget_cached(db: &Connection) -> rusqlite::Result<()> {
+    if let Some(Err(error)) = db.path().map(|path| drop_cache_if_open(Path::new(path))) {
+        tracing::debug!(%error, "a database may be checked as the kernel remembers it");
+    }
+    db.execute_batch("PRAGMA shrink_memory")
 }
 
 /// Whether the database that begins with this header was made without checksums.

@@ -322,6 +322,48 @@ fn verify_reads_the_disk_and_not_what_the_kernel_remembers_of_it() -> Result<()>
     Ok(())
 }
 
+/// Zeroes a block in the midst of the largest file in one of a node's folders, beneath the kernel's cache.
+fn rot_unseen(card: &blindmesh_links::Disk, node: &Node, folder: &str) {
+    assert!(Command::new("sync").arg("-f").arg(node.dir()).status().is_ok_and(|it| it.success()));
+    let files = files_under(&node.data_dir().join(folder));
+    let bytes = files.iter().flat_map(fs::read).max_by_key(Vec::len).expect("it has files");
+    card.rot_block(&bytes[24 * 4096..25 * 4096]).expect("it is on the disk");
+}
+
+#[test]
+fn verify_reads_what_is_pinned_from_the_disk() -> Result<()> {
+    let fleet = mesh()?;
+    let analyst = &fleet["analyst-0"];
+    fleet["gateway-0"].put_replicated("photo", &noise_bytes(0, 200_000))?;
+    assert_eq!(exit_code(analyst, &["pin", "gateway-0/"])?, 0);
+    let Some(card) = move_to_card(analyst, 128 * MIB, 4096)? else { return Ok(()) };
+    analyst.start()?;
+    assert_eq!(exit_code(analyst, &["verify"])?, 0);
+    rot_unseen(&card, analyst, "pins");
+    assert_eq!(exit_code(analyst, &["verify"])?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn the_scrub_finds_rot_beneath_what_the_kernel_remembers() -> Result<()> {
+    for (folder, size) in [("segments", 50_000), ("large", MIB)] {
+        let fleet = mesh()?;
+        let archive = &fleet["archive-0"];
+        for number in 0..3 {
+            fleet["gateway-0"].put_replicated("photo", &noise_bytes(number, size))?;
+        }
+        archive.stop();
+        let Some(card) = move_to_card(archive, 128 * MIB, 4096)? else { return Ok(()) };
+        archive.set_flags(["--scrub-interval", "2s"]);
+        archive.start()?;
+        rot_unseen(&card, archive, folder);
+        wait_until("the scrub", || {
+            Ok(archive.json::<serde_json::Value>(&["status"])?["counters"]["damaged"] != 0)
+        })?;
+    }
+    Ok(())
+}
+
 #[test]
 fn get_keeps_the_old_file_if_the_disk_cannot_keep_the_new() -> Result<()> {
     let fleet = mesh()?;

@@ -294,6 +294,7 @@ impl Shelves<'_> {
 
     /// Fails unless every page is intact, and every row that has a checksum.
     fn verify(&self) -> Result<()> {
+        crate::database::forget_cached(self.0)?;
         if self.0.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
             return Err(Error::CatalogDamaged);
         }

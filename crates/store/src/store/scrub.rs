@@ -1,4 +1,6 @@
 //! Reading everything back, a little at a time, to find rot before it is needed.
+//!
+//! What has been checked is dropped from the kernel's cache, so that the next pass reads the medium.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -125,6 +127,7 @@ impl Store {
         }
         let lacking = self.no_longer_held().into_iter().map(|(_, positions)| positions.end - positions.start);
         step.damaged += lacking.fold(0, u64::saturating_add).min(u32::MAX.into()).saturating_sub(counted);
+        self.key_logs.forget_cached();
         step.done = true;
         Ok(())
     }
@@ -165,8 +168,14 @@ impl Store {
         if offset == 0 {
             *doubted = (row.filed.bodies == Condition::Rotten).then_some(*batch);
         }
-        let read =
-            self.read_large(row, |file| file.prove(offset..file.size().min(offset + LARGE_STEP_BYTES)));
+        let read = self.read_large(row, |file| {
+            let end = file.size().min(offset + LARGE_STEP_BYTES);
+            let proof = file.prove(offset..end)?;
+            if end == file.size() {
+                file.forget_cached();
+            }
+            Ok(proof)
+        });
         if is_rot(&read) {
             step.found_rotten(*batch);
         } else {
@@ -239,10 +248,11 @@ impl Store {
             };
             end = entry.end;
             entries.insert(entry.place.offset, entry);
-            if end - from.offset >= max_bytes {
+            if end - from.offset >= max_bytes && end < size {
                 return Ok((entries, end));
             }
         }
+        log.file().forget_cached();
         Ok((entries, size))
     }
 

@@ -173,6 +173,14 @@ impl File for QueuedFile {
         answer.unwrap_or_else(|| Err(self.ask(Some((offset, len)))))
     }
 
+    /// The next job does it.
+    fn forget_cached(&self) {
+        let to_forget = &mut self.disk.state().to_forget;
+        if !to_forget.iter().any(|it| Arc::ptr_eq(it, &self.handle)) {
+            to_forget.push(self.handle.clone());
+        }
+    }
+
     fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()> {
         let bytes = Bytes::from(parts.concat());
         let (mut state, len) = (self.disk.state(), bytes.len() as u64);

@@ -54,6 +54,8 @@ struct State {
     /// What the disk last said, if it could say.
     free_bytes: Option<u64>,
     is_due: bool,
+    /// The files whose cached pages are to be dropped, which can wait for the disk too.
+    to_forget: Vec<Arc<Handle>>,
     answers: Answers,
 }
 
@@ -99,7 +101,11 @@ impl QueuedIo {
     pub fn run(&self) -> bool {
         // Taken first, so that each is answered after all the changes that came before it.
         let questions = self.0.state().answers.take_questions();
+        let to_forget = std::mem::take(&mut self.0.state().to_forget);
         let is_stuck = self.0.write_out().is_err();
+        // While changes are stuck, a file that is not open may be yet to be made.
+        let to_forget = to_forget.iter().filter(|handle| !is_stuck || handle.is_open());
+        to_forget.flat_map(|handle| handle.file(&*self.0.0.disk)).for_each(|file| file.forget_cached());
         self.0.answer(questions, is_stuck)
     }
 
