@@ -35,4 +35,4 @@ The archive that a gateway visits can still keep that visit to itself, which no 
 **A fault of that fix.** The simulator found it, at seed 211 of those that the tests play. A gateway answered only the first outdated word that it was shown on a connection. If an earlier start had signed a second, which reached the
 archive later, that alert stood for as long as the connection did. It now answers any word that it has not yet outdone, which no archive can make up.
 **Attacked again.** A tester looked for a signed alert that never ends. They ended after a kill and a wipe, a write-off that came by courier, and a removal. An idle sync fetched as many bytes as before.
-A card that is put back from an image, and only exports, does not end `gateway_saved_lost` until it visits. That was so before too.
+A card that is put back from an image, and only exports, did not end `gateway_saved_lost` until it visited. That is [H73](bug-H73-courier-only-image-keeps-its-alert.md), which also has what is left of this.

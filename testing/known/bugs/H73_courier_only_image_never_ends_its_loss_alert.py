@@ -1,17 +1,28 @@
-"""A gateway that only exports loses an object, and a courier carries its report. Its card is then put back from an image,
-and it goes on exporting. `gateway_saved_lost` stands, and a `write-off` on the gateway does not end it.
+"""A gateway with no clock only exports. It loses an object, and a courier carries its report. From then on its card is put back
+from an earlier image before each export. Each file then looks older than that report, so `gateway_saved_lost` stands.
 
-Right: the alert ends with the next file that is carried. With --control the card is not put back.
+Right: the alert ends with the next file that is carried, as it does if the gateway has a clock (--control).
 """
 
 import itertools
 import os
+import time
 
-from ..mesh import Mesh, alerts, image, restore
+from ..mesh import Mesh, alerts, image, preload, restore
 from ..outcome import FAULT, until, verdict, within
+
+NO_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    return syscall(SYS_clock_gettime, clock == CLOCK_REALTIME ? CLOCK_MONOTONIC : clock, time);
+}
+"""
 
 with Mesh() as mesh:
     (gauge,), sticks = mesh.usual(), (mesh.root / f"stick-{number}" for number in itertools.count())
+    gauge.env = preload(mesh, NO_CLOCK) if FAULT else {}
 
     def carry():
         stick = next(sticks)
@@ -29,12 +40,9 @@ with Mesh() as mesh:
         log.write(bytes(16))
     carry()
     until(lambda: "gateway_saved_lost" in alerts(mesh.archives[0]), "the loss is not reported")
-    if FAULT:
+    for _ in range(3):
+        time.sleep(2)
         restore(gauge, earlier)
-    gauge.call("write-off", check=False)
-    for number in range(3):
-        gauge.put(f"later-{number}", b"1.43")
-    carry()
-    carry()
-    has_ended = within(20, lambda: "gateway_saved_lost" not in alerts(mesh.archives[0]))
+        carry()
+    has_ended = within(10, lambda: "gateway_saved_lost" not in alerts(mesh.archives[0]))
     verdict(has_ended, f"an archive has {alerts(mesh.archives[0])}")

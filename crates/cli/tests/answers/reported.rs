@@ -128,6 +128,46 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
 }
 
 #[test]
+fn a_laptop_that_has_come_to_keep_only_its_own_shows_no_alert_that_has_ended() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    analyst.start()?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    wait_for_alert(analyst, "gateway_saved_lost")?;
+    analyst.stop();
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, 0]);
+    analyst.set_flags(["--keep", "own"]);
+    analyst.start()?;
+    wait_for_no_alert(analyst, "gateway_saved_lost")
+}
+
+#[test]
+fn a_card_that_is_put_back_and_only_exports_ends_the_alert_of_its_loss() -> Result<()> {
+    for importer in ["analyst-0", "gateway-1"] {
+        let mut fleet = mesh()?;
+        fleet.enrol(Role::Gateway, 1)?;
+        fleet["analyst-0"].sync()?;
+        let (gateway, sticks) = (&fleet["gateway-0"], std::cell::Cell::new(0));
+        let carry = || -> Result<bool> {
+            let stick = fleet.root().join(format!("stick-{}", sticks.replace(sticks.get() + 1)));
+            attempt(gateway, &["export", stick.to_str().unwrap()])?;
+            attempt(&fleet[importer], &["import", stick.to_str().unwrap()])?;
+            fleet[importer].sync()?;
+            Ok(fleet["archive-0"].status()?.alerts.iter().any(|it| it.code == "gateway_saved_lost"))
+        };
+        gateway.put("rating.txt", b"older")?;
+        carry()?;
+        let image = Image::of(gateway)?;
+        lose(gateway, "rating.txt")?;
+        wait_until("the alert", carry)?;
+        image.restore(gateway)?;
+        wait_until("its end", || Ok(!carry()?))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn what_a_gateway_has_told_of_a_loss_outlasts_a_crash_of_every_archive() -> Result<()> {
     let fleet = mesh()?;
     let (gateway, archives) = (&fleet["gateway-0"], || fleet.of(Role::Archive));

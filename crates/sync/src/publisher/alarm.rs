@@ -46,11 +46,10 @@ impl OwnAlarm {
         is_due.then(|| Alarm::sign(cx.signer, self.serial, faults))
     }
 
-    /// A courier's file always has it, since nobody can ask for it there.
+    /// A courier's file always has it, since nobody can ask for it there. It is a new one, since this disk may have been put
+    /// back to before the last that was signed.
     pub fn for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Alarm {
-        if faults != self.faults || self.serial == 0 {
-            self.renew(cx, faults);
-        }
+        self.renew(cx, faults);
         Alarm::sign(cx.signer, self.serial, faults)
     }
 

@@ -1,8 +1,9 @@
-//! What other machines have signed of their holes, in couriers' files that this gateway has imported.
+//! What other machines have signed of their holes and alerts, in couriers' files that this gateway has imported.
 //!
 //! A gateway is no follower, so it keeps those reports only until an archive has them. A welcome shows that, if its
 //! visit was sent behind them.
 
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use crate::ConnId;
@@ -29,8 +30,9 @@ impl CarriedReports {
     pub fn add(&mut self, cx: &mut Cx, author: MachineId, report: Report) {
         let report = report.checked(cx.roster.mesh(), author);
         let is_news = !self.waiting.iter().any(|(by, it)| (*by, it.signature) == (author, report.signature));
+        // One that tells of no holes may end an alert.
         let counts =
-            report.signature.is_some() && report.tells_of_holes() && cx.roster.member(author).is_some();
+            report.signature.is_some() && cx.roster.member(author).is_some_and(|it| it.role != Role::Archive);
         if counts && is_news && self.waiting.len() < MOST {
             self.waiting.push((author, report));
             cx.save_state(FILE, &self.waiting);

@@ -212,6 +212,12 @@ impl Visits {
         self.alarm.and_then(|it| it.alarm).map(|alarm| alarm.faults).unwrap_or_default()
     }
 
+    /// Whether this is later than the alerts that it has signed, and leaves one of them out.
+    fn is_ended_by(&self, later: &Alarm) -> bool {
+        let standing = self.alarm.and_then(|it| it.alarm).filter(|it| it.serial < later.serial);
+        standing.is_some_and(|it| it.faults.iter().any(|fault| !later.faults.contains(fault)))
+    }
+
     /// Those of its latest visit, and those that it has signed and not ended.
     fn alerts(&self) -> Faults {
         self.faults().iter().chain(self.signed_faults().iter()).collect()
@@ -323,14 +329,16 @@ impl Reports {
     }
 
     /// A courier has brought the report of a gateway whose outbox began at `front`. It may be weeks old, so it counts only
-    /// for a loss or the end of one, and not if we know of a later loss.
+    /// for a loss or the end of one, and not if we know of a later loss; or if its number shows that it ends an alert.
     pub fn on_carried(&mut self, cx: &mut Cx, gateway: MachineId, report: Report, front: u64) {
         let report = report.checked(cx.roster.mesh(), gateway);
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         let is_stale = known.outdates(&report, front);
         let is_of_loss = report.tells_of_holes() || known.alerts().contains(Fault::SavedLost);
-        let is_taken =
-            report.signature.is_some() && is_recorded(cx.roster, gateway) && is_of_loss && !is_stale;
+        let is_cure = |it: Alarm| known.is_ended_by(&it) && it.is_signed_by(cx.roster.mesh(), gateway);
+        let is_cure = report.alarm.is_some_and(|alarm| alarm.faults == report.faults && is_cure(alarm));
+        let counts = is_of_loss && !is_stale || is_cure;
+        let is_taken = report.signature.is_some() && is_recorded(cx.roster, gateway) && counts;
         if is_taken {
             report.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
@@ -347,7 +355,7 @@ impl Reports {
     /// A gateway has imported these from couriers' files. It chooses no stamp, and its own reports come with its visits.
     pub fn on_carried_by_gateway(&mut self, cx: &mut Cx, from: MachineId, carried: Vec<RelayedReport>) {
         for visit in carried.into_iter().take(CARRIED_REPORTS).filter(|it| it.gateway != from) {
-            if let Some(report) = visit.report.filter(Report::tells_of_holes) {
+            if let Some(report) = visit.report {
                 self.on_carried(cx, visit.gateway, report, front_in(&report));
             }
         }
@@ -408,7 +416,14 @@ impl Reports {
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();
+        // A gateway's alarm comes just ahead of its report.
+        let mut cured = None;
         while let Some(visit) = relayed.next() {
+            let known = self.gateways.get(&visit.gateway);
+            if let Some(alarm) = visit.alarm.filter(|it| known.is_some_and(|known| known.is_ended_by(it))) {
+                cured = Some((visit.gateway, alarm.faults))
+                    .filter(|_| alarm.is_signed_by(cx.roster.mesh(), visit.gateway));
+            }
             if !self.take_word(cx, &visit)
                 && is_producer(cx.roster, visit.gateway)
                 && visit.stamp_ms <= greatest_ms
@@ -423,7 +438,8 @@ impl Reports {
                 if visit.word_on_holes().is_some() && relayed.peek().is_some_and(is_later) {
                     self.take_loss(Heard { visit, learned_at: cx.now }, false);
                 } else if (is_from_archive || visit.is_gateways_word()) && has_backing(cx.roster, &visit) {
-                    self.take_relayed(cx, from, visit);
+                    let is_cure = visit.report.is_some_and(|it| cured == Some((visit.gateway, it.faults)));
+                    self.take_relayed(cx, from, visit, is_cure);
                 }
             }
         }
@@ -431,9 +447,10 @@ impl Reports {
 
     /// A laptop may not know the last stamp of a gateway whose loss it has carried. So an archive stamps that afresh,
     /// and the laptop holds on to it until it hears it back.
-    fn take_relayed(&mut self, cx: &Cx, from: MachineId, visit: RelayedReport) {
+    fn take_relayed(&mut self, cx: &Cx, from: MachineId, visit: RelayedReport, is_cure: bool) {
         let known = self.gateways.entry(visit.gateway).or_default();
-        let is_current_loss = visit.word_on_holes().is_some_and(|it| !known.outdates(&it, front_in(&it)));
+        let is_current_loss =
+            visit.word_on_holes().is_some_and(|it| is_cure || !known.outdates(&it, front_in(&it)));
         let is_carried_by = |laptop: MachineId, visit: &RelayedReport| {
             visit.heard_by == Some(laptop)
                 && visit.word_on_holes().is_some()

@@ -340,3 +340,26 @@ fn a_gap_that_was_reported_as_held_up_is_no_loss_once_it_turns_out_unused() {
     let account = archive.reports.account(id(GATEWAYS[0]));
     assert_eq!((account.done_before, account.overruled[0].map(|it| it.done_before)), (Some(11), Some(11)));
 }
+
+#[test]
+fn a_carried_report_with_a_later_number_ends_an_alert_though_its_disk_was_put_back() {
+    let (gateway, lost) = (id(GATEWAYS[0]), Faults::from_iter([Fault::SavedLost]));
+    let carried = |serial, faults, done_before| {
+        let alarm = Some(Alarm::sign(&signer(GATEWAYS[0]), serial, faults));
+        Report { faults, done_before, alarm, ..Report::default() }.signed(&signer(GATEWAYS[0]))
+    };
+    // The image may have had an earlier loss.
+    for done_before in [None, Some(3)] {
+        let [mut laptop, mut archive] = [ADMIN, ARCHIVES[0]].map(Node::new);
+        let cure = |serial| carried(serial, Faults::default(), done_before);
+        for (report, stands) in [(carried(5, lost, Some(9)), true), (cure(4), true), (cure(6), false)] {
+            laptop.reports.on_carried(&mut laptop.kit.cx(), gateway, report, 0);
+            archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+            laptop.hear(archive.news());
+            for node in [&laptop, &archive] {
+                assert_eq!(node.reports.with_fault(Fault::SavedLost).next().is_some(), stands);
+                assert_eq!(node.reports.account(gateway).done_before, Some(9));
+            }
+        }
+    }
+}
