@@ -14,7 +14,21 @@ The script that showed the bug still showed it while a window was kept for 2 s, 
 With windows kept for that long, the fetch raised nothing in 200 s, and 20 archives raised only a true `below_three` in 300 s.
 
 **Cost.** Only on such connections: more pings, and a round trip or two more for a parcel of over 8 KiB after a pause of 50 ms and two round trips. `Hello` gains a trailing field. An earlier build ignores it, and still fills the proxy from its end.
-A line that turns thin in the midst of a fast transfer is overfilled once, which can still end its connections and raise `holders_dark` for a while.
+A line that turns thin in the midst of a fast transfer is overfilled once, which can still end its connections.
 
 **Attacked.** Six archives each dialled through a proxy with a round trip of 0.2 s, and two of them ran 313f794. 30 MB reached all six in 5 s. A wiped one of each build refilled in 5 s, though every connection was cut and a source was paused. No alert stayed.
-The false alarm that is left showed in four runs of four, when the line fell from 1 MB to 2 kB a second. It is a known issue, with a script.
+The false alarm that is left showed in four runs of four, when the line fell from 1 MB to 2 kB a second.
+
+## Slow is not failed
+
+**Cause.** That false alarm, and what was left of [H54](bug-H54-thirty-archives-on-a-slow-line.md) and [H68](bug-H68-stalled-one-way.md), were one fault. An archive was called dark the moment that its heartbeat ran out, whatever had held that up:
+the node's own line, a redial, or its own pause.
+
+**Fix.** One rule, in `follower/doubt.rs`. Such an archive's copies stop counting as before, but the node says only that it cannot tell, and names it. `holders_dark` and `offline` need evidence: a dial that fails outright, the word of half of the others,
+or 25 s with no sign of life. On a fast line only a heartbeat is such a sign. While no archive answers promptly, or most take over a second, so is any byte of the archive's, and for a minute the word of two others.
+No `below_three` begins while every missing archive is in such doubt. A node that wakes from a pause has 8 s to ask again. A laptop also ends a connection that has stalled one way, as an archive does.
+
+**Test.** `an_archive_is_not_called_dark_while_a_slow_line_brings_anything_of_its`, `a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_time_is_up` and
+`a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark` failed with the rule taken out. The scripts of H50 and H54 found all well, in one run each.
+
+**Cost.** A node whose own link goes silent raises its alerts after 25 s, where it took 10 to 17. On a slow line, a dead archive is dark once the others have said so. Nothing is counted for longer than before, and reads are as they were.

@@ -39,6 +39,6 @@ While it is over a second, an answer that is arriving is not asked for again. An
 **Played again.** On the filled line, five bytes took 29 s, and 600 kB took 113 s and 900 kB. With the queue of 200 ms they took 17 s and 98 s. No read warned of a dark archive.
 
 **Cost.** For 30 s after three archives of five were slow, a laptop gives a frozen one five times that round trip, and 50 s at most, before it asks another. A read that began before any round trip was slow can still ask twice for its first 256 kB.
-While a read fills the line, a heartbeat can still be too late, and its archive is dark until the next.
+While a read fills the line, a heartbeat can still be too late, and its archive does not count until the next.
 
-**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. That is a known issue, with a script. Nothing else was tried.
+**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. [H50's last rule](bug-H50-thin-line-behind-a-proxy.md#slow-is-not-failed) mends that.

@@ -26,8 +26,12 @@ fn rented() -> Line {
 
 /// A mesh whose archives have met. `line` is given each archive's number.
 fn mesh(line: impl Fn(usize) -> Line) -> Result<World, Violation> {
+    mesh_of_seed(1, line)
+}
+
+fn mesh_of_seed(seed: u64, line: impl Fn(usize) -> Line) -> Result<World, Violation> {
     let cast = Cast { analysts: 1, archives: ARCHIVES.len(), gateways: GATEWAYS.len() };
-    let mut world = World::of(cast, Rng::with_seed(1), false);
+    let mut world = World::of(cast, Rng::with_seed(seed), false);
     for n in 0..world.machines.len() {
         let machine = &mut world.machines[n];
         machine.config = Config::for_role(machine.role);
@@ -125,6 +129,21 @@ fn storm(line: impl Fn(usize) -> Line) -> Result<Spread, Violation> {
 fn a_storm_reaches_home_servers_at_the_rate_of_their_lines() -> Result<(), Violation> {
     let spread = storm(|n| if n < 5 { rented() } else { Line::new(60, 2 * MBIT, MBIT / 2) })?;
     assert_graceful(spread, PAYLOAD_BYTES / (2 * MBIT));
+    Ok(())
+}
+
+/// With this seed a connection stalls one way, and the first ping on the next is slow too.
+#[test]
+fn an_archive_that_is_being_dialled_again_in_a_storm_is_not_called_dark() -> Result<(), Violation> {
+    let mut world = mesh_of_seed(7, |n| if n < 5 { rented() } else { Line::new(60, 2 * MBIT, MBIT / 2) })?;
+    save_backlog(&mut world)?;
+    for _ in 0..60 {
+        world.run_for(SECOND)?;
+        for n in ARCHIVES {
+            let alerts = world.call((n, world.machines[n].life), Engine::status).alerts;
+            assert!(alerts.iter().all(|alert| alert.code != "holders_dark"), "{alerts:?}");
+        }
+    }
     Ok(())
 }
 

@@ -121,6 +121,11 @@ impl Heartbeats {
         self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
     }
 
+    /// Whether any archive answers without delay, which shows that our own line is not full.
+    pub fn is_any_prompt(&self, now: Now) -> bool {
+        self.0.values().any(|pings| pings.is_prompt(now))
+    }
+
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
             if self.0.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
@@ -161,7 +166,7 @@ impl Heartbeats {
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
             // Its own pings show only that one way works, so they do not keep the connection until it is too late to dial.
             let is_last_chance =
-                cx.role == Role::Archive && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
+                cx.role != Role::Gateway && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
             let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
             if asked.is_some_and(|&(_, at)| cx.now > at.max(heard_at) + allowed) {
                 cx.close(conn, false);

@@ -871,7 +871,7 @@ fn a_request_that_waits_on_a_busy_radio_keeps_no_archive_from_being_asked() {
 fn flow_for_a_second(Scene { kit, follower, peers }: &mut Scene, bytes: u64, others_answer: bool) {
     kit.advance(4 * STEP);
     for &conn in peers.iter() {
-        let open = kit.conns.get_mut(conn).unwrap();
+        let Some(open) = kit.conns.get_mut(conn) else { continue };
         (open.heard_at, open.received_bytes) = (kit.now, open.received_bytes + bytes);
     }
     follower.keep_house(&mut kit.cx());
@@ -994,4 +994,58 @@ fn small_batches_are_not_withdrawn_while_a_thin_line_brings_them_unless_they_onl
         }
         assert_eq!(sent.iter().any(|(_, message)| matches!(message, Message::Withdraw(_))), is_withdrawn);
     }
+}
+
+/// After how many seconds, up to 300, the first peer is called dark. It answers no ping, and `each_second` says what else happens.
+fn is_called_dark_after(mut each_second: impl FnMut(&mut Scene, usize)) -> usize {
+    let mut scene = Scene::new();
+    let is_spared = |&second: &usize| {
+        each_second(&mut scene, second);
+        let is_dark = scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1]));
+        let is_scarce = !scene.follower.claims().counts(id(ARCHIVES[1]));
+        assert_eq!(scene.follower.lets_alarm(scene.kit.now, is_scarce), is_dark);
+        !is_dark
+    };
+    (0..300).take_while(is_spared).count()
+}
+
+#[test]
+fn an_archive_is_not_called_dark_while_a_slow_line_brings_anything_of_its() {
+    assert_eq!(is_called_dark_after(|scene, _| flow_for_a_second(scene, 10, false)), 300);
+    assert!(is_called_dark_after(|scene, _| flow_for_a_second(scene, 10, true)) < 28, "the line is fast");
+}
+
+#[test]
+fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_time_is_up() {
+    let lost = |others_answer, evidence: fn(&mut Scene)| {
+        is_called_dark_after(|scene, second| {
+            match second {
+                0 => scene.lose(0),
+                9 => evidence(scene),
+                _ => {}
+            }
+            flow_for_a_second(scene, 10, others_answer);
+        })
+    };
+    let others_agree = |scene: &mut Scene| {
+        for &conn in &scene.peers[1..3] {
+            scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[1])]);
+        }
+    };
+    assert_eq!(lost(false, others_agree), 9);
+    assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(id(ARCHIVES[1]))), 9);
+    assert!((20..28).contains(&lost(true, |_| ())));
+    assert!((55..65).contains(&lost(false, |_| ())));
+}
+
+#[test]
+fn a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark() {
+    let mut scene = Scene::new();
+    scene.kit.advance(10 * LIVE_FOR);
+    scene.follower.refresh_liveness(&mut scene.kit.cx());
+    assert!(!scene.follower.claims().counts(id(ARCHIVES[1])));
+    assert!(!scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
+    scene.kit.advance(STEP);
+    scene.follower.on_dial_failed(id(ARCHIVES[1]));
+    assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
 }

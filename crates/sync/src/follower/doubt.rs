@@ -1,0 +1,90 @@
+//! Slow is not failed: whether an archive that is not live is *called* dark.
+//!
+//! A heartbeat that has run out may only be waiting on our own line, or for a redial. The archive's copies stop counting at
+//! once, but the node only says that it cannot tell, until there is evidence. That is a dial that fails outright, the word of
+//! the other archives, or [`DOUBT`] with no sign of life. On a fast line only a heartbeat is such a sign. On a slow one any
+//! byte is, and so for a while is the word of others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::Claims;
+use super::probe::Probes;
+use crate::Now;
+use crate::cx::Cx;
+use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
+
+/// It leaves time for a census, within the 30 s in which a silent archive is to be reported.
+const DOUBT: Duration = Duration::from_secs(25);
+/// For how long others' word stands in for an archive's own bytes, and how many it takes, so that no one liar can give it.
+const LONGEST_HEARSAY: Duration = Duration::from_secs(60);
+const WITNESSES: usize = 2;
+/// A line is slow while most round trips take this long.
+const SLOW: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// An archive that has left this comes back only with a heartbeat.
+    archives: BTreeMap<MachineId, Doubt>,
+    looked_at: Now,
+    is_alarm_told: bool,
+}
+
+struct Doubt {
+    until: Now,
+    /// When its last byte came, on any connection.
+    heard_at: Now,
+}
+
+impl Doubts {
+    pub fn on_heartbeat(&mut self, now: Now, archive: MachineId, asked_at: Now) {
+        let doubt = self.archives.entry(archive).or_insert(Doubt { until: Now::ZERO, heard_at: now });
+        (doubt.until, doubt.heard_at) = (doubt.until.max(asked_at + DOUBT), now);
+    }
+
+    pub fn on_dial_failed(&mut self, archive: MachineId) {
+        self.archives.remove(&archive);
+    }
+
+    /// A node that was paused has not been listening, and needs the time to ask again.
+    pub fn allow_for_pause(&mut self, now: Now) {
+        let looked_at = std::mem::replace(&mut self.looked_at, now);
+        if now > looked_at + SILENCE {
+            let open = self.archives.values_mut().filter(|it| looked_at < it.until);
+            open.for_each(|it| it.until = it.until.max(now + HEARTBEAT));
+        }
+    }
+
+    pub fn weigh(&mut self, cx: &Cx, probes: &Probes, is_any_prompt: bool) {
+        self.allow_for_pause(cx.now);
+        let is_slow = !is_any_prompt || cx.conns.line_delay.get(cx.now) >= SLOW;
+        let heard = cx.conns.archives().filter(|(_, open)| cx.now < open.heard_at + LIVE_FOR);
+        let witnesses = Vec::from_iter(heard.map(|(conn, _)| conn));
+        self.archives.retain(|&archive, doubt| {
+            let conn = cx.conns.to_archive(archive);
+            let is_open = cx.now < doubt.until;
+            doubt.heard_at = conn.and_then(|it| cx.conns.get(it)).map_or(doubt.heard_at, |it| it.heard_at);
+            if is_slow {
+                let is_vouched_for = witnesses.iter().filter(|&&it| Some(it) != conn).count() >= WITNESSES;
+                let by_others = (cx.now + SILENCE).min(doubt.heard_at + LONGEST_HEARSAY);
+                let by_others = if is_vouched_for { by_others } else { Now::ZERO };
+                doubt.until = doubt.until.max(doubt.heard_at + DOUBT).max(by_others);
+            }
+            is_open && !probes.is_lost_to(cx, archive, &witnesses)
+        });
+    }
+
+    pub fn has(&self, now: Now, archive: MachineId) -> bool {
+        self.archives.get(&archive).is_some_and(|it| now < it.until)
+    }
+
+    /// Whether the census's alarm is to be told. None begins while all the archives that are missing are in doubt.
+    pub fn lets_alarm(&mut self, now: Now, claims: &Claims, is_alarming: bool) -> bool {
+        let mut missing = claims.iter().filter(|(_, holder)| !holder.is_live).peekable();
+        let is_in_doubt = missing.peek().is_some() && missing.all(|(archive, _)| self.has(now, archive));
+        self.is_alarm_told = is_alarming && (self.is_alarm_told || !is_in_doubt);
+        self.is_alarm_told
+    }
+}
