@@ -21,10 +21,19 @@ its dashboard connection after a second. A stranger who shares the client's addr
 But each that read no replies could also leave 512 queries waiting, of 14 kB each, and with those it took 370 MiB. Beyond 48 each, archives now share one queue's worth, and the rest are told to ask again.
 `archives_that_read_no_replies_share_one_bound_on_the_queries_that_wait` saw all of them queued. Long lists and such queries together took 299 MiB before, and 146 MiB after.
 
-**Still open.** The bounds add up. While uploads fill their own budget, which alone took 201 MiB, 27 hostile archives take an archive to about 310 MiB.
+**The bounds added up.** While uploads filled their own budget, which alone took 201 MiB, 27 hostile archives took an archive to about 310 MiB.
 
 **Tried, and not kept.** With half the budget for uploads, 64 MiB, those alone took 146 MiB. The script then took 258 MiB, and 271 with longer lists: about 70 for queues and frames, and 40 to 55 for lists. Other settings of the allocator
 saved 10 at most. So that would have made storms queue sooner, and still not kept the bound. One budget for both cannot keep it either, since uploads that came first cannot be pushed out.
-What is left to try is to tighten the archives' bounds while uploads hold much, and to drop the archive that holds the most.
 
 With later changes the script peaked at 246 MiB, so its liars now send lists twice as long. The archive then took 259 MiB. The script ends as soon as the bound is passed, and the peak depends on timing, so it counts as a race.
+
+**One bound for the archives.** All that other archives make an archive hold is now added up: queues, half frames, queries and notes that wait, relayed lists, and what their own lists have beyond ours (`engine/squeeze.rs`).
+They get 12 MiB, and half of what uploads leave. Beyond that, whichever holds the most is dropped, with its list if that is long. Hearsay goes before what a dark archive told us itself.
+The script took 266 MiB before, and 225 to 231 MiB after. With the liars first it took 238 to 245 MiB, and 257 while they got all that uploads leave.
+`hostile_archives_get_only_the_memory_that_a_storms_uploads_leave` wants fewer than eight lists kept. The archive kept ten without the fix, and three with it.
+
+**Cost.** An archive that refills an empty disk during a storm, in a mesh of well over a thousand producers, may hang up on honest archives until it has more of its own.
+
+**Still open.** With 1,800 connections that upload at once, which alone took 227 MiB, the attack took an archive to between 256 and 269 MiB. The script now plays that. A budget of 96 MiB for uploads was tried, and left the 227 MiB as they were,
+so it was not kept. What takes that memory was not traced.

@@ -269,6 +269,43 @@ fn the_lists_of_many_hostile_archives_share_one_bound_on_memory() {
 }
 
 #[test]
+fn hostile_archives_get_only_the_memory_that_a_storms_uploads_leave() {
+    const SIZE: usize = 256 << 10;
+    let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let (admin, victim) = (&fleet["analyst-0"], &fleet["archive-1"]);
+    let (liars, gateways, mut roster) = (keys(27), keys(120), roster_of(admin));
+    let mut all = requests(Kind::Archive, &liars);
+    all.extend(requests(Kind::Gateway, &gateways));
+    let admissions = roster.admit(&signer_of(admin), &all, false).unwrap();
+    let mut line = Intruder::dial(&key_of(admin), victim).unwrap();
+    line.hand_over(&admissions).and_then(|()| line.settle()).unwrap();
+
+    let mut upload = Vec::new();
+    for lane in Lane::ALL {
+        let contents = Contents::Small { first: 0, size: SIZE as u64 };
+        wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });
+        vec![0; SIZE - 1].chunks(1 << 16).for_each(|chunk| wire::put_data(&mut upload, lane, chunk));
+    }
+    let send = |key, bytes: &[u8]| {
+        let mut line = Intruder::dial_knowing(key, victim, roster.heads()).unwrap();
+        _ = line.write(bytes).and_then(|()| line.settle());
+        line
+    };
+    let _uploads = Vec::from_iter(gateways.iter().map(|key| send(key, &upload)));
+    let of = |n| ProducerRuns { producer: MachineId::from_bytes(id_bytes(n)), runs: vec![made_up(0, 1, 0)] };
+    let list = Vec::from_iter((0..14_000).map(of));
+    let have = |lot: &[ProducerRuns]| Message::Have { changes: lot.to_vec(), fresh: false, of: None };
+    let lie = frames(list.chunks(2_000).map(have));
+    let _lies = Vec::from_iter(liars.iter().map(|key| send(key, &lie)));
+
+    let status = victim.json::<serde_json::Value>(&["status"]).unwrap();
+    let claimed = status["archives"].as_array().unwrap().iter().map(|it| it["held"].as_u64().unwrap());
+    let claimed = claimed.sum::<u64>();
+    assert!(claimed < 14_000 * 8, "it has kept {claimed} made-up runs");
+    assert_within_bounds(&fleet);
+}
+
+#[test]
 fn it_cannot_write_to_a_laptops_disk_what_was_never_asked_for() {
     let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
     let (lair, analyst) = (Lair::seize(&fleet), &fleet["analyst-0"]);
