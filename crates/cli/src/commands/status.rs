@@ -37,13 +37,13 @@ impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let (client, began) = (context.client()?, Instant::now());
         let mut status = client.ask_within(&Report, Some(self.timeout))?;
+        while self.check && client.is_running() && will_know_soon(&status) && began.elapsed() < self.timeout {
+            thread::sleep(ASK_AGAIN);
+            status = client.ask_within(&Report, Some(self.timeout))?;
+        }
         if !client.is_running() {
             // Another command may have taken the stand-in online.
             status.engine.state = State::Stopped;
-        }
-        while self.check && will_know_soon(&status) && began.elapsed() < self.timeout {
-            thread::sleep(ASK_AGAIN);
-            status = client.ask_within(&Report, Some(self.timeout))?;
         }
         if self.check && status.state == State::Stopped {
             status.engine.alerts.push(Fault::Stopped.into());

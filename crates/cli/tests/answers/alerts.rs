@@ -248,6 +248,23 @@ fn a_node_that_has_just_started_does_not_say_that_nothing_is_wrong_while_copies_
 }
 
 #[test]
+fn a_check_finds_a_node_stopped_though_another_command_has_taken_its_stand_in_online() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, copy) = (&mesh["analyst-0"], mesh.root().join("copy"));
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    // For ten seconds, the stand-in cannot tell whether this one is dark.
+    mesh["archive-2"].kill();
+    let mut follow = analyst.plain_command(["get", "-r", "gateway-0/", "--follow", "-o"]);
+    let mut follow = follow.arg(&copy).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let has_read = wait_until("the copy", || Ok(copy.exists()));
+    let check = attempt(analyst, &["status", "--check"]);
+    follow.kill().and_then(|()| follow.wait())?;
+    let said = String::from_utf8_lossy(&has_read.and(check)?.stdout).into_owned();
+    assert!(said.contains("[stopped]"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> Result<()> {
     let mesh = mesh()?;
     let analyst = &mesh["analyst-0"];
