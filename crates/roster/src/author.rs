@@ -104,9 +104,23 @@ impl Roster {
     }
 
     /// Gives each of these machines the name that it asked for, for as long as the signer is an admin.
+    /// A member among them gets its station too.
     pub fn settle(&mut self, signer: &Signer, machines: &[MachineId]) -> Result<Vec<Record>, Error> {
-        let machines = ascending(machines);
-        let deeds = machines.chunks(MAX_MEMBERS).map(|machines| Deed::Settle { machines: machines.to_vec() });
+        let (named, parted) = self.settlement_for(machines);
+        self.sign_settlement(signer, &named, &parted)
+    }
+
+    /// The partings come last, since a settlement that names a gateway undoes each that has not seen it.
+    pub(crate) fn sign_settlement(
+        &mut self,
+        signer: &Signer,
+        named: &[MachineId],
+        parted: &[MachineId],
+    ) -> Result<Vec<Record>, Error> {
+        let (named, parted) = (ascending(named), ascending(parted));
+        let naming = |ids: &[_]| Deed::Settle { machines: ids.to_vec(), parted: None };
+        let parting = |ids: &[_]| Deed::Settle { machines: Vec::new(), parted: Some(ids.to_vec()) };
+        let deeds = named.chunks(MAX_MEMBERS).map(naming).chain(parted.chunks(MAX_MEMBERS).map(parting));
         self.sign_all(signer, deeds.collect())
     }
 

@@ -6,6 +6,7 @@ use blindmesh_seal::{MachineId, ObjectId, Signer};
 
 use crate::account::Machines;
 use crate::past::Past;
+use crate::stations::partings;
 use crate::trust::{Decisions, allowed, statements};
 use crate::view::View;
 use crate::{Deed, Error, Roster, Standing, Tip, Trust};
@@ -13,7 +14,7 @@ use crate::{Deed, Error, Roster, Standing, Tip, Trust};
 /// The difference that some admins' records make. New machines are left to [`Roster::plan_removal`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deeds {
-    /// The objects that only they hide. This ends with them, as do the next five.
+    /// The objects that only they hide. This ends with them, as do the next six.
     pub retracted: Vec<ObjectId>,
     /// The objects that others hid, and only they show.
     pub restored: Vec<ObjectId>,
@@ -25,6 +26,8 @@ pub struct Deeds {
     pub allowances: BTreeMap<Option<MachineId>, u64>,
     /// The machines that they gave a contested name to.
     pub settled: BTreeSet<MachineId>,
+    /// The gateways that lost a station by their settlements.
+    pub parted: BTreeSet<MachineId>,
     /// The machines that they removed, and that no other admin in office has. This outlasts them, as do the next two.
     pub removed: BTreeSet<MachineId>,
     /// The members that others admitted, and that they made admins or gave another address or site.
@@ -68,7 +71,7 @@ impl Roster {
                     let theirs = allowed(producers).filter(|&it| with.allowance(it) != without.allowance(it));
                     deeds.allowances.extend(theirs.filter_map(|it| Some((it, with.allowance(it)?))));
                 }
-                Deed::Settle { machines } => deeds.settled.extend(machines),
+                Deed::Settle { machines, .. } => deeds.settled.extend(machines),
                 Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
                 // It ends, which can only add a warning.
                 Deed::Date { .. } => {}
@@ -79,6 +82,13 @@ impl Roster {
             }
         }
 
+        for (gateway, parting) in partings(view.graph, statements(&view, &(&authors | &with.heeded))) {
+            // To name it again would be to give it the station.
+            deeds.settled.remove(&gateway);
+            if authors.contains(&view.graph.record(parting).author()) && self.machine(gateway).is_some() {
+                deeds.parted.insert(gateway);
+            }
+        }
         let (hidden_with, hidden_without) = (with.retracted(&view), without.retracted(&view));
         for object in objects {
             match (hidden_with.binary_search(&object), hidden_without.binary_search(&object)) {
@@ -161,6 +171,7 @@ impl Roster {
             trust,
             allowances,
             settled,
+            parted,
             removed: _,
             altered: _,
             replacements,
@@ -185,7 +196,8 @@ impl Roster {
         for (producer, &monthly_bytes) in allowances {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
         }
-        next.settle(signer, &Vec::from_iter(settled.iter().copied()))?;
+        let [settled, parted] = [settled, parted].map(|ids| Vec::from_iter(ids.iter().copied()));
+        next.sign_settlement(signer, &settled, &parted)?;
         let replacements = replacements.iter().copied().filter(|&it| self.member(it).is_some());
         next.keep(signer, &Vec::from_iter(replacements))?;
         *self = next;

@@ -86,7 +86,6 @@ impl Names {
     /// Adds a suffix to the name of each entry that does not own it.
     pub fn give(view: &View<'_>, entries: &mut [Entry]) -> Self {
         let (mut stations, settlements) = (Stations::of(view, entries), settlements(view, entries));
-        stations.settle(view, entries, &settlements);
         let mut disputes = BTreeMap::<String, Dispute>::new();
         for (first, gateways) in stations.split_contested(entries) {
             disputes.entry(entries[first].member.name.to_string()).or_default().machines.extend(gateways);
@@ -163,7 +162,7 @@ fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
 fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>> {
     let mut settlements = BTreeMap::<_, Vec<_>>::new();
     for (index, record) in view.graph.records() {
-        if let Deed::Settle { machines } = record.deed()
+        if let Deed::Settle { machines, .. } = record.deed()
             && view.has_authority(record.author())
         {
             for at in machines.iter().filter_map(|&machine| position(entries, machine)) {
@@ -330,6 +329,16 @@ impl Roster {
     pub fn is_void_successor(&self, machine: MachineId) -> bool {
         position(self.state().membership.entries(), machine)
             .is_some_and(|at| self.names().stations.is_void(at))
+    }
+
+    /// Whom a settlement in favour of these machines names, and whom it parts from their stations.
+    pub(crate) fn settlement_for(&self, machines: &[MachineId]) -> (Vec<MachineId>, Vec<MachineId>) {
+        let entries = self.state().membership.entries();
+        let places = |ids: &[MachineId]| Vec::from_iter(ids.iter().filter_map(|&id| position(entries, id)));
+        let namesakes = |at: usize| places(&self.namesakes(&self.graph().profile(&entries[at].grant).name));
+        let (named, parted) = self.names().stations.settlement_for(entries, &places(machines), namesakes);
+        let ids = |places: Vec<usize>| places.into_iter().map(|at| self.at(at).id);
+        (ids(named).chain(machines.iter().copied()).collect(), ids(parted).collect())
     }
 
     fn names(&self) -> &Names {

@@ -90,6 +90,9 @@ pub enum Deed {
         /// The machines, in order of id.
         #[n(0)]
         machines: Vec<MachineId>,
+        /// The gateways that lost a station to another, and go on at stations of their own.
+        #[cbor(n(1), decode_with = "ids_or_ignored")]
+        parted: Option<Vec<MachineId>>,
     },
     /// Sets how much archives take from a producer.
     #[n(9)]
@@ -239,6 +242,15 @@ fn true_or_ignored<C>(d: &mut Decoder<'_>, _: &mut C) -> Result<Option<bool>, mi
     d.skip().map(|()| is_true.then_some(true))
 }
 
+/// Likewise.
+fn ids_or_ignored<C>(
+    d: &mut Decoder<'_>,
+    _: &mut C,
+) -> Result<Option<Vec<MachineId>>, minicbor::decode::Error> {
+    let ids = d.probe().decode::<Vec<MachineId>>().ok().map(|ids| ids.into_boxed_slice().into_vec());
+    d.skip().map(|()| ids)
+}
+
 /// A deed that does nothing but join its parents.
 pub(crate) const NOTHING: Deed = Deed::Restore { objects: Objects::NONE };
 
@@ -248,7 +260,9 @@ impl Body {
         let hidden = self.sequel.as_mut().and_then(|sequel| sequel.deed.as_deref_mut());
         match hidden.unwrap_or(&mut self.deed) {
             Deed::Admit { machines, .. } => machines.shrink_to_fit(),
-            Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => machines.shrink_to_fit(),
+            Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => {
+                machines.shrink_to_fit()
+            }
             Deed::Remove { targets: runs } | Deed::Vouch { trusted: runs } | Deed::Date { runs } => {
                 runs.shrink_to_fit()
             }

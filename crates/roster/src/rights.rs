@@ -33,7 +33,7 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Admit { admin, machines } => {
             check_admission(&view, machines, *admin).and_then(|()| check_names(&view, machines, past))
         }
-        Deed::Settle { machines } | Deed::Allow { producers: machines, .. } => {
+        Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => {
             check_known(&view, machines.iter().copied())
         }
         Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Standing;
+use blindmesh_seal::MachineId;
+
+use crate::graph::Graph;
 use crate::membership::{Entry, position};
 use crate::names::Entitlement;
 use crate::past::Index;
 use crate::view::View;
+use crate::{Deed, Record, Standing};
 
 /// The stations that have had more than one gateway. Machines are given by their places among the entries.
 #[derive(Default)]
@@ -17,6 +20,36 @@ pub(crate) struct Stations {
     by_first: BTreeMap<usize, Vec<usize>>,
     /// Those that replaced another by a void admission. What they wrote is suspect, but it may be the station's latest.
     void: BTreeSet<usize>,
+    /// Whom each one replaced, even if it has been parted from that station or the station is contested.
+    predecessors: BTreeMap<usize, usize>,
+    /// Those that lost a station by a settlement, and are the first of their own.
+    parted: BTreeSet<usize>,
+}
+
+/// The gateways that these settlements part from their stations, each with the one that does.
+///
+/// That is the last to part it, if it has seen each that names the gateway. Else opposed settlements would part both rivals.
+pub(crate) fn partings<'a>(
+    graph: &Graph,
+    records: impl Iterator<Item = (Index, &'a Record)>,
+) -> BTreeMap<MachineId, Index> {
+    let settlements = records.filter_map(|(index, record)| match record.deed() {
+        Deed::Settle { machines, parted } => Some((index, machines, parted)),
+        _ => None,
+    });
+    let (mut settlements, mut partings) = (Vec::from_iter(settlements), BTreeMap::new());
+    settlements.sort_by_cached_key(|&(index, ..)| graph.rank(index));
+    for &(index, _, parted) in &settlements {
+        partings.extend(parted.iter().flatten().map(|&gateway| (gateway, index)));
+    }
+    for (index, named, _) in settlements {
+        for gateway in named {
+            if partings.get(gateway).is_some_and(|&parting| !graph.saw(parting, index)) {
+                partings.remove(gateway);
+            }
+        }
+    }
+    partings
 }
 
 impl Stations {
@@ -39,15 +72,22 @@ impl Stations {
             (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !is_usurped(at)).collect();
         successors.sort_by_key(|&at| admitted(at));
 
-        let mut stations = Self::default();
+        let heeded = view.graph.records().filter(|(_, record)| {
+            matches!(record.deed(), Deed::Settle { .. }) && view.has_authority(record.author())
+        });
+        let (mut stations, partings) = (Self::default(), partings(view.graph, heeded));
         for at in successors {
             // A thief can make two keys replace each other.
-            let before = replaced_at(at).filter(|&it| admitted(it) < admitted(at));
-            if let Some(first) = before.map(|before| stations.first(before)) {
-                stations.firsts.insert(at, first);
-                stations.void.extend(entitlements[&at].is_void().then_some(at));
-                stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
+            let Some(before) = replaced_at(at).filter(|&it| admitted(it) < admitted(at)) else { continue };
+            stations.predecessors.insert(at, before);
+            if partings.contains_key(&entries[at].member.id) {
+                stations.parted.insert(at);
+                continue;
             }
+            let first = stations.first(before);
+            stations.firsts.insert(at, first);
+            stations.void.extend(entitlements[&at].is_void().then_some(at));
+            stations.by_first.entry(first).or_insert_with(|| vec![first]).push(at);
         }
         for gateways in stations.by_first.values_mut() {
             gateways.sort_by_key(|&at| entries[at].standing == Standing::Member);
@@ -73,30 +113,39 @@ impl Stations {
         self.gateways(at).iter().position(|&other| other == at).unwrap_or(0)
     }
 
-    /// Where the last settlement for any of a station's members names one alone, and has seen them all and every
-    /// settlement for another, that one keeps the station. The other members get stations of their own.
-    pub fn settle(&mut self, view: &View<'_>, entries: &[Entry], settlements: &BTreeMap<usize, Vec<Index>>) {
-        let graph = view.graph;
-        for gateways in self.by_first.values_mut() {
-            let members = Vec::from_iter(
-                gateways.iter().copied().filter(|&at| entries[at].standing == Standing::Member),
-            );
-            let in_favour = |&at: &usize| settlements.get(&at).into_iter().flatten().map(move |&it| (it, at));
-            let mut all = members.iter().flat_map(in_favour);
-            let Some((last, winner)) = all.clone().max_by_key(|&(record, _)| graph.rank(record)) else {
-                continue;
-            };
-            let is_known =
-                |&at: &usize| view.grants_to(entries[at].member.id).any(|it| graph.saw(last, it.record));
-            // The first gateway has no other station to go to.
-            let can_leave = |at: &usize| *at == winner || self.firsts.contains_key(at);
-            if members.iter().all(|at| is_known(at) && can_leave(at))
-                && all.all(|(other, at)| at == winner || graph.saw(last, other))
-            {
-                gateways.retain(|&at| at == winner || entries[at].standing != Standing::Member);
-                members.iter().filter(|&&at| at != winner).for_each(|at| _ = self.firsts.remove(at));
+    /// Whom a settlement in favour of these machines must name, and whom it must part, so that each member among them has
+    /// its station to itself. One that is given a name of the station which it had lost, by `namesakes`, goes back there.
+    pub fn settlement_for(
+        &self,
+        entries: &[Entry],
+        winners: &[usize],
+        namesakes: impl Fn(usize) -> Vec<usize>,
+    ) -> (Vec<usize>, Vec<usize>) {
+        let is_member = |at: &usize| entries[*at].standing == Standing::Member;
+        let (mut named, mut parted) = (winners.to_vec(), self.parted.clone());
+        let members = || winners.iter().copied().filter(is_member);
+        let first = |at, parted: &BTreeSet<usize>| self.line(at, parted).last().unwrap_or(at);
+        for winner in members() {
+            let own = first(winner, &parted);
+            let lost = self.predecessors.get(&own).map(|&before| first(before, &parted));
+            if lost.is_some_and(|lost| namesakes(winner).into_iter().any(|it| first(it, &parted) == lost)) {
+                parted.remove(&own);
+                named.push(own);
             }
         }
+        // A gateway that is parted takes its successors along, so no winner's predecessor can be.
+        let staying = BTreeSet::from_iter(members().flat_map(|winner| self.line(winner, &parted)));
+        let is_rival = |at: &usize| !staying.contains(at) && staying.contains(&first(*at, &parted));
+        let rivals = self.predecessors.keys().copied().filter(is_member).filter(is_rival);
+        let parted_again = winners.iter().copied().filter(|winner| parted.contains(winner));
+        (named, rivals.chain(parted_again).collect())
+    }
+
+    /// A gateway and its predecessors, back to the first of its station.
+    fn line(&self, at: usize, parted: &BTreeSet<usize>) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(at), |at| {
+            self.predecessors.get(at).filter(|_| !parted.contains(at)).copied()
+        })
     }
 
     /// Takes apart each station that has two members, and returns the first gateway of each, and all of them.

@@ -93,12 +93,9 @@ class Names:
         lines = {}
         for id in sorted(self.profiles, key=admitted):
             before = self.profiles[id].replaces
-            lines[id] = lines[before] if before in lines and not is_usurped(id) else (id, [])
+            joins = before in lines and not is_usurped(id) and not self._is_parted(id)
+            lines[id] = lines[before] if joins else (id, [])
             lines[id][1].append(id)
-        for first, line in [entry for id, entry in lines.items() if entry[0] == id]:
-            for loser in self._settled_out(first, list(filter(is_member, line))):
-                line.remove(loser)
-                lines[loser] = (loser, [loser])
         for id, (first, line) in list(lines.items()):
             line.sort(key=is_member)
             if sum(map(is_member, line)) > 1:
@@ -106,16 +103,9 @@ class Names:
                 lines[id] = (id, [id])
         return lines
 
-    def _settled_out(self, first, members):
-        state = self._state
-        settled = [(record, id) for id in members for record in self._settlements if id in record.machines]
-        if not settled:
-            return []
-        last, winner = max(settled, key=lambda pair: state.rank(pair[0]))
-        losers = [id for id in members if id != winner]
-        knows_all = all(any(state.seen(last, grant) for grant in state.grants[id]) for id in members)
-        is_last = all(id == winner or state.seen(last, other) for other, id in settled)
-        return losers if knows_all and is_last and first not in losers else []
+    def _is_parted(self, id):
+        last = max((record for record in self._settlements if id in record.parted), key=self._state.rank, default=None)
+        return last and all(self._state.seen(last, record) for record in self._settlements if id in record.machines)
 
     def _owner(self, name):
         namesakes = sorted(id for id, profile in self.profiles.items() if profile.name == name)

@@ -54,6 +54,7 @@ class Record:
         self.parents = _ids(parents, 1024)
         require(ascending(self.parents), "malformed")
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
+        self.parted = []
         self._read_deed(*array(deed, 3))
         require(self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         if hidden is not None:
@@ -79,6 +80,8 @@ class Record:
                 self.machines = [byte_string(item, 32) for item in typed(first, list)]
                 require(ascending(self.machines), "malformed")
                 require(self.deed == Deed.SETTLE or typed(second, int) >= 0, "malformed")
+                if type(second) is list and all(type(item) is bytes and len(item) == 32 for item in second):
+                    self.parted = second
 
 
 def array(item, fields):

@@ -60,7 +60,7 @@ fn a_thief_cannot_take_a_gateways_name_on_an_earlier_past() -> Result<()> {
     let spare = Profile { id, name: "spare".into(), ..fake.clone() };
     let admitted = forger.sign(&before_gateways, Deed::Admit { admin: false, machines: vec![spare] });
     let admitted = forger.sign(&admitted, Deed::Admit { admin: false, machines: vec![fake.clone()] });
-    forger.sign(&admitted, Deed::Settle { machines: vec![fake.id] });
+    forger.sign(&admitted, Deed::Settle { machines: vec![fake.id], parted: None });
     forger.plant();
     mesh["analyst-1"].sync()?;
 

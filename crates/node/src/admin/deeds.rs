@@ -25,6 +25,9 @@ pub struct DeedsOutline {
     pub allowances: Vec<(Option<String>, u64)>,
     /// The machines that they gave a contested name to.
     pub settled: Vec<String>,
+    /// The gateways that lost a station by their settlements.
+    #[serde(default)]
+    pub parted: Vec<String>,
     /// The machines that they removed, and that stay out, with what will be trusted of each.
     pub removed: Vec<Tally>,
     /// The members that they made admins, or gave another address or site, and that stay so.
@@ -77,6 +80,7 @@ impl Admin {
             trust,
             allowances,
             settled,
+            parted,
             removed,
             altered,
             replacements,
@@ -89,6 +93,7 @@ impl Admin {
             trust: Vec::new(),
             allowances: allowances.iter().map(|(producer, &bytes)| (producer.map(name), bytes)).collect(),
             settled: names_of(roster, settled.iter().copied()),
+            parted: names_of(roster, parted.iter().copied()),
             removed: Vec::new(),
             altered: names_of(roster, altered.iter().copied()),
             replacements: replacements

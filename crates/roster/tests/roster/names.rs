@@ -127,6 +127,56 @@ fn a_settlement_gives_a_station_to_one_of_two_replacements() {
     assert!(!settled.and(&rival).contestants("gauge").is_empty());
 }
 
+/// Two admins have each replaced `gauge`, with the keys of `one` and `two` under these names. Then `c` has chosen `one`.
+fn settled_station([one, two]: [&str; 2]) -> Roster {
+    let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let both =
+        replaces(&before, "a", ("one", one), "gauge").and(&replaces(&before, "b", ("two", two), "gauge"));
+    settles(&both, "c", "one")
+}
+
+fn prefixes<const N: usize>(roster: &Roster, owners: [&str; N]) -> [String; N] {
+    owners.map(|owner| roster.station_of(id(owner)).name.prefix())
+}
+
+#[test]
+fn a_station_stays_settled_whoever_is_removed_and_replaced() {
+    let settled = settled_station(["one", "two"]);
+    for roster in [settled.expels("a", "one"), settled.expels("a", "two")] {
+        assert_eq!(prefixes(&roster, ["gauge", "one", "two"]), ["gauge/", "gauge/", "two/"]);
+    }
+    let out = settled.expels("a", "one").expels("a", "two");
+    let heirs = replaces(&replaces(&out, "a", ("three", "three"), "one"), "a", ("four", "four"), "two");
+    assert_eq!(prefixes(&heirs, ["one", "three", "two", "four"]), ["gauge/", "gauge/", "two/", "two/"]);
+
+    // The loser's station can be contested and settled in its turn.
+    let again = settles(&heirs.and(&replaces(&out, "b", ("five", "five"), "two")), "a", "five");
+    assert_eq!(prefixes(&again, ["three", "four", "five"]), ["gauge/", "four/", "two/"]);
+    assert_eq!(again.disputed_names().count(), 0);
+}
+
+#[test]
+fn the_loser_of_a_station_gets_it_back_with_its_name_but_not_with_another() {
+    let turned = settles(&settled_station(["gauge", "gauge"]), "a", "two");
+    assert_eq!(prefixes(&turned, ["gauge", "two"]), ["gauge/", "gauge/"]);
+    assert_ne!(prefixes(&turned, ["one"]), ["gauge/"]);
+
+    let namesake = names(&founded(), "b", "other", "two");
+    let named = settles(&settled_station(["one", "two"]).and(&namesake), "a", "two");
+    assert_eq!(prefixes(&named, ["one", "two"]), ["gauge/", "two/"]);
+}
+
+#[test]
+fn a_stations_settlement_ends_with_its_author_unless_its_deeds_are_kept() {
+    assert!(!settled_station(["one", "two"]).expels("a", "c").contestants("gauge").is_empty());
+    let turned = settles(&settled_station(["gauge", "gauge"]), "c", "two");
+    for before in [settled_station(["one", "two"]).expels("a", "two"), turned] {
+        let (deeds, mut kept) = (before.deeds_of(&[id("c")]), before.expels("a", "c"));
+        kept.adopt(&signer("a"), &deeds).unwrap();
+        assert_eq!(prefixes(&kept, ["gauge", "one", "two"]), prefixes(&before, ["gauge", "one", "two"]));
+    }
+}
+
 #[test]
 fn a_gateway_that_two_admins_admitted_at_once_replaces_whom_either_said() {
     let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");

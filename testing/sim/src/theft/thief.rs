@@ -96,7 +96,7 @@ impl Thief {
             ),
             8 => admit(request(anyone).profile(), MACHINES[anyone].1 == Role::Analyst),
             9..13 => Deed::Remove { targets: vec![Trust { machine: target, tips: [].into() }] },
-            13 => Deed::Settle { machines: vec![target] },
+            13 => Deed::Settle { machines: vec![target], parted: None },
             _ => Deed::Generation { key: CAST.sealing_key.clone() },
         }
     }
@@ -125,7 +125,7 @@ fn describe(record: &Record) -> String {
             )
         }
         Deed::Remove { targets } => format!("removes {}", name(who(targets[0].machine))),
-        Deed::Settle { machines } => format!("settles for {}", name(who(machines[0]))),
+        Deed::Settle { machines, .. } => format!("settles for {}", name(who(machines[0]))),
         Deed::Generation { .. } => "mints".to_owned(),
         _ => "floods".to_owned(),
     };

@@ -16,6 +16,8 @@ pub(super) fn rosters() -> Cases {
     add_stations(&founded, &newcomers, &mut cases);
     add_doubts(&founded, &mut cases);
     add_ended_deeds(&founded, &mut cases);
+    let heir = founded.mesh.machine();
+    add_settled_stations(&founded, &newcomers, &heir, &mut cases);
     cases
 }
 
@@ -33,7 +35,7 @@ fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
     let by_ada = sign(ada, &[last], admit(one, Role::Gateway, "gauge-8"));
     let by_bob = sign(bob, &[last], admit(other, Role::Gateway, "gauge-8"));
     let settle = |author, machine: &Signer| {
-        sign(author, &[&by_ada, &by_bob], Deed::Settle { machines: vec![machine.id()] })
+        sign(author, &[&by_ada, &by_bob], Deed::Settle { machines: vec![machine.id()], parted: None })
     };
     let (for_one, for_other) = (settle(ada, one), settle(bob, other));
     let bob_out = sign(ada, &[&for_other], remove(bob));
@@ -110,20 +112,44 @@ fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
     cases.accept("version 1 after version 2", founded.with(&[&newer, &older]));
     let hidden = Record::sign_hidden(bob, Heads::new([last.id()]), remove(bob)).expect("a small record");
     cases.refuse("malformed", "a removal that the first release would not see", founded.with(&[&hidden]));
-    let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()] });
+    let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()], parted: None });
     cases.refuse("malformed", "a settlement of version 1", founded.with(&[&settled]));
+}
+
+fn replace(new: &Signer, name: &str, old: &Signer) -> Deed {
+    let profile = Profile { replaces: Some(old.id().into()), ..request(new, Role::Gateway, name).profile() };
+    Deed::Admit { admin: false, machines: vec![profile] }
+}
+
+fn add_settled_stations(founded: &Founded, [one, other]: &[Signer; 2], heir: &Signer, cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let stolen = sign(ada, &[&records[records.len() - 1]], remove(&mesh.gateway));
+    let by_ada = sign(ada, &[&stolen], replace(one, "gauge-8", &mesh.gateway));
+    let by_bob = sign(bob, &[&stolen], replace(other, "gauge-9", &mesh.gateway));
+    let settle = |author, parents: &[&Record], winner: &Signer, loser: &Signer| {
+        sign(author, parents, Deed::Settle { machines: vec![winner.id()], parted: Some(vec![loser.id()]) })
+    };
+    let mut accept = |name, more: &[&Record]| {
+        cases.accept(name, founded.with(&[&[&stolen, &by_ada, &by_bob], more].concat()));
+    };
+    let (for_one, for_other) =
+        (settle(bob, &[&by_ada, &by_bob], one, other), settle(ada, &[&by_ada, &by_bob], other, one));
+    accept("a station settled", &[&for_one]);
+    accept("a station settled both ways at once", &[&for_one, &for_other]);
+    accept(
+        "a station settled one way and then the other",
+        &[&for_one, &settle(ada, &[&for_one], other, one)],
+    );
+    accept("a station settled by an admin since removed", &[&for_one, &sign(ada, &[&for_one], remove(bob))]);
+    accept("the winner of a station removed", &[&for_one, &sign(ada, &[&for_one], remove(one))]);
+    let loser_out = sign(ada, &[&for_one], remove(other));
+    let replaced = sign(ada, &[&loser_out], replace(heir, "gauge-10", other));
+    accept("the loser of a station replaced", &[&for_one, &loser_out, &replaced]);
 }
 
 fn add_stations(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
     let Founded { mesh, ada, bob, records } = founded;
     let last = &records[records.len() - 1];
-    let replace = |new: &Signer, name, old: &Signer| Deed::Admit {
-        admin: false,
-        machines: vec![Profile {
-            replaces: Some(old.id().into()),
-            ..request(new, Role::Gateway, name).profile()
-        }],
-    };
     let stolen = sign(ada, &[last], remove(&mesh.gateway));
     let second = sign(ada, &[&stolen], replace(one, "gauge-9", &mesh.gateway));
     let second_out = sign(ada, &[&second], remove(one));
