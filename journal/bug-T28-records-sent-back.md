@@ -12,10 +12,13 @@ had last declared, so it sent those records back. Both ways went on its tab, whi
 
 **Cost.** None. An archive of an earlier build still sends them back.
 
-**Searched.** Fresh seeds of seven of the simulator's modes, about 17,000 in all, found three failures. Each fails without this fix too, and none is fixed.
+**Searched.** Fresh seeds of seven of the simulator's modes, about 17,000 in all, found three failures. Each fails without this fix too.
 
-- `--siege` 72000078: an honest archive that is said to be out sends 6 MB of junk in one group, and is hung up on for `too_much`. By reading, that is the bound on an outsider's group in `membership/exchange.rs`, which shuns nobody.
+- `--siege` 72000078: an honest archive that is said to be out sends 6 MB of junk in one group, and is hung up on for `too_much`. That is the bound on an outsider's group in `membership/exchange.rs`. A roster has room for so much after a restatement.
+  The gateway kept none of it, and paid for 5 MB at each such call. A sender now ends a group before it passes that bound (`membership/outgoing.rs`), at the cost of one more list of heads.
+  `nor_are_they_blamed_for_more_junk_than_a_gateway_holds_at_once` failed before, and the seed is among those that every run plays.
 - `--mishaps` 73000520: a batch is called replicated that is not durable on one archive. The mishap makes a courier's receipts itself, from whatever it finds on archives' disks, and that archive had only just asked for the batch. So it is a fault of the simulator: that archive was not among the three that really signed.
+  The mishap now looks only at what is durable, as an archive does before it signs. Its checks are the same, and every run plays that seed.
 - `--erasure` 72000172: after two removals, an analyst holds one object that never gets three copies, and raises `not_replicating`. It is [H74](bug-H74-refilled-archive-never-signs.md).
 
 **Attacked.** A tester only read the change, and found nothing.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, Capsule, Domain};
 use blindmesh_store::outbox::Saved;
-use blindmesh_store::{Disk, Error, Outbox, Result as StoreResult, scan};
+use blindmesh_store::{Disk, Error, MemDisk, Outbox, Result as StoreResult, scan};
 use blindmesh_sync::{Engine, Receipt};
 
 use crate::network::Process;
@@ -114,14 +114,17 @@ impl Scene {
         Ok(())
     }
 
-    /// The gateway's batches, each with the receipts of the first three archives that have it.
+    /// The gateway's batches, each with the receipts of the first three archives that have it durably, as one must to sign.
     fn proofs(&self) -> Vec<(Batch, Vec<Receipt>)> {
         let mut proofs: Vec<(Batch, Vec<Receipt>)> = Vec::new();
         for archive in self.world.machines.iter().filter(|machine| machine.role == Role::Archive) {
             let heads = archive.roster.heads();
             let signer =
                 u32::from_be_bytes(*archive.id().as_bytes().first_chunk().expect("an id has 32 bytes"));
-            let scanned = scan::batches(&archive.disk, archive.signer.mesh(), |found| {
+            let durable = MemDisk::new();
+            durable.restore(&archive.disk.snapshot());
+            durable.crash(0);
+            let scanned = scan::batches(&durable, archive.signer.mesh(), |found| {
                 let signed = heads.iter().fold(found.batch.id().as_bytes().to_vec(), |signed, head| {
                     [&signed[..], head.as_bytes()].concat()
                 });

@@ -51,7 +51,8 @@ fn a_hostile_archive_costs_time_and_nothing_else_whatever_tricks_it_draws() {
 
 #[test]
 fn no_mishap_of_an_outbox_loses_a_later_save() {
-    for seed in 0..60 {
+    // In the last, an archive has a batch on its disk that is not durable yet.
+    for seed in (0..60).chain([73_000_520]) {
         if let Err(violation) = blindmesh_sim::run_mishaps(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --mishaps --replay {seed}");
         }
@@ -70,7 +71,8 @@ fn the_handbook_ends_every_theft() {
 #[test]
 fn no_page_opens_to_a_thief_once_its_gateway_should_know_of_the_response() {
     // These found a flooded gateway whose requests queued behind the flood that it was passing on.
-    for seed in [9, 196, 701].into_iter().chain(10..60) {
+    // The last found an archive that sent a longer group of records than a gateway would hold.
+    for seed in [9, 196, 701, 72_000_078].into_iter().chain(10..60) {
         if let Err(violation) = blindmesh_sim::run_siege(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --siege --replay {seed}");
         }

@@ -5,10 +5,11 @@ use std::iter::once;
 
 use blindmesh_roster::{Deed, Record};
 use blindmesh_seal::Heads;
+use bytes::Bytes;
 
 use crate::ConnId;
 use crate::cx::Cx;
-use crate::limits::FRAME_BYTES;
+use crate::limits::{FRAME_BYTES, PENDING_RECORD_BYTES};
 use crate::wire::Message;
 
 /// A frame is closed once it has this much, which leaves room for one more record of the largest size.
@@ -63,7 +64,18 @@ impl Outgoing {
                 self.add_group(group, heads.clone());
             }
         }
-        self.add_group(records, heads);
+        // After a restatement a roster has room for more than a peer holds of one group.
+        let (mut group, mut held_bytes) = (Vec::new(), 0);
+        for record in records {
+            let bytes = record.bytes().len() + size_of::<Bytes>();
+            if held_bytes + bytes > PENDING_RECORD_BYTES {
+                self.add_group(std::mem::take(&mut group), heads.clone());
+                held_bytes = 0;
+            }
+            held_bytes += bytes;
+            group.push(record);
+        }
+        self.add_group(group, heads);
     }
 
     fn add_group(&mut self, group: Vec<Record>, heads: Heads) {

@@ -431,6 +431,11 @@ mod tests {
     }
 
     #[test]
+    fn nor_are_they_blamed_for_more_junk_than_a_gateway_holds_at_once() -> Result<(), Violation> {
+        play(Siege { ousts_archives: true, junk_bytes: 6_000_000, junk_syncs: 30, ..FAST })
+    }
+
+    #[test]
     fn archives_are_not_blamed_for_junk_that_a_full_gateway_passes_over() -> Result<(), Violation> {
         play(Siege { floods_gateway: true, only_syncs: true, junk_syncs: 30, ..FAST_WITH_JUNK })
     }
