@@ -32,8 +32,10 @@ The store also keeps a copy of each, so that none holds on to the frame that it 
 It costs nothing below about 24,000 envelopes for the analysts of the day, which is 2,600 removals with eight of them, or 370 with 64. Beyond that, an analyst that lacks an old generation may need a ticket or the phrase for it.
 While a thief is a member, its flood can keep honest envelopes from spreading. Erased envelopes still take room in the key logs.
 
-**Still open.** That bounds what is stored, but on real processes it was not enough. In the midst of a flood of 100,000 envelopes, three archives of a debug build had 212, 216 and 385 MiB. We have not found what takes the rest,
-nor whether it stops growing. Each message also has every envelope copied and sorted, so the flood had not ended after seven minutes.
+**Memory.** That bounds what is stored, but on real processes it was not enough: in a flood of 100,000 envelopes, an archive of a debug build had 325 MiB after 56,000. Each message made several lists of all envelopes, each list had its own copy of
+every note's fields and heads, and the check for duplicates made a set for every slot. A clone of a note now shares all of it, heads stay encoded, and only the slots of those that have come are looked up.
+The same flood now levels off at 150 MiB. `a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes` saw 217 MiB for 32 MiB of envelopes before, and 41 now.
+It costs a decoding of a note's heads at each use. While both sets are full, a message of envelopes still holds the engine of a debug build for about a third of a second, since all are ranked again.
 
 A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
 
@@ -51,3 +53,4 @@ To see whether giving way harms an honest storm, 240 gateways with a file each c
 But the flood outlasts its author. The honest admin minted another generation and was lost, and a spare admin removed it before it had synced. The lost one's envelopes then ranked with the flood, and the spare could not read what had been saved since.
 Among the envelopes of those who are out, the latest generation's now go first (`an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed`, which failed before), and the spare reads it.
 By reading, a thief that is still a member can have the envelopes erased of a generation that is minted after its flood, the phrase's among them. If no laptop is left with that key, the data takes the phrase, which opens each capsule with no envelope.
+That loses no data, and gains the thief nothing over minting a generation for nobody: see [L23](bug-L23-generation-after-a-full-disk.md).

@@ -1,6 +1,7 @@
 //! What analysts say to each other about keys. Archives carry notes, and can check only the signature.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -51,12 +52,16 @@ impl Subject {
 }
 
 /// A well-formed note. Whether its author had the right to sign it is for the roster to say.
+///
+/// A node keeps tens of thousands in memory, and lists them often, so a clone shares it all.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Note {
+pub struct Note(Arc<Parsed>);
+
+#[derive(PartialEq, Eq)]
+struct Parsed {
     bytes: Bytes,
     id: NoteId,
     author: MachineId,
-    heads: Heads,
     generation: GenerationId,
     subject: Subject,
     kind: u8,
@@ -122,19 +127,19 @@ impl Note {
 
     /// Whether it holds what an archive has [retired](crate::Retired) of its capsule, and not the seed itself.
     pub fn is_reseal(&self) -> bool {
-        matches!(self.kind, RESEAL | RESEAL_WITH_SEAL)
+        matches!(self.0.kind, RESEAL | RESEAL_WITH_SEAL)
     }
 
     /// Whether it is a reseal into which this archive put the capsule's reader seal, however deep that now lies.
     pub fn is_reader_seal_kept_by(&self, archive: MachineId) -> bool {
-        self.kind == RESEAL_WITH_SEAL && self.author == archive
+        self.0.kind == RESEAL_WITH_SEAL && self.0.author == archive
     }
 
     /// Reads a note from a peer: checks its structure and its author's signature.
     pub fn verify(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
         let note = Self::parse_trusted(mesh, bytes)?;
-        let signature = note.bytes.last_chunk().ok_or(Error::Truncated)?;
-        Signature::from_bytes(*signature).verify_digest(note.author, note.id.as_bytes())?;
+        let signature = note.0.bytes.last_chunk().ok_or(Error::Truncated)?;
+        Signature::from_bytes(*signature).verify_digest(note.0.author, note.0.id.as_bytes())?;
         Ok(note)
     }
 
@@ -143,7 +148,7 @@ impl Note {
         let mut fields = Fields(&bytes);
         fields.preamble()?;
         let author = MachineId::from_bytes(fields.array()?);
-        let heads = fields.heads()?;
+        fields.heads()?;
         let generation = GenerationId::from_bytes(fields.array()?);
         let kind = fields.u8()?;
         let subject = match (kind, fields.array()?) {
@@ -163,48 +168,49 @@ impl Note {
         fields.take(payload_len + Signature::BYTES)?;
         fields.finish()?;
         let id = NoteId::from_bytes(Domain::Note.digest(mesh, &bytes[..bytes.len() - Signature::BYTES]));
-        Ok(Self { bytes, id, author, heads, generation, subject, kind, payload_len })
+        Ok(Self(Arc::new(Parsed { bytes, id, author, generation, subject, kind, payload_len })))
     }
 
     /// The hash of all but the signature.
     pub fn id(&self) -> NoteId {
-        self.id
+        self.0.id
     }
 
     /// The bytes to store or send, signature included.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        &self.0.bytes
     }
 
     /// Who signed it.
     pub fn author(&self) -> MachineId {
-        self.author
+        self.0.author
     }
 
-    /// The roster that its author had.
-    pub fn heads(&self) -> &Heads {
-        &self.heads
+    /// The roster that its author had. They are not kept decoded, since they can be nearly all of a note.
+    pub fn heads(&self) -> Heads {
+        let after_author = PREAMBLE.len() + self.author().as_bytes().len();
+        Fields(&self.bytes()[after_author..]).heads().expect("they have been read before")
     }
 
     /// The generation whose secret it holds, or is wrapped under.
     pub fn generation(&self) -> GenerationId {
-        self.generation
+        self.0.generation
     }
 
     /// What it holds.
     pub fn subject(&self) -> Subject {
-        self.subject
+        self.0.subject
     }
 
     /// The sealed secret, the wrapped seed, or the resealed bytes.
     pub fn payload(&self) -> &[u8] {
-        let end = self.bytes.len() - Signature::BYTES;
-        &self.bytes[end - self.payload_len..end]
+        let end = self.0.bytes.len() - Signature::BYTES;
+        &self.0.bytes[end - self.0.payload_len..end]
     }
 }
 
 impl fmt::Debug for Note {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Note").field(&self.id).field(&self.generation).field(&self.subject).finish()
+        f.debug_tuple("Note").field(&self.0.id).field(&self.0.generation).field(&self.0.subject).finish()
     }
 }

@@ -1,10 +1,11 @@
 //! A stolen admin, `analyst-1`, signs records by the thousand, to keep its removal from a gateway.
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
-use blindmesh_lab::measure::Usage;
+use blindmesh_lab::measure::{Usage, disk_bytes};
 use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
 use blindmesh_roster::{Deed, Profile, Trust};
-use blindmesh_seal::{Heads, MAX_HEADS, MachineId};
+use blindmesh_seal::{Heads, MAX_HEADS, MachineId, Note, SealingKey, Subject};
+use blindmesh_sync::limits::ENVELOPE_BYTES;
 
 use crate::attacker::assert_new_objects_are_closed_to;
 use crate::field::{MIB, wait_for_alert, wait_for_no_alert};
@@ -101,6 +102,39 @@ fn peak_bytes(node: &Node) -> u64 {
     let (peak, code) =
         (Usage::of(pid).unwrap().peak_rss_kib << 10, code.unwrap().parse::<u64>().unwrap() << 10);
     if cfg!(debug_assertions) { peak.saturating_sub(code) + RELEASE_CODE_BYTES } else { peak }
+}
+
+/// An archive keeps twice as many as spread, and has 256 MiB for everything.
+#[test]
+fn a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes() -> Result<()> {
+    let mesh = Mesh::running(0, 3, 2)?;
+    let (archive, thief) = (&mesh["archive-0"], &mesh["analyst-1"]);
+    mesh["analyst-0"].stop();
+    let (mut forger, before) = (Forger::stealing(thief), peak_bytes(archive));
+    let (mut past, mut generations) = (forger.roster.heads().clone(), Vec::new());
+    for _ in 0..MAX_HEADS {
+        past = forger.sign(&past, Deed::Generation { key: SealingKey::from_seed(&[7; 32]) });
+        generations.extend(past.iter());
+    }
+    forger.plant();
+    // Heads make them large, so that few need signing.
+    let (heads, subject) =
+        (Heads::new(generations.clone()), Subject::Envelope { recipient: forger.signer.id() });
+    let line = |generation| {
+        let envelope =
+            Note::sign(&forger.signer, &heads, generation, subject, &vec![0; subject.payload_len()]);
+        hex::encode(envelope.unwrap().bytes()) + "\n"
+    };
+    std::fs::write(
+        thief.dir().join("identity/envelopes"),
+        String::from_iter(generations.into_iter().map(line)),
+    )?;
+    thief.start()?;
+    let flood_bytes = ENVELOPE_BYTES as u64;
+    wait_until("the flood", || Ok(disk_bytes(&archive.dir().join("data/keys")) >= flood_bytes))?;
+    let grown = peak_bytes(archive).saturating_sub(before);
+    assert!(grown < 3 * flood_bytes, "{grown} bytes");
+    Ok(())
 }
 
 /// Fills the roster with a chain of these deeds, and ends the outage as the alert says.

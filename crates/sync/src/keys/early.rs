@@ -38,7 +38,7 @@ impl Keys {
         // One that is malformed is refused where they are sifted.
         let notes = notes.into_iter().filter_map(|bytes| Note::parse_trusted(cx.roster.mesh(), bytes).ok());
         let early = notes.filter(|note| {
-            matches!(note.subject(), Subject::Envelope { .. }) && !cx.roster.knows(note.heads())
+            matches!(note.subject(), Subject::Envelope { .. }) && !cx.roster.knows(&note.heads())
         });
         let waiting = self.early.entry(conn).or_default();
         waiting.extend(early);
@@ -52,7 +52,7 @@ impl Keys {
 
     pub(super) fn take_early_envelopes(&mut self, cx: &mut Cx) {
         let waiting = self.early.values_mut();
-        let due = waiting.flat_map(|waiting| waiting.extract_if(.., |note| cx.roster.knows(note.heads())));
+        let due = waiting.flat_map(|waiting| waiting.extract_if(.., |note| cx.roster.knows(&note.heads())));
         let due: Vec<_> = due.map(|note| note.bytes().clone()).collect();
         for lot in due.chunks(NOTES_PER_MESSAGE) {
             // Whatever is lost with a bad one is pulled later, if its sender is still there.

@@ -144,21 +144,19 @@ fn slot(note: &Note) -> Slot {
     (note.subject(), note.generation(), note.author(), note.is_blank() || room::is_bulky(note))
 }
 
-fn lowest_ids(notes: &[Note]) -> BTreeMap<Slot, NoteId> {
-    let mut lowest = BTreeMap::new();
-    for note in notes {
-        let id = lowest.entry(slot(note)).or_insert(note.id());
-        *id = note.id().min(*id);
-    }
-    lowest
+/// Those of the notes that are live, and stand for their slots.
+fn standing<'a>(roster: &Roster, notes: &'a [Note]) -> Vec<&'a Note> {
+    let mut sorted = Vec::from_iter(notes);
+    sorted.sort_by_cached_key(|note| (slot(note), note.id()));
+    sorted.dedup_by_key(|note| slot(note));
+    sorted.retain(|note| is_live(roster, note));
+    sorted
 }
 
 /// Brings a tree up to date with all the stored notes on some subjects.
 fn refile(tree: &mut Tree, roster: &Roster, notes: &[Note]) {
-    let lowest = lowest_ids(notes);
-    for note in notes {
-        tree.set(note.id(), is_live(roster, note) && lowest[&slot(note)] == note.id());
-    }
+    let standing = BTreeSet::from_iter(standing(roster, notes).into_iter().map(Note::id));
+    notes.iter().for_each(|note| tree.set(note.id(), standing.contains(&note.id())));
 }
 
 impl Keys {
@@ -280,10 +278,7 @@ impl Keys {
     fn refile_envelopes(&mut self, cx: &mut Cx) {
         // If they cannot be read, the tree stays as it was until they next change.
         let envelopes = cx.store.envelopes().unwrap_or_default();
-        let lowest = lowest_ids(&envelopes);
-        let live =
-            envelopes.iter().filter(|note| is_live(cx.roster, note) && lowest[&slot(note)] == note.id());
-        let spreading = room::those_that_fit(cx.roster, live);
+        let spreading = room::those_that_fit(cx.roster, standing(cx.roster, &envelopes));
         envelopes.iter().for_each(|note| self.envelopes.set(note.id(), spreading.contains(&note.id())));
         let surplus = room::surplus(cx.me(), &envelopes, &spreading);
         // A disk that refuses this takes no more of them either.

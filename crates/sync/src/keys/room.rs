@@ -20,8 +20,7 @@ pub(super) fn is_bulky(note: &Note) -> bool {
 }
 
 /// Which of these may spread.
-pub(super) fn those_that_fit<'a>(roster: &Roster, live: impl Iterator<Item = &'a Note>) -> BTreeSet<NoteId> {
-    let mut live = Vec::from_iter(live);
+pub(super) fn those_that_fit(roster: &Roster, mut live: Vec<&Note>) -> BTreeSet<NoteId> {
     if live.iter().map(|note| note.bytes().len()).sum::<usize>() > ENVELOPE_BYTES {
         live.sort_by_cached_key(|note| (rank(roster, note), note.id()));
     }

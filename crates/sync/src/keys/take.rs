@@ -226,9 +226,12 @@ impl Keys {
         notes: Vec<Note>,
         new: &mut Vec<Note>,
     ) -> Stored<()> {
-        let mut slots = BTreeMap::<_, BTreeSet<NoteId>>::new();
+        // Only the slots of those that have come, since tens of thousands of envelopes may be here.
+        let mut slots = BTreeMap::from_iter(notes.iter().map(|note| (slot(note), BTreeSet::<NoteId>::new())));
         for note in here {
-            slots.entry(slot(note)).or_default().insert(note.id());
+            if let Some(ids) = slots.get_mut(&slot(note)) {
+                ids.insert(note.id());
+            }
         }
         for note in notes {
             let ids = slots.entry(slot(&note)).or_default();
