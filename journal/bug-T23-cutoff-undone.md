@@ -15,10 +15,11 @@ The same warning covers a fork that only the prevailing one of two cut-offs trus
 A thief can cause these warnings for any machine that is out, until one `retract --dismiss`.
 
 **Attacked.** A tester played 17 orders of cut-offs, plain removals, restatements and removals of their authors among three admins, some offline, and read each by `get`, `get -r`, `ls`, S3 and `recover read`. In 15 the forgery was hidden, or came with a warning.
-In two it was read with no word, after an admin who had seen the lapsed cut-off trusted it anew: by a plain `remove` of the gateway, and by `--keep-deeds` for the admin who had removed it with no flag. The plan gives the count that is trusted, but does not mention the cut-off.
+In two it was read with no word, after an admin who had seen the lapsed cut-off trusted it anew: by a plain `remove` of the gateway, and by `--keep-deeds` for the admin who had removed it with no flag. The plan gave the count that is trusted, but did not mention the cut-off.
 
 **Second fix.** An admin's plain removal no longer counts as a decision about a cut-off that it had seen, so the warning stays. `--keep-deeds` keeps a warning that stood while those deeds were heeded: it signs that trust
 as a plain removal, and dismisses nothing. `a_removal_that_chooses_nothing_does_not_end_the_warning_of_a_former_admins_cutoff` covers both, and read the forgery with no word before. The cost is one `vouch` more after a thief's cut-off.
+The plan of a removal now names an admin who chose to trust less of a machine, and gives that count. The same test checks for it, and failed without it.
 
 **Attacked again.** After a cut-off had lapsed, another tester removed the admin behind the plain removal with `--keep-deeds`, and then the admin who had done that, likewise. Reads warned of the forgery throughout.
 A plain `remove` by an admin who knew the gateway to be out was refused. One by an admin who did not was not tried.

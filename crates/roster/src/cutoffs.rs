@@ -17,6 +17,13 @@ fn is_cutoff(graph: &Graph, record: Index) -> bool {
     graph.record(record).is_wary() && matches!(graph.record(record).deed(), Deed::Remove { .. })
 }
 
+/// Those that no restatement has undone.
+fn cutoffs_of(graph: &Graph, machine: MachineId) -> impl Iterator<Item = Index> {
+    let is_undone =
+        move |cutoff| graph.restatements.iter().any(|&it| graph.saw(it, cutoff) && graph.lists(it, machine));
+    graph.removals_of(machine).filter(move |&it| is_cutoff(graph, it) && !is_undone(it))
+}
+
 /// Of the records that trust a machine, keeps the cut-off that trusts the least, if there is any, and those that had seen it.
 pub(crate) fn let_the_narrowest_prevail(graph: &Graph, machine: MachineId, trusting: &mut Vec<Index>) {
     let cutoffs = trusting.iter().copied().filter(|&it| trusting.len() > 1 && is_cutoff(graph, it));
@@ -38,6 +45,13 @@ fn positions_in(mut tips: Vec<Tip>) -> u64 {
 }
 
 impl Roster {
+    /// The author of the cut-off that trusts the least of a machine, whether or not that is in office, and what it trusts.
+    pub fn narrowest_cutoff(&self, machine: MachineId) -> Option<(MachineId, Vec<Tip>)> {
+        let records = cutoffs_of(self.graph(), machine).map(|it| self.graph().record(it));
+        let cutoffs = records.map(|record| (record.author(), tips_in(record, machine)));
+        cutoffs.min_by_key(|(author, tips)| (positions_in(tips.clone()), *author))
+    }
+
     /// For each cut-off of a machine that has not had its way: its author, and the runs that it, or an admin in office who
     /// had seen it, chose to trust. A trusted batch that is in none of those runs is to be read with a warning.
     pub fn overridden_cutoffs(&self, machine: MachineId) -> impl Iterator<Item = (MachineId, Vec<Tip>)> {
@@ -50,11 +64,7 @@ impl Roster {
         machine: MachineId,
     ) -> impl Iterator<Item = (MachineId, Vec<Tip>)> {
         let (graph, is_out) = (self.graph(), self.member(machine).is_none());
-        let is_undone = move |cutoff| {
-            graph.restatements.iter().any(|&it| graph.saw(it, cutoff) && graph.lists(it, machine))
-        };
-        let cutoffs = graph.removals_of(machine).filter(move |&it| is_cutoff(graph, it));
-        cutoffs.filter(move |&it| is_out && !is_undone(it)).filter_map(move |cutoff| {
+        cutoffs_of(graph, machine).filter(move |_| is_out).filter_map(move |cutoff| {
             // An admin's plain removal is no judgement, and the recovery key's other records only carry trust forward.
             let is_informed = |record: Index| {
                 let it = graph.record(record);

@@ -193,6 +193,10 @@ fn a_removal_that_chooses_nothing_does_not_end_the_warning_of_a_former_admins_cu
         }
         mesh["analyst-1"].remove("gateway-0", &["--trust-through", &honest])?;
         remove_the_laptop(admin, &[])?;
+        let words: &[_] = if is_adopted { &["analyst-2", "--keep-deeds"] } else { &["gateway-0"] };
+        let plan = admin.plain_command([&["remove", "--dry-run"], words].concat()).output()?;
+        let plan = String::from_utf8_lossy(&plan.stderr);
+        assert!(plan.contains("analyst-1 chose to trust only 1 object of gateway-0"), "{plan}");
         if is_adopted {
             admin.remove("analyst-2", &["--keep-deeds"])?;
         } else {

@@ -42,6 +42,9 @@ pub struct RemovalOutline {
     pub machines: Vec<Described>,
     /// What else the admins among those that go have signed.
     pub deeds: DeedsOutline,
+    /// Each admin who chose to trust less of a machine than this does, with what it chose.
+    #[serde(default)]
+    pub cutoffs: Vec<(String, Tally)>,
 }
 
 /// A removal that is ready to be signed.
@@ -107,6 +110,13 @@ impl Admin {
             tallies.push(self.tally(machine, &tips).await);
             trusted.push(Trust { machine, tips: tips.into() });
         }
+        let adopted =
+            deeds.trust.iter().filter(|(machine, _)| removal.keep_deeds && !leaving.contains(machine));
+        let counts = leaving.iter().copied().zip(tallies.iter().map(|tally| tally.trusted));
+        let counts = counts
+            .chain(adopted.map(|(&machine, change)| (machine, self.count(machine, &change.with).trusted)));
+        let cutoffs =
+            counts.filter_map(|(machine, trusted)| self.narrower_cutoff(&roster, machine, trusted)).collect();
         self.add_landmarks(&mut trusted);
         let dependants = tallies.split_off(targets.len());
         let staying =
@@ -116,9 +126,16 @@ impl Admin {
         let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
         let ended = roster.deeds_ended_by(&admins, &[]);
         let deeds = self.outline_deeds(&roster, (&deeds, &ended), removal.keep_deeds).await?;
-        let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds };
+        let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds, cutoffs };
         let checks_within = (!removal.force).then_some(removal.timeout);
         Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, checks_within })
+    }
+
+    /// Who chose to trust fewer than so many of a machine's objects, and how many.
+    fn narrower_cutoff(&self, roster: &Roster, machine: MachineId, trusted: u64) -> Option<(String, Tally)> {
+        let (author, tips) = roster.narrowest_cutoff(machine)?;
+        let chosen = self.count(machine, &tips);
+        (chosen.trusted < trusted).then(|| (roster.name_of(author).to_string(), chosen))
     }
 
     /// Checks the plan again, signs it, and mints the generation that comes with it.

@@ -105,7 +105,7 @@ impl Call for Remove {
 }
 
 fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines, deeds } = outline;
+    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs } = outline;
     show_tallies(out, "This removes, for good:", targets, machines)?;
     let heading = "These laptops were admitted by an admin that you are removing. They are removed too, unless you name them with --keep:";
     show_tallies(out, heading, dependants, machines)?;
@@ -116,6 +116,13 @@ fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
         "What is counted as trusted is read as usual. If a thief may have written some of it, use --trust-through, --trust-before or --trust-nothing.\n\
          Anything else that they wrote becomes suspect. It is kept, but reads leave it out until you run `blindmesh vouch`."
     )?;
+    for (admin, Tally { name, trusted, .. }) in cutoffs {
+        let trusted = count(*trusted, "object");
+        writeln!(
+            out,
+            "{admin} chose to trust only {trusted} of {name}, and may have known of a forgery. This trusts more."
+        )?;
+    }
     show_deeds(out, deeds)
 }
 
