@@ -20,22 +20,23 @@ A start also takes the turns that have come since by the clock, and all of them 
 (`a_card_that_is_a_day_old_or_a_copy_asks_every_archive_at_its_start`, which asked 14 of 106 before). The script, which copied the folder, then found all well, and now keeps the folder as an image of the card's blocks would.
 A gateway's first start, and one after a day off, so costs a day's witnesses, and so does each boot from an image that old: about 2 kB for thirty archives, a dial to each that is dark, and 2 MB for a thousand of a thief's that answer.
 
+**Two more fixes.** A gateway that booted from one image, and whose clock did not show its age, never asked most addresses beyond the first 64. Such a start now also asks each of those with a chance of one in 24, and so each that it learns of
+(`a_gateway_that_boots_from_one_image_with_a_stopped_clock_comes_to_ask_every_later_archive`). That doubles what those addresses cost a gateway whose starts come less than an interval apart by its clock. It costs nothing among 64 or fewer.
+
+The search for eclipses found seed 5002872, at commit 47f9e154. A thief had removed the honest archives, and admitted a hundred that never answer, so a round took about 315 s, with an interval of 60 s, and the turns fell behind.
+A round that outlasts several intervals now leaves their turns to the next (`a_round_that_outlasts_several_intervals_leaves_their_turns_to_the_next`). So a link that was down for a day costs a day's witnesses afterwards, as a start does.
+Later changes of timing had hidden the fault in that seed, so only the test shows it. Both tests failed with their rules taken out.
+
 **No fix is possible** for a gateway of the first release. It takes no calls, and dials only until an archive serves it. Let that archive, and those whose answers it passes on, lack the removal or be a thief's.
 The gateway then sees just what it would if there were no removal, and never speaks to an archive that has it. So nothing that those do can reach it. If archives that lack a removal turned such gateways away in case there is one,
 none could publish, and a thief's would not do it anyway. Archives that have the removal raise `removal_unheard`, if they know of a visit.
 
-**Still open.** A gateway that boots from one image for each sync, and whose clock does not show the image's age, asks the same few addresses and one by chance. It asks the first 64 before it publishes, but not the rest.
-Nothing tells it from any other gateway that runs only to sync, so the fix is for all of those to ask every address at every sync. We have not done that, since a thief's thousand archives would then cost each 48 MB a day.
+**Still open.** A gateway that boots from one image for each sync, and whose clock does not show the image's age, comes to a given later address within 25 syncs only two times in three. It asks the first 64 before it publishes, but not the rest.
+Nothing tells it from any other gateway that runs only to sync, so the only way to keep the bound is for all of those to ask every address at every sync. We have not done that, since a thief's thousand archives would then cost each 48 MB a day.
 Beyond the first 64, a thief's names that never resolve can still use up an honest name's turn, and so can two calls that are cut. Not counting those turns has the same price.
 
 A restatement that is lost after a gateway was shown it still takes a visit. It is not enough that another has come, and that the lost one lists every member: that other may be an older one, and the thief can afterwards
 show the admission of his laptop, which lay between the two. A restatement would have to name the one that it replaces, and we have not built that. The alert rests on what running archives remember.
-
-The search for eclipses found one more, in one of 7,000 seeds: 5002872, at commit 47f9e154. A round of witnesses begins to dial only once some archive has been heard. A thief had removed the honest archives, and admitted a hundred that never answer,
-so the gateway spent minutes on each search for one of the thief's, which then fell silent. Later changes of timing hide it in that seed, and nothing has cured it.
-A replay at that commit shows how. Archives that are out come last in a search, which dialled 65 dark ones 2.5 s apart, and the gateway then gave the silent one two minutes. So a round took about 315 s, with an interval of 60 s.
-The simulator counts a sync after 300 s at the latest, so its 25 held fewer rounds than the 24 that a turn can take. With the usual interval of an hour, such a search loses no round.
-The cure is to dial witnesses before anybody has been heard, which a gateway whose link is down would pay for at every sync. We have not done that.
 
 An archive that is shunned for spending a gateway's budget (A09), and has spent its share for records too (T27), cannot show it a removal of more than 40 KiB in a call. T24 and T28 closed the easy ways in which a thief could bring that about.
 A frame cannot be checked before its end, so the cure would let a hostile archive spend half a megabyte on each call.

@@ -1,7 +1,7 @@
 """A thief with an admin's laptop admits hundreds of archives that never answer. An honest archive that is admitted
 later is the only one in a gateway's reach that knows of the laptop's removal. The gateway runs only to sync, and
 its card returns to one image at each boot. Its clock shows less than an hour since the image was made, so that
-archive's turn never comes. That breaks "a gateway that can reach one honest archive learns of a removal within 25
+archive's turn never comes, and only chance has it asked. That breaks "a gateway that can reach one honest archive learns of a removal within 25
 syncs, whatever a thief signs or admits".
 
 Right: it hears within 25.

@@ -34,6 +34,9 @@ pub(super) struct Schedule {
     synced_at_s: Option<u32>,
     #[n(3)]
     folder_made_ns: Option<u64>,
+    /// How many syncs just before the latest were counted, and never took place.
+    #[cbor(skip)]
+    skipped: u64,
 }
 
 /// Stands for an address, which can be 300 bytes long.
@@ -69,6 +72,12 @@ impl Schedule {
     pub fn is_sound(&self) -> bool {
         let is_in_reach = |turn: &Turn| turn.due <= self.sync + u64::from(turn.wait);
         self.sync <= u32::MAX.into() && self.turns.values().all(is_in_reach)
+    }
+
+    /// Counts syncs that never took place, so that the next takes their turns too.
+    pub fn skip(&mut self, syncs: u32) {
+        self.skipped = syncs.min(TURNS_AFTER_DIAL).into();
+        self.sync += self.skipped;
     }
 
     /// Counts a sync, and gives its witnesses.
@@ -136,7 +145,7 @@ impl Schedule {
 
     /// Whether an earlier sync should have asked this address, and did not.
     pub fn is_overdue(&self, address: &Address) -> bool {
-        self.turns.get(&fingerprint(address)).is_some_and(|turn| turn.due < self.sync)
+        self.turns.get(&fingerprint(address)).is_some_and(|turn| turn.due + self.skipped < self.sync)
     }
 
     pub fn note(&mut self, address: &Address, outcome: Outcome) {
@@ -152,6 +161,15 @@ impl Schedule {
         let period = u64::from(TURNS);
         turn.due = latest.saturating_sub((latest + period - turn.due % period) % period);
     }
+}
+
+/// About one turn's share of the junior addresses from this place on, except those that would queue.
+pub(super) fn draw_juniors(cx: &mut Cx, from: usize) -> Vec<Address> {
+    let roster = cx.roster;
+    let juniors = roster.addresses().iter().skip(from.max(SENIOR_ADDRESSES));
+    let is_drawn =
+        |it: &&Address| !roster.is_left_out(it.archive) && cx.random_below(TURNS_AFTER_DIAL.into()) == 0;
+    juniors.filter(is_drawn).cloned().collect()
 }
 
 fn fingerprint(address: &Address) -> Fingerprint {

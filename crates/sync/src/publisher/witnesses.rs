@@ -15,7 +15,7 @@ use blindmesh_store::WriteNumber;
 
 use super::calls::{Calls, is_stopped};
 use super::clearance::{Clearance, seniors};
-use super::schedule::{Outcome, Schedule};
+use super::schedule::{Outcome, Schedule, draw_juniors};
 use crate::cx::Cx;
 use crate::limits::SILENCE;
 use crate::{Action, ConnId, DialId, Embargo, Event, Now};
@@ -30,6 +30,8 @@ pub(super) struct Witnesses {
     /// When the next round is due unasked.
     next_round: Now,
     round: Option<Round>,
+    /// How many rounds never began, because the last one took their time.
+    lost_rounds: u32,
     calls: Calls,
     /// The round trip of the latest round that heard anybody.
     rtt: Duration,
@@ -45,10 +47,19 @@ struct Round {
     /// A round counts, and dials, only once somebody has been heard. Until then the link may be down.
     link: Option<Link>,
     unheard: Vec<Address>,
-    /// How many addresses the roster had, if any further ones are to be asked in this round too.
-    known_addresses: Option<usize>,
+    /// In a start's round, how many addresses the roster had, and which of any further ones are asked too.
+    known_addresses: Option<(usize, Extra)>,
     /// Where the store's writes had got to when the finished round was saved.
     last_save: Option<WriteNumber>,
+}
+
+/// Whom a start asks out of turn, in case its card has returned to an image.
+#[derive(Clone, Copy)]
+enum Extra {
+    /// The image is old.
+    All,
+    /// Nothing shows that any time has passed.
+    ByChance,
 }
 
 /// How far our archive has come with passing on the witnesses' answers.
@@ -83,13 +94,22 @@ impl Witnesses {
         if cx.role == Role::Gateway {
             self.clearance = Clearance::start(cx);
         }
-        let lost_syncs = self.schedule.syncs_since_saved(cx).saturating_sub(1);
+        let syncs = self.schedule.syncs_since_saved(cx);
         self.on_sync(cx);
         let Some(round) = &mut self.round else { return };
         // A gateway that returns to one image at each boot never leaves that image's turn. So it also takes the turns
-        // that may have come since. Its card and its clock may show no sign of those, so chance adds one.
-        round.unheard.extend(self.schedule.due_within(cx.roster, lost_syncs));
-        round.known_addresses = (lost_syncs > 0).then_some(cx.roster.addresses().len());
+        // that may have come since. Its card and its clock may show no sign of those, so chance adds some.
+        round.unheard.extend(self.schedule.due_within(cx.roster, syncs.saturating_sub(1)));
+        let known = cx.roster.addresses().len();
+        round.known_addresses = match syncs {
+            0 => Some((known, Extra::ByChance)),
+            1 => None,
+            _ => Some((known, Extra::All)),
+        };
+        if syncs == 0 {
+            let drawn = draw_juniors(cx, 0).into_iter().filter(|it| !round.unheard.contains(it));
+            round.unheard.extend(Vec::from_iter(drawn));
+        }
         if let Some(spare) = self.schedule.draw_cheap_address(cx)
             && !round.unheard.contains(&spare)
         {
@@ -98,10 +118,15 @@ impl Witnesses {
     }
 
     /// An image learns again at each boot of the archives that were admitted after it was made.
-    pub fn on_roster_changed(&mut self, cx: &Cx) {
-        if let Some(Round { known_addresses: Some(known), unheard, last_save: None, .. }) = &mut self.round {
-            let addresses = cx.roster.addresses();
-            unheard.extend(addresses.iter().skip(std::mem::replace(known, addresses.len())).cloned());
+    pub fn on_roster_changed(&mut self, cx: &mut Cx) {
+        if let Some(Round { known_addresses: Some((known, extra)), unheard, last_save: None, .. }) =
+            &mut self.round
+        {
+            let first_new = std::mem::replace(known, cx.roster.addresses().len());
+            match extra {
+                Extra::All => unheard.extend(cx.roster.addresses().iter().skip(first_new).cloned()),
+                Extra::ByChance => unheard.extend(draw_juniors(cx, first_new)),
+            }
         }
     }
 
@@ -111,6 +136,7 @@ impl Witnesses {
             return;
         }
         self.clearance.on_sync();
+        self.schedule.skip(std::mem::take(&mut self.lost_rounds));
         self.next_round = cx.now + cx.config.sync_interval;
         self.round = Some(Round {
             began_at: cx.now,
@@ -160,6 +186,9 @@ impl Witnesses {
             round.last_save = Some(cx.store.written());
         }
         if round.last_save <= Some(cx.store.durable()) || !cx.store.can_commit() {
+            let intervals =
+                (cx.now - round.began_at).as_millis() / cx.config.sync_interval.as_millis().max(1);
+            self.lost_rounds = u32::try_from(intervals.saturating_sub(1)).unwrap_or(u32::MAX);
             self.round = None;
             cx.emit(Event::WitnessesAsked);
         }

@@ -5,6 +5,7 @@ use blindmesh_roster::Address;
 use super::*;
 use crate::limits::{JUNIORS_PER_SYNC, SENIOR_ADDRESSES, TURNS, TURNS_AFTER_DIAL};
 use crate::publisher::schedule::{Outcome as Asked, Schedule};
+use crate::publisher::witnesses::Witnesses;
 
 /// Plays syncs in which every witness is asked with this outcome, and gives each one's witnesses.
 fn play(kit: &Kit, schedule: &mut Schedule, syncs: u32, outcome: Asked) -> Vec<Vec<Address>> {
@@ -321,4 +322,60 @@ fn a_card_that_is_a_day_old_or_a_copy_asks_every_archive_at_its_start() {
     assert!(asked_after_a_start(|config| config.clock = || Some(3600)) <= 15);
     assert_eq!(asked_after_a_start(|config| config.clock = || Some(24 * 3600)), 106);
     assert_eq!(asked_after_a_start(|config| config.folder_made_ns = 1), 106);
+}
+
+#[test]
+fn a_gateway_that_boots_from_one_image_with_a_stopped_clock_comes_to_ask_every_later_archive() {
+    let mut gateway = Gateway::new();
+    (gateway.kit.config.stays_running, gateway.kit.config.clock) = (false, || Some(0));
+    admit_archives(&mut gateway.kit, 100);
+    gateway.restart();
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.wait(60 * SECOND, Some(conn));
+    let (image, mut later) = (gateway.kit.roster.clone(), gateway.kit.roster.clone());
+    later.admit(&kit::signer(ADMIN), &[kit::request("far", Role::Archive)], false).unwrap();
+
+    let mut unasked = Vec::from_iter(later.addresses()[SENIOR_ADDRESSES..].iter().map(|it| it.archive));
+    // Nobody is heard in these starts, so the schedule on the disk stays as it is.
+    for _ in 0..20 * TURNS_AFTER_DIAL {
+        let mut witnesses = Witnesses::default();
+        gateway.kit.roster = image.clone();
+        witnesses.start(&mut gateway.kit.cx());
+        gateway.kit.roster = later.clone();
+        witnesses.on_roster_changed(&mut gateway.kit.cx());
+        let asked = witnesses.take_unasked(&gateway.kit.cx(), false).unwrap();
+        assert!(asked.len() < 25);
+        unasked.retain(|archive| !asked.contains(archive));
+    }
+    assert_eq!(unasked, []);
+}
+
+#[test]
+fn a_round_that_outlasts_several_intervals_leaves_their_turns_to_the_next() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 30 - ARCHIVES.len());
+    gateway.kit.config.stays_running = false;
+    gateway.restart();
+    gateway.kit.advance(gateway.kit.config.sync_interval * TURNS);
+    let conn = gateway.kit.connect(ARCHIVES[0]);
+    let (witnesses, kit) = (&mut gateway.publisher.witnesses, &mut gateway.kit);
+    let (heads, first) = (kit.roster.heads().clone(), witnesses.take_unasked(&kit.cx(), false).unwrap());
+    witnesses.listen_to(&mut kit.cx(), conn);
+    first.iter().for_each(|&archive| witnesses.on_answer(&kit.cx(), archive, &heads));
+    for _ in 0..2 {
+        witnesses.tick(&mut kit.cx(), false);
+        kit.store.commit().unwrap();
+    }
+    assert!(witnesses.is_done());
+    kit.advance(SECOND);
+    witnesses.on_sync(&mut kit.cx());
+    let second = witnesses.take_unasked(&kit.cx(), false).unwrap();
+    assert!(
+        kit.roster.addresses().iter().all(|it| second.contains(&it.archive) || first.contains(&it.archive))
+    );
+
+    // They are not overdue, so their answers are awaited before any is dialled.
+    kit.conns.get_mut(conn).unwrap().heard_at = kit.now;
+    witnesses.tick(&mut kit.cx(), false);
+    assert!(kit.take_actions(|action| matches!(action, Action::Dial { .. })).is_empty());
 }
