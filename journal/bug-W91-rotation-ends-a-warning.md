@@ -14,3 +14,5 @@ To keep the warning under the old name would have had S3 refuse the logger's pre
 
 **Attacked.** A tester rotated a log onto the same deleted name five times, on real processes. Reads warned of each earlier file, and a warning that had been settled stayed so.
 The random histories of W90 had chains of rotations too. They led to [W97](bug-W97-rotation-during-a-stop.md).
+
+**Since** [W92](bug-W92-deleted-rows-that-are-still-silent.md), such a file keeps its number, and is not sent again.

@@ -1,15 +1,32 @@
-# W92: deleted rows can still drop out of a name in silence (open)
+# W92: deleted rows could still drop out of a name in silence
 
-**How it showed.** The watcher's developer looked for what [W90](bug-W90-deleted-rows-are-never-replaced.md)'s rule leaves out, and showed two cases on real processes.
+**How it showed.** The watcher's developer looked for what [W90](bug-W90-deleted-rows-are-never-replaced.md)'s rule left out, and showed two cases on real processes. A tester who attacked W90 found the third.
 
-- The warning of deleted rows ends when the logger next replaces the file that warns. Whoever did not read in between is never told.
-- A gateway that has no cursor for a deleted file follows a rename onto its name, with no warning. That is after its cursors were lost, beyond 4,096 deleted logs, and for a file that is not of lines and was never seen to grow.
+- The warning of deleted rows ended when the logger next replaced the file that warned. Whoever did not read in between was never told.
+- A gateway that had lost its cursors followed a rename onto a deleted file's name, with no warning.
+- The warning ended if its file was moved away for one look.
 
-**Cause.** A warning rests on the number of the file that follows, and a renamed file keeps its number.
+**Cause.** What is true of a name was kept in the number of a file. So it went when that file did, and a file that came to the name by a rename could not say it.
+[W86](bug-W86-rotated-onto-a-deleted-name.md), [W91](bug-W91-rotation-ends-a-warning.md), [W96](bug-W96-rotated-before-it-is-saved.md) and [W97](bug-W97-rotation-during-a-stop.md) had the same cause.
 
-**What was weighed.** If each later file were unvouched too, every rotation would add a conflict, and S3 would refuse the logger's one file for good, since a gateway does not know what is settled.
-If every rename onto an unknown name began again, each log that is rotated to a dated name would be sent twice. A fix needs a part to say that the file before it was deleted, which a label cannot yet. That was not built.
+**Fix.** A part can say that it is a *takeover*: its file may have taken this name from deleted rows (`watch/takeover.rs`). A gateway that deletes says so for each file that comes to a name, unless it knows that the last one had no such rows.
+The catalog has an index of takeovers, and a read judges the version before each, however many have followed. So the gateway need remember nothing once one is replicated, and only `settle` ends the warning.
+A reader says nothing if the rows went on under another name, or the file that took over had them all.
 
-**Test.** The `W92` scripts in `testing/known/bugs`. `ls --versions` has the rows in both cases.
+A renamed file now always keeps its number. That deletes its second sending, the number that was one more, and the order in which a scan had to take up files.
 
-**A third case.** A tester who attacked W90 found that the warning also ends if its file is moved away for one look, and comes back unchanged. It is then saved again as a file whose forerunner was seen to go. That has a script too.
+**What was weighed.** If each later file were unvouched, every rotation would add a conflict. If each named the deleted one, a lost cursor would end the warning. If the deleted file said so in a last part, each deletion would cost an object,
+and could make an old file the latest. If the rows were given a name of their own, the dataset would have names that no logger wrote.
+
+**Test.** `the_warning_of_deleted_rows_outlasts_whatever_the_logger_does_until_it_is_settled` and `a_gateway_that_has_lost_its_cursors_hides_no_deleted_rows...` fail without the fix.
+The histories now end by checking that each deleted log is read under some name, or named by a warning. With `--deleting` every gateway in them deletes, and its logger pauses often.
+
+**Tests that changed.** Four tests of the tracker asked for an unvouched number on a renamed file, and now ask for a takeover. One of them also asks that the file's own deleted rows go with it, where it had asked for a warning of them.
+The histories allow a warning of lost rows where another process than the one that saved them has taken the name over. They no longer ask an empty part to be free of the doubt of an earlier join.
+
+**Cost.** Two flags in the label, which take no bytes. A laptop with an earlier build cannot open a label that has them, so laptops must be upgraded first. Catalogs are made again once.
+A read or a listing makes a few lookups for each takeover of its name. S3 refuses the name until an admin settles the warning, and under `--watch-delete` that now holds after a new card too.
+
+**What cannot be told.** A short file that was written in one go, deleted, and then overwritten leaves the same whether it had a logger's state or a few rows. S3 must not refuse a file of state for good, so that warns only for one more content, as before.
+So does a file of any length that the logger has been seen to overwrite, and never to add to.
+If the gateway's card destroys every part of a takeover before it is sent, and the file is replaced before it is saved again, there is only the alert `saved_lost`.

@@ -72,6 +72,13 @@ impl Layout {
             return self.has_all_of(conflict.version, evidence).await;
         }
         if conflict.cause == Cause::BegunAgain {
+            // If the next file had them, they left the name only with that one.
+            if let Some((name, last)) = &conflict.heir
+                && let Some(heir) = layout_of(name, *last, evidence).await
+                && heir.has_last_rows_of(conflict, evidence).await == Some(true)
+            {
+                return Some(true);
+            }
             return self.has_last_rows_of(conflict, evidence).await;
         }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)

@@ -56,6 +56,9 @@ struct Args {
     /// Cursors rest beyond this many, and a scan takes up half as many files, as in a very large folder
     #[arg(long, value_name = "COUNT")]
     many_cursors: Option<usize>,
+    /// The watcher always deletes, and the logger pauses often
+    #[arg(long)]
+    deleting: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -74,7 +77,7 @@ fn main() -> ExitCode {
     let play = || {
         while let Some(seed) = take_seed() {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
-            record.many_cursors = args.many_cursors;
+            (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             let played = panic::catch_unwind(AssertUnwindSafe(|| History::play(record)));
             match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),

@@ -24,6 +24,13 @@ fn so_does_every_read_of_rows_that_are_gathered_while_the_link_is_up() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn no_deleted_log_drops_out_of_the_reads_in_silence() {
+    let mut histories = Command::new(HISTORIES);
+    let played = histories.args(["--seeds=500", "--fail-fast", "--deleting"]).output().unwrap();
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {

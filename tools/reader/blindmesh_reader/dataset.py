@@ -168,9 +168,9 @@ class Dataset:
     def conflicts(self, latest):
         """The other versions of its name that it is not proved to have replaced."""
 
-        def begins_with(other):
+        def begins_with(other, one=latest):
             try:
-                return b"".join(self.contents(latest)).startswith(b"".join(self.contents(other)))
+                return b"".join(self.contents(one)).startswith(b"".join(self.contents(other)))
             except (Unreadable, Refused):
                 return False
 
@@ -180,28 +180,45 @@ class Dataset:
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, withdrawn, settled, begins_with)
-        cut_off = (other for other in self._cut_off(latest) if not begins_with(other))
+        lost = [*self._cut_off(latest), *self._taken_over(latest)]
+        cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
         return [other for other in found if not self._is_settled(other)]
 
     def _cut_off(self, last):
-        """The last part of each earlier file of its name that no gateway saw the logger replace."""
-        station = self.roster.machines[last.producer].station
+        """The last part of each earlier file of its name that no gateway saw the logger replace, and of the file after that."""
         while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
             for rotated in self._parts.get((last.producer, last.label.part.file - 1), [])[:1]:
                 yield from self._cut_off(rotated)
             parts = self._parts[last.producer, last.label.part.file]
             start = min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
-            name = start and start.label.name
-            below = [o for o in self._trusted[station, name] if self._lateness(o) < self._lateness(start)]
-            needs_growth = last.label.part.file >> 39 & 1
-            last = max(below, key=self._lateness, default=None)
-            if not last or not last.label.part or last.hidden or needs_growth and not 0 < last.label.part.offset < last.end():
+            heir, last = last, start and self._displaced_by(start, last.label.part.file >> 39 & 1)
+            if not last:
                 return
-            going_on = (o for o in self._parts[last.producer, last.label.part.file] if o.label.part.offset == last.end())
-            if any(o.label.name != name and not o.hidden and o.lateness() > last.lateness() for o in going_on):
-                return
-            yield last
+            yield last, heir
+
+    def _taken_over(self, latest):
+        """The same, for each file from which a part says that it may have taken this name."""
+        for part in self._trusted[self.roster.machines[latest.producer].station, latest.label.name]:
+            takeover = part.label.part and part.label.part.takeover
+            if takeover and (last := self._displaced_by(part, takeover == "if it grew")) and last is not latest:
+                yield last, max(self._parts[part.producer, part.label.part.file], key=Object.end)
+                yield from self._cut_off(last)
+
+    def _displaced_by(self, part, needs_growth):
+        """The version of its name before this part, if that is of another file, which has not gone on elsewhere."""
+        name = part.label.name
+        versions = self._trusted[self.roster.machines[part.producer].station, name]
+        last = max((o for o in versions if self._lateness(o) < self._lateness(part)), key=self._lateness, default=None)
+        if not last or not last.label.part or last.hidden:
+            return None
+        parts = self._parts[last.producer, last.label.part.file]
+        has_grown = any(0 < o.label.part.offset < o.end() <= last.end() for o in parts)
+        is_renamed = any(
+            o.label.name != name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness() for o in parts
+        )
+        is_own = (last.producer, last.label.part.file) == (part.producer, part.label.part.file)
+        return None if is_own or is_renamed or needs_growth and not has_grown else last
 
     def _of_other_gateways(self, latest):
         ours, history = self.roster.machines[latest.producer], self._histories[latest.producer]

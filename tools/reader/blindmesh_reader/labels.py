@@ -22,6 +22,7 @@ class Part(NamedTuple):
     after: int | None = None
     follows_unmarked: bool = False
     more_follows: bool = False
+    takeover: str | None = None
 
 
 class Label(NamedTuple):
@@ -46,7 +47,8 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 1024 and (flags & 2 or not flags & (16 | 128 | 256)), "malformed")
+    require(flags < 4096 and (flags & 2 or not flags & (16 | 128 | 256 | 1024)), "malformed")
+    require(flags & 1024 or not flags & 2048, "malformed")
     return Label(
         time_ns=_time(fields),
         written_ns=_time(fields) if flags & 512 else None,
@@ -93,7 +95,9 @@ def _media_type(text):
 
 def _marked_part(fields, flags):
     file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
-    return Part(file, offset, fields.uint(64) if offset else 0, fields.uint(64), bool(flags & 16), bool(flags & 128))
+    before, after = fields.uint(64) if offset else 0, fields.uint(64)
+    takeover = "if it grew" if flags & 2048 else "of rows" if flags & 1024 else None
+    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), takeover)
 
 
 def _checksum(fields):

@@ -56,7 +56,8 @@ def run_label(mesh, producer, key, id, sealed):
 
 def run_label_2(mesh, producer, key, id, sealed):
     label = labels.open_label(objects.bind(key, mesh, producer), id, sealed, 2)
-    return label._asdict() | {"part": label.part and label.part._asdict()}
+    part = label.part and {field: value for field, value in label.part._asdict().items() if value is not None}
+    return label._asdict() | {"part": part}
 
 
 def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):

@@ -390,6 +390,84 @@ fn the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_de
     Ok(())
 }
 
+const DELETING: [&str; 3] = ["--watch-delete", "--watch-finished-after", "1s"];
+
+/// A station whose watcher has saved these rows one by one, and then deleted their file.
+fn having_deleted(name: &str, rows: &[&str]) -> Result<Station> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    rows.iter().try_for_each(|row| station.log(name, row))?;
+    station.gateway().stop();
+    station.watch(&DELETING)?;
+    wait_until("the file to be deleted", || Ok(!station.logger.join(name).exists()))?;
+    station.wait_to_read(name, &rows.concat())?;
+    Ok(station)
+}
+
+/// A new file, which is not deleted until this is dropped.
+fn held_open(station: &Station, name: &str, text: &str) -> Result<File> {
+    let mut file = File::create(station.logger.join(name))?;
+    file.write_all(text.as_bytes())?;
+    Ok(file)
+}
+
+#[test]
+fn the_warning_of_deleted_rows_outlasts_whatever_the_logger_does_until_it_is_settled() -> Result<()> {
+    let station = having_deleted("level.csv", &["1\n", "2\n"])?;
+    let (path, away) = (station.logger.join("level.csv"), station.logger.join(".away"));
+    let _open = held_open(&station, "level.csv", "3\n")?;
+    station.wait_to_read("level.csv", "1\n2\n3\n")?;
+    for text in ["4\n", "5\n", "6\n"] {
+        fs::write(&path, text)?;
+        assert_eq!(station.wait_to_read("level.csv", text)?, Read::against(text, &["1\n2\n3\n"]));
+    }
+    fs::rename(&path, &away)?;
+    station.log("other.csv", "the gateway has looked\n")?;
+    fs::write(&away, "6\n7\n")?;
+    fs::rename(&away, &path)?;
+    assert_eq!(station.wait_to_read("level.csv", "6\n7\n")?, Read::against("6\n7\n", &["1\n2\n3\n"]));
+
+    let first = station.versions("level.csv")?.pop().expect("there are several").id;
+    assert_eq!(exit_code(station.analyst(), &["settle", &first])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("6\n7\n"));
+    Ok(())
+}
+
+#[test]
+fn a_gateway_that_has_lost_its_cursors_hides_no_deleted_rows_and_warns_of_none_that_it_still_has()
+-> Result<()> {
+    let station = having_deleted("level.csv.1", &["1\n"])?;
+    let _open = [held_open(&station, "level.csv", "2\n")?, held_open(&station, "rain.csv", "2\n")?];
+    ["level.csv", "rain.csv"].iter().try_for_each(|name| station.wait_to_read(name, "2\n").map(drop))?;
+    station.gateway().stop();
+    fs::remove_dir_all(station.gateway().data_dir().join("watch"))?;
+    for name in ["level.csv", "rain.csv"] {
+        fs::write(station.logger.join(name), "2\n3\n")?;
+    }
+    station.watch(&DELETING)?;
+    ["level.csv", "rain.csv"].iter().try_for_each(|name| station.wait_to_read(name, "2\n3\n").map(drop))?;
+    fs::rename(station.logger.join("level.csv"), station.logger.join("level.csv.1"))?;
+    assert_eq!(station.wait_to_read("level.csv.1", "2\n3\n")?, Read::against("2\n3\n", &["1\n"]));
+    fs::write(station.logger.join("rain.csv"), "4\n")?;
+    assert_eq!(station.wait_to_read("rain.csv", "4\n")?, Read::plainly("4\n"));
+    Ok(())
+}
+
+#[test]
+fn a_log_that_is_rotated_onto_deleted_rows_during_a_stop_has_lost_none_of_its_own() -> Result<()> {
+    let station = having_deleted("level.csv.1", &["1\n"])?;
+    let _open = held_open(&station, "level.csv", "2\n")?;
+    station.wait_to_read("level.csv", "2\n")?;
+    station.log("level.csv", "3\n")?;
+    station.gateway().stop();
+    fs::rename(station.logger.join("level.csv"), station.logger.join("level.csv.1"))?;
+    let _next = held_open(&station, "level.csv", "4\n")?;
+    station.watch(&DELETING)?;
+    assert_eq!(station.wait_to_read("level.csv.1", "2\n3\n")?, Read::against("2\n3\n", &["1\n"]));
+    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::plainly("4\n"));
+    Ok(())
+}
+
 #[test]
 fn a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph() -> Result<()> {
     let station = Station::new()?;

@@ -105,7 +105,7 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
         // Each file has one history here, so an offset can stand for the bytes before it.
         let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
         let meta = Meta {
-            part: Some(Part { file, offset, marks: Some(marks), more_follows: false }),
+            part: Some(Part { file, offset, marks: Some(marks), more_follows: false, takeover: None }),
             ..Meta::named(name)
         };
         gateway.save(meta, text.as_bytes()).await?;

@@ -4,8 +4,8 @@
 //! replaced the file. If the watcher deleted it, the logger may have meant to append, so the new file *continues*
 //! it, and is kept until the logger shows what it does. [The join](super::joins) may be in doubt until then. And if
 //! nobody saw what happened, it may have been a power cut or another card. The new file is then *unvouched*, and
-//! a reader that finds rows missing from it says so. So is any file that takes a name from rows that the watcher deleted,
-//! however it came there.
+//! a reader that finds rows missing from it says so. A file that takes a name from rows that the watcher deleted
+//! says [more than that](super::takeover).
 
 use std::fs::File;
 use std::io;
@@ -108,6 +108,7 @@ impl Cursor {
     pub fn start_over(&mut self) {
         (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
         self.earlier.is_only_held_up = false;
+        self.tell_takeover_again();
     }
 
     /// The same, for parts that may yet be read. The rows of deleted files stay in the name, and under suspicion.
@@ -117,6 +118,7 @@ impl Cursor {
         } else if !self.is_deleted && !self.has_lost_its_start() {
             (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
             self.earlier.is_only_held_up = true;
+            self.tell_takeover_again();
         }
     }
 
@@ -145,7 +147,9 @@ impl Cursor {
             is_only_held_up: false,
             unsent_until: self.unsent_until,
         };
-        let &Self { mark, unsent_from, unsent_until, has_overwritten, .. } = self;
+        let &Self {
+            mark, unsent_from, unsent_until, has_overwritten, takeover, takeover_at, has_grown, ..
+        } = self;
         let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };
         let habit = Habit::Appends;
         Ok(Some(Self {
@@ -156,6 +160,9 @@ impl Cursor {
             habit,
             pauses,
             has_overwritten,
+            takeover,
+            takeover_at,
+            has_grown,
             ..next.clone()
         }))
     }

@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::Mark;
+use blindmesh_seal::{Mark, Takeover};
 use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
@@ -46,6 +46,9 @@ pub struct Held {
     /// The name under which they were all saved.
     #[n(5)]
     pub name: NameHash,
+    /// What the first of them said of that.
+    #[n(6)]
+    pub takeover: Option<Takeover>,
 }
 
 impl Cursor {
@@ -60,9 +63,9 @@ impl Cursor {
 
     /// Notes a piece that has been saved at `position`.
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
-        let &Piece { from, before, written_ns, .. } = piece;
+        let &Piece { from, before, written_ns, takeover, .. } = piece;
         let name = hash_name(&piece.name);
-        let first = Held { since: held.start, parts: 0, from, before, written_ns, name };
+        let first = Held { since: held.start, parts: 0, from, before, written_ns, name, takeover };
         let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
@@ -74,6 +77,9 @@ impl Cursor {
             self.note_appended();
         }
         self.is_announced = self.name == Some(name);
+        if self.is_announced && takeover.is_some() {
+            self.note_takeover_told(position);
+        }
         (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
     }
 }

@@ -69,7 +69,7 @@ impl Cursor {
 
     /// Notes that the logger has added a row to this very file.
     pub fn note_appended(&mut self) {
-        self.habit = Habit::Appends;
+        (self.habit, self.has_grown) = (Habit::Appends, true);
         if self.earlier.join == Join::Unproved {
             self.earlier.join = Join::Sure;
         }

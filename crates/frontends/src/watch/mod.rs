@@ -27,6 +27,7 @@ mod presence;
 mod pulse;
 mod round;
 mod taken;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod tracker;

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use blindmesh_node::Meta;
-use blindmesh_seal::{Mark, Marks, Part};
+use blindmesh_seal::{Mark, Marks, Part, Takeover};
 
 use super::continuing::Earlier;
 use super::cursors::Origin;
@@ -36,6 +36,7 @@ pub struct Piece {
     /// Whether it has bytes, and does not stop inside a line of a file of lines.
     pub(super) ends_a_row: bool,
     pub(super) opening: Option<Opening>,
+    pub(super) takeover: Option<Takeover>,
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -72,7 +73,8 @@ impl Piece {
         let offset = self.earlier.len + self.from.len;
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
-        let part = Part { file: self.number, offset, marks, more_follows: self.more_follows };
+        let &Self { more_follows, takeover, .. } = self;
+        let part = Part { file: self.number, offset, marks, more_follows, takeover };
         // The mark stands in for the bytes that were deleted.
         let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key) ^ self.earlier.mark));
         Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }

@@ -124,6 +124,11 @@ impl Logger {
         self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_unvouched()
     }
 
+    /// Whether a reader would go on looking for them, whatever follows.
+    fn has_taken_over(&self, name: &str) -> bool {
+        self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.takeover.is_some()
+    }
+
     /// Whether a reader would say that this name is joined from files that may not be meant as one.
     fn is_in_doubt(&self, name: &str) -> bool {
         self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_joined()
@@ -422,7 +427,7 @@ fn a_logger_cannot_have_meant_to_replace_rows_that_the_watcher_had_deleted() {
 }
 
 #[test]
-fn a_log_that_is_rotated_onto_the_name_of_a_deleted_one_is_unvouched() {
+fn a_log_that_is_rotated_onto_the_name_of_a_deleted_one_says_so() {
     for rotated in ["a.csv.1", "a.1.csv"] {
         let mut logger = Logger::with(|options| options.delete = true);
         for day in 0..3 {
@@ -435,7 +440,7 @@ fn a_log_that_is_rotated_onto_the_name_of_a_deleted_one_is_unvouched() {
             logger.round();
             logger.round();
             assert_eq!(logger.read(rotated), rows.concat());
-            assert!(day == 0 || logger.is_unvouched(rotated), "{rotated} on day {day}");
+            assert!(day == 0 || logger.has_taken_over(rotated), "{rotated} on day {day}");
             logger.pause_until_deleted(rotated);
         }
     }
@@ -489,7 +494,7 @@ fn deleted_rows_are_warned_of_whatever_takes_the_name_to_which_they_were_rotated
         logger.round();
         let is_continued = logger.saved.last().unwrap().1.file == before;
         assert_eq!(is_continued, goes == 0 && !is_renamed, "{how}");
-        assert!(is_continued || logger.is_unvouched("a.csv.1"), "{how}");
+        assert!(is_continued || logger.has_taken_over("a.csv.1"), "{how}");
     }
 }
 
@@ -501,11 +506,11 @@ fn deleted_rows_are_warned_of_though_their_file_was_written_in_one_go() {
     put_in_place_of_another(&mut logger, "a.csv", "the next day's\n");
     logger.rename("a.csv", "a.csv.1");
     logger.round();
-    assert_eq!((&*logger.read("a.csv.1"), logger.is_unvouched("a.csv.1")), ("the next day's\n", true));
+    assert_eq!((&*logger.read("a.csv.1"), logger.has_taken_over("a.csv.1")), ("the next day's\n", true));
 }
 
 #[test]
-fn deleted_rows_that_a_rotation_cannot_take_along_are_warned_of_under_their_old_name() {
+fn deleted_rows_go_along_with_a_rotation_onto_other_deleted_rows_which_are_warned_of() {
     let mut logger = Logger::with(|options| options.delete = true);
     for row in ["1\n", "2\n"] {
         logger.append("a.csv.1", row);
@@ -517,8 +522,49 @@ fn deleted_rows_that_a_rotation_cannot_take_along_are_warned_of_under_their_old_
     logger.round();
     logger.rename("a.csv", "a.csv.1");
     logger.append("a.csv", "5\n");
-    logger.round();
-    assert!(logger.is_unvouched("a.csv") && logger.is_unvouched("a.csv.1"));
+    assert_eq!(logger.round(), "5\n".len());
+    assert_eq!((&*logger.read("a.csv.1"), logger.has_taken_over("a.csv.1")), ("3\n4\n", true));
+}
+
+#[test]
+fn a_file_that_is_rotated_or_replaced_before_it_is_saved_leaves_its_warning_to_the_next() {
+    for (is_deleted, is_rotated) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut logger = Logger::with(|options| options.delete = is_deleted);
+        for text in ["a;", "b;"] {
+            logger.append("gps.nmea", text);
+            logger.round();
+            logger.round();
+        }
+        logger.now += HOUR;
+        logger.round();
+        logger.restart();
+        fs::write(logger.path("gps.nmea"), "c;").unwrap();
+        assert_eq!(logger.round(), 0);
+        if is_rotated {
+            logger.rename("gps.nmea", "gps-1.nmea");
+            logger.round();
+        }
+        fs::write(logger.path("gps.nmea"), "d;e;").unwrap();
+        logger.round();
+        logger.round();
+        assert_eq!((&*logger.read("gps.nmea"), logger.is_unvouched("gps.nmea")), ("d;e;", true));
+        assert_eq!(logger.has_taken_over("gps.nmea"), is_deleted);
+    }
+}
+
+#[test]
+fn a_takeover_is_told_of_until_that_is_replicated_and_again_if_it_may_have_rotted() {
+    let mut logger = with_a_continued_log();
+    fs::write(logger.path("a.csv"), "").unwrap();
+    let mut add_a_row = |change: fn(&mut OutboxMarks)| {
+        change(&mut logger.outbox);
+        logger.append("a.csv", "3\n");
+        logger.round();
+        logger.has_taken_over("a.csv")
+    };
+    assert!(add_a_row(|_| ()) && add_a_row(|_| ()));
+    assert!(add_a_row(|it| (it.released, it.lost) = (it.end, 1)));
+    assert!(!add_a_row(|it| it.released = it.end));
 }
 
 #[test]
@@ -574,7 +620,7 @@ fn a_file_that_is_replaced_after_it_was_listed_is_not_cut_to_the_length_of_the_l
         if is_renamed {
             logger.rename("new.tmp", name);
         }
-        assert!(logger.tracker.new_pieces().is_empty(), "{name}");
+        assert!(logger.tracker.new_pieces(0).is_empty(), "{name}");
         assert_eq!(logger.round() + logger.round(), "new\nand more\n".len());
     }
 }
@@ -1004,6 +1050,7 @@ fn a_file_that_is_slowly_overwritten_is_joined_once_and_says_so_and_then_reads_a
         assert_eq!((&*read, is_joined), if turn == 0 { ("OK\nFAILED\n", true) } else { (text, false) });
         // The first to be seen in another's place takes the name from the deleted one too.
         assert!(logger.is_unvouched("state.txt") == (turn == 1) || is_joined);
+        assert!(!logger.has_taken_over("state.txt") || is_joined, "S3 would refuse it until it is settled");
     }
     logger.now += 5 * HOUR;
     logger.pause_until_deleted("state.txt");

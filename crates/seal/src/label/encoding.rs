@@ -1,6 +1,6 @@
 //! A label's plaintext.
 
-use super::{Checksum, Label, LabelVersion, Marks, Part};
+use super::{Checksum, Label, LabelVersion, Marks, Part, Takeover};
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
 
@@ -14,7 +14,9 @@ const HAS_HEADERS: u64 = 64;
 const MORE_FOLLOWS: u64 = 128;
 const HAS_DIGEST: u64 = 256;
 const HAS_WRITTEN: u64 = 512;
-const ALL_FLAGS: u64 = 1023;
+const TAKES_OVER: u64 = 1024;
+const IF_IT_GREW: u64 = 2048;
+const ALL_FLAGS: u64 = 4095;
 
 const TIME_BYTES: usize = 6;
 const NS_PER_MS: u64 = 1_000_000;
@@ -54,6 +56,7 @@ impl Label {
 
     fn flags(&self) -> u64 {
         let marks = self.part.and_then(|part| part.marks);
+        let takeover = self.part.and_then(|part| part.takeover);
         flag(HAS_MEDIA_TYPE, self.media_type.is_some())
             | flag(HAS_PART, self.part.is_some())
             | flag(HAS_DIGEST, self.digest.is_some())
@@ -64,6 +67,8 @@ impl Label {
             | flag(HAS_HEADERS, !self.headers.is_empty())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
             | flag(MORE_FOLLOWS, self.part.is_some_and(|part| part.more_follows))
+            | flag(TAKES_OVER, takeover.is_some())
+            | flag(IF_IT_GREW, takeover == Some(Takeover::IfItGrew))
     }
 
     /// Reads a label's plaintext. Its producer may have been stolen, so it is checked like any input.
@@ -80,7 +85,8 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    if has(!ALL_FLAGS) || has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST) && !has(HAS_PART) {
+    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST | TAKES_OVER);
+    if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) || has(IF_IT_GREW) && !has(TAKES_OVER) {
         return Err(Error::Malformed("label flags"));
     }
     Ok(Label {
@@ -110,7 +116,13 @@ fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
             utf8(fields.take(len.into())?, "media type")
         })?,
         part: fields.optional(has(HAS_PART), |fields| {
-            Ok(Part { file: fields.u64()?, offset: fields.u64()?, marks: None, more_follows: false })
+            Ok(Part {
+                file: fields.u64()?,
+                offset: fields.u64()?,
+                marks: None,
+                more_follows: false,
+                takeover: None,
+            })
         })?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         name: read_name(fields)?,
@@ -143,7 +155,9 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
     let (file, offset) = (fields.u64()?, fields.varint()?);
     let before = fields.optional(offset > 0, Fields::u64)?.unwrap_or(0);
     let marks = Marks { before, after: fields.u64()?, follows_unmarked: flags & FOLLOWS_UNMARKED != 0 };
-    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0 })
+    let kind = if flags & IF_IT_GREW == 0 { Takeover::OfRows } else { Takeover::IfItGrew };
+    let takeover = (flags & TAKES_OVER != 0).then_some(kind);
+    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0, takeover })
 }
 
 fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {

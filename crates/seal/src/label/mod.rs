@@ -82,6 +82,21 @@ pub struct Part {
     /// Whether the file was already longer than one part can take, so that what ends here is only its start.
     #[n(3)]
     pub more_follows: bool,
+    /// Set in the first parts under a name, if its file may have taken that from rows which the watcher had deleted.
+    #[n(4)]
+    pub takeover: Option<Takeover>,
+}
+
+/// Which kind of file a part may have taken its name from. Readers warn of that one until an admin settles it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Takeover {
+    /// The name is of no kind that has rows, so the file before matters only if it grew.
+    #[n(0)]
+    IfItGrew,
+    /// It matters in any case.
+    #[n(1)]
+    OfRows,
 }
 
 impl Part {

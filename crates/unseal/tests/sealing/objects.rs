@@ -1,6 +1,6 @@
 use blindmesh_seal::{
     Checksum, Cipher, Encryptor, Entropy, Error as FormatError, Item, Label, LabelVersion, MachineId, Marks,
-    MeshId, ObjectId, Part, Sealed, SeededEntropy, object::CHUNK_BYTES, small,
+    MeshId, ObjectId, Part, Sealed, SeededEntropy, Takeover, object::CHUNK_BYTES, small,
 };
 use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label, open_plaintext};
 use proptest::{prelude::*, sample::Index};
@@ -61,12 +61,14 @@ fn piece() -> impl Strategy<Value = usize> {
 }
 
 fn part() -> impl Strategy<Value = Part> {
-    (any::<(u64, u64, u64, bool, bool)>(), 1..1u64 << 62).prop_map(
-        |((file, before, after, follows_unmarked, more_follows), offset)| Part {
+    let takeover = prop::sample::select(&[None, Some(Takeover::IfItGrew), Some(Takeover::OfRows)][..]);
+    (any::<(u64, u64, u64, bool, bool)>(), 1..1u64 << 62, takeover).prop_map(
+        |((file, before, after, follows_unmarked, more_follows), offset, takeover)| Part {
             file,
             offset,
             marks: Some(Marks { before, after, follows_unmarked }),
             more_follows,
+            takeover,
         },
     )
 }

@@ -18,6 +18,7 @@ fn with_every_field() -> Label {
             offset: 4096,
             marks: Some(marks),
             more_follows: true,
+            takeover: None,
         }),
         written_ns: Some(1_799_063_940_000_000_000),
         digest: Some(0x0123_4567_89ab_cdef),
@@ -73,5 +74,10 @@ pub(super) fn labels() -> Cases {
     ] {
         cases.refuse(reason, name, plain(flags, fields));
     }
+    let first_part = [&[1; 8][..], &[0], &[2; 8]].concat();
+    cases.accept("a part that takes a name from rows", plain(2 | 1024, &first_part));
+    cases.accept("a part that takes a name from a file, if that grew", plain(2 | 1024 | 2048, &first_part));
+    cases.refuse("malformed", "takes a name over, and is no part", plain(1024, b""));
+    cases.refuse("malformed", "if it grew, and takes no name over", plain(2 | 2048, &first_part));
     cases
 }

@@ -97,7 +97,13 @@ pub(super) fn labels() -> Cases {
     let mut mesh = Mesh::new();
     let label = Label {
         media_type: Some("text/csv".into()),
-        part: Some(Part { file: 1_798_000_000_000_000_000, offset: 4096, marks: None, more_follows: false }),
+        part: Some(Part {
+            file: 1_798_000_000_000_000_000,
+            offset: 4096,
+            marks: None,
+            more_follows: false,
+            takeover: None,
+        }),
         md5: Some([0x5d; 16]),
         ..Label::new("2027/01/Gießen.csv", 1_799_064_000_000_000_000)
     };

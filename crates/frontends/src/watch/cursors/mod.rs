@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
-use blindmesh_seal::Mark;
+use blindmesh_seal::{Mark, Takeover};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -98,6 +98,15 @@ pub struct Cursor {
     /// Whether it is kept as deleted only for the files that it continued. Something else took its own away.
     #[cbor(n(20), default)]
     pub is_taken_away: bool,
+    /// Set if it may have [taken its name](super::takeover) from deleted rows.
+    #[n(21)]
+    pub takeover: Option<Takeover>,
+    /// Once a part has said so: the position that must be replicated before its parts stop doing so.
+    #[n(22)]
+    pub takeover_at: Option<u64>,
+    /// Whether the logger has been seen to add to it, or to a file that it continues.
+    #[cbor(n(23), default)]
+    pub has_grown: bool,
 }
 
 /// How the start of a file was saved.
@@ -142,6 +151,9 @@ impl Cursor {
             opening: None,
             ending: None,
             is_taken_away: false,
+            takeover: None,
+            takeover_at: None,
+            has_grown: false,
         }
     }
 

@@ -99,7 +99,7 @@ impl Tracker {
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(!options.delete, emptying::was_stopped(state));
+        let matcher = Matcher::new(options.delete, emptying::was_stopped(state));
         Ok(Self {
             options,
             state: state.to_owned(),
@@ -130,7 +130,7 @@ impl Tracker {
         self.trouble.attempt(CURSORS, heeded);
         self.let_rest(&outbox.held());
         self.look(now);
-        let pieces = self.new_pieces();
+        let pieces = self.new_pieces(outbox.released);
         self.unsaved_pieces = pieces.len();
         if !self.commit() {
             return Vec::new();
@@ -216,6 +216,7 @@ impl Tracker {
                 more_follows: false,
                 ends_a_row: false,
                 opening: cursor.opening,
+                takeover: rows.takeover,
             });
         }
         (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
@@ -322,12 +323,12 @@ impl Tracker {
         }
     }
 
-    pub(super) fn new_pieces(&mut self) -> Vec<Piece> {
+    pub(super) fn new_pieces(&mut self, released: u64) -> Vec<Piece> {
         let mut pieces = Vec::new();
         self.has_backlog = false;
         let mut all = std::mem::take(&mut self.found);
         for (name, found) in &mut all {
-            let piece = self.new_piece(name, found);
+            let piece = self.new_piece(name, found, released);
             found.awaits_ending = found.has_lines && matches!(piece, Ok(None));
             let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
             if let Some(cursor) = self.cursors.get(piece.number).filter(|cursor| cursor.saved != piece.to) {
@@ -345,7 +346,7 @@ impl Tracker {
     }
 
     /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
-    fn new_piece(&self, name: &str, found: &Found) -> io::Result<Option<Piece>> {
+    fn new_piece(&self, name: &str, found: &Found, released: u64) -> io::Result<Option<Piece>> {
         let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
             return Ok(None);
         };
@@ -388,6 +389,7 @@ impl Tracker {
             more_follows,
             ends_a_row,
             opening,
+            takeover: cursor.takeover_due(released),
         }))
     }
 
