@@ -8,7 +8,7 @@ A third then signed, and `put --wait` succeeded. With the first and the third da
 **Fix.** If a signer's connection has closed when the third receipt comes, or that has taken more than 2 s, the archive drops its partners' receipts and asks again. Three have had the batch by then, so whoever loses a disk later will find it.
 It passes on no more until it has all three (`holder/relay.rs`). A gateway that uploads a batch again in one session forgets its receipts, as at a new session.
 
-**What is left.** A signer would have to lose its disk, start, and become whole, with no sign on its old connection, all within those 2 s. To close that would cost every write a second round trip between archives.
+**What was left.** A signer could lose its disk, start, and become whole, with no sign on its old connection, all within those 2 s.
 An archive of an earlier build still adds receipts up.
 
 **Test.** `a_receipt_whose_signer_may_have_lost_its_disk_before_the_third_signed_is_asked_for_again` failed without the fix. The script with real archives now passes.
@@ -16,4 +16,4 @@ An archive of an earlier build still adds receipts up.
 
 **Cost.** A batch whose third receipt takes more than 2 s needs one more round trip between archives, and each partner reads it back. Its gateway may be sent two receipts twice.
 
-**Attacked.** A tester's run of the script passed. But with two signers wiped in turn, the second round counted a stale receipt: [W93](bug-W93-second-round-of-receipts.md). And what is left can be shown on real archives: [W94](bug-W94-whole-within-two-seconds.md), which is open.
+**Attacked.** A tester's run of the script passed. But with two signers wiped in turn, the second round counted a stale receipt: [W93](bug-W93-second-round-of-receipts.md). And what was left was shown on real archives: [W94](bug-W94-whole-within-two-seconds.md), which is fixed.

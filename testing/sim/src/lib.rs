@@ -18,6 +18,8 @@ mod machine;
 mod mishaps;
 mod network;
 #[cfg(test)]
+mod refills;
+#[cfg(test)]
 mod scenes;
 #[cfg(test)]
 mod slow_meshes;

@@ -29,6 +29,8 @@ pub struct Network {
     pub dials_answered: BTreeMap<usize, u32>,
     /// Pairs of machines, the lower first, whose dials to each other hang.
     pub severed: BTreeSet<(usize, usize)>,
+    /// Until when nothing from the first of two machines reaches the second. It is only held up.
+    pub stalled: BTreeMap<(usize, usize), Now>,
     /// Archives that never tell a publisher that its witnesses' answers are over.
     pub never_last: BTreeSet<usize>,
 }
@@ -207,6 +209,8 @@ impl World {
     fn depart(&mut self, process: Process, conn: ConnId, mut bytes: usize, arrives_at: Now) {
         let Some(end) = self.network.ends.get_mut(&(process, conn)) else { return };
         let (peer, mut arrivals) = (end.peer, Vec::new());
+        let arrives_at =
+            self.network.stalled.get(&(process.0, peer.0.0)).map_or(arrives_at, |&at| at.max(arrives_at));
         end.unsent_bytes -= bytes;
         while let Some((left, frame)) = end.unsent.pop_front_if(|(left, _)| *left <= bytes) {
             bytes -= left;

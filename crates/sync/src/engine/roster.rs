@@ -96,6 +96,8 @@ impl Engine {
     pub(super) fn on_greeted(&mut self, conn: ConnId) {
         self.side.with_keys(|it| it.on_greeted(cx!(self), conn));
         if self.conns.get(conn).is_some_and(|open| open.is_archive()) {
+            // It may have come back with an empty disk.
+            self.side.with_holder(|it| it.on_consulted());
             self.speeds.on_greeted(cx!(self), conn);
             // Last, so that its answer shows that all that went before has arrived.
             self.follower.ping(cx!(self), conn);

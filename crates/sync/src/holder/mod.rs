@@ -53,6 +53,8 @@ pub(crate) struct Holder {
     unsigned: Unsigned,
     rereads: Rereads,
     stamps: Stamps,
+    /// Whether the other archives have yet to be told that one which is refilling has consulted us.
+    is_consulted: bool,
     pub newcomers: Newcomers,
 }
 
@@ -100,6 +102,7 @@ impl Holder {
     }
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
+        self.tell_if_consulted(cx);
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);
         self.save_stamps_if_due(cx);

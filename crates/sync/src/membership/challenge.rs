@@ -34,6 +34,7 @@ struct Queues {
 struct Request {
     asker: ConnId,
     question: Question,
+    is_refilling: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,25 +46,40 @@ struct Question {
 impl Challenges {
     /// Challenges the archive at `to` on behalf of whoever is at `asker`.
     pub fn pass_on(&mut self, cx: &mut Cx, asker: ConnId, to: ConnId, nonce: Nonce, with_list: bool) {
+        self.enqueue(cx, to, Request { asker, question: Question { nonce, with_list }, is_refilling: None });
+    }
+
+    fn enqueue(&mut self, cx: &mut Cx, to: ConnId, request @ Request { asker, question, .. }: Request) {
         let (Some(open), Some(_)) = (cx.conns.get(asker), cx.conns.get(to)) else { return };
         let queues = self.archives.entry(to).or_default();
         let queue = queues.by_machine.entry(open.peer).or_default();
         let sent = queue.pop_front();
         // An asker wants an answer only to its latest question of each kind. That bounds the queue.
         queue.retain(|old| {
-            let is_superseded = old.asker == asker && old.question.with_list == with_list;
+            let is_superseded = old.asker == asker && old.question.with_list == question.with_list;
             !is_superseded && cx.conns.get(old.asker).is_some()
         });
-        queue.push_back(Request { asker, question: Question { nonce, with_list } });
+        queue.push_back(request);
         match sent {
             Some(sent) => queue.push_front(sent),
             None => queues.send_first(cx, to, open.peer),
         }
     }
 
-    pub fn on_probe(&mut self, cx: &mut Cx, conn: ConnId, nonce: Nonce, archive: MachineId) {
+    pub fn on_probe(
+        &mut self,
+        cx: &mut Cx,
+        asker: ConnId,
+        nonce: Nonce,
+        archive: MachineId,
+        is_refilling: Option<bool>,
+    ) {
         if let Some(to) = cx.conns.to_archive(archive) {
-            self.pass_on(cx, conn, to, nonce, true);
+            self.enqueue(
+                cx,
+                to,
+                Request { asker, question: Question { nonce, with_list: true }, is_refilling },
+            );
         }
     }
 
@@ -92,9 +108,9 @@ impl Challenges {
 impl Queues {
     fn send_first(&mut self, cx: &mut Cx, to: ConnId, machine: MachineId) {
         match self.by_machine.get(&machine).and_then(VecDeque::front) {
-            Some(&Request { question, .. }) => {
+            Some(&Request { question: question @ Question { nonce, with_list }, is_refilling, .. }) => {
                 self.sent.insert((question, machine));
-                cx.send(to, &Message::Challenge { nonce: question.nonce, with_list: question.with_list });
+                cx.send(to, &Message::Challenge { nonce, with_list, is_refilling });
             }
             None => {
                 self.by_machine.remove(&machine);

@@ -200,6 +200,11 @@ impl Conns {
         self.archives.values().copied().collect()
     }
 
+    /// The connections to archives that know the messages of this revision.
+    pub fn archives_from_revision(&self, revision: u32) -> Vec<ConnId> {
+        self.archives().filter(|(_, open)| open.revision >= revision).map(|(id, _)| id).collect()
+    }
+
     pub fn insert(&mut self, id: ConnId, conn: Conn) {
         if conn.is_archive() {
             self.archives.insert(conn.peer, id);

@@ -10,7 +10,7 @@ use super::Message;
 /// The version of the protocol. Version 2 was never released.
 pub const VERSION: u32 = 3;
 /// Counts the releases that have added messages to this version. A peer hangs up on a message that it does not know.
-const REVISION: u32 = 2;
+const REVISION: u32 = 3;
 /// That of the first release.
 pub const FIRST_VERSION: u32 = 1;
 

@@ -138,7 +138,7 @@ fn a_list_is_not_kept_for_an_archive_that_we_never_asked_about() {
 
     // Its heartbeat for an empty list counts only if nothing was kept.
     let probe = |heard| match heard {
-        Message::Probe { nonce, archive } if archive == signer.id() => Some(nonce),
+        Message::Probe { nonce, archive, .. } if archive == signer.id() => Some(nonce),
         _ => None,
     };
     let nonce = ring.overhear(line).into_iter().find_map(probe).unwrap();

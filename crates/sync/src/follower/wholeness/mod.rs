@@ -35,7 +35,7 @@ use super::need::Ours;
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::COPIES;
-use crate::wire::Footing;
+use crate::wire::{Footing, Message};
 
 #[derive(Default)]
 pub(super) struct Wholeness {
@@ -45,6 +45,8 @@ pub(super) struct Wholeness {
     sources: Sources,
     /// If we had our own until rot took something: what we held of its producer at each rot since. To have that again will do.
     before_rot: BTreeSet<(MachineId, Run)>,
+    /// A list that was asked for before this may be older than what rot took.
+    rotted_at: Now,
     /// What was fetched counts only once it is on the disk.
     fetched_through: Option<WriteNumber>,
     /// The archives that were out of the mesh when we last looked.
@@ -90,12 +92,21 @@ impl Wholeness {
     }
 
     /// We no longer hold all of these runs of a producer.
-    pub fn on_rot(&mut self, producer: MachineId, held: &[Run]) {
+    pub fn on_rot(&mut self, cx: &mut Cx, producer: MachineId, held: &[Run]) {
+        if cx.role == Role::Archive {
+            cx.send_all(&cx.conns.archives_from_revision(3), &Message::Refilling);
+        }
+        self.rotted_at = cx.now;
         if self.has_own || !self.before_rot.is_empty() {
             self.before_rot.extend(held.iter().map(|&run| (producer, run)));
         }
         self.has_own = false;
         self.begin_again();
+    }
+
+    /// Whether this is an archive that may lack something that it signed for.
+    pub fn lacks_own(&self, cx: &Cx) -> bool {
+        cx.role == Role::Archive && !self.has_own
     }
 
     /// The three rules.
@@ -188,7 +199,8 @@ impl Follower {
             return;
         }
         let Some(list) = self.claims.list_of(archive) else { return };
-        let proof = (!self.wholeness.is_settled()).then_some(&mut self.wholeness.sources);
+        let is_proof = !self.wholeness.is_settled() && asked_at >= self.wholeness.rotted_at;
+        let proof = is_proof.then_some(&mut self.wholeness.sources);
         for sources in proof.into_iter().chain(self.rounds.sources_for(asked_at)) {
             sources.aim_at(cx, archive, list, footing, heads);
         }
