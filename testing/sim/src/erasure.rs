@@ -143,7 +143,7 @@ impl World {
     }
 
     /// Every analyst that is awake asks what is due. An admin mints a generation if none is usable.
-    fn rewrap_where_due(&mut self) -> Result<(), Violation> {
+    pub fn rewrap_where_due(&mut self) -> Result<(), Violation> {
         for analyst in 0..self.machines.len() {
             let machine = &self.machines[analyst];
             let is_awake = machine.role == Role::Analyst && machine.paused_until <= self.now;

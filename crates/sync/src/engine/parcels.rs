@@ -5,7 +5,6 @@ use blindmesh_seal::{Batch, Capsule};
 use bytes::Bytes;
 
 use super::Side;
-use crate::Engine;
 use crate::cx::Cx;
 use crate::follower::Cost;
 use crate::holder::{Challenge, Known};
@@ -15,6 +14,10 @@ use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::transfer::{ResumePoint, Stored, VerifiedParcel};
 use crate::wire::{Contents, Lane};
+use crate::{ConnId, Engine};
+
+/// How many erased seals are kept in memory for each publisher. It sends the rest again.
+const HELD_SEALS: usize = 4;
 
 impl Engine {
     /// A large object is written to the disk as it comes, so its publisher's allowance is asked first.
@@ -47,6 +50,9 @@ impl Engine {
         for (capsule, rewraps) in parcel.take_capsules() {
             let was_unknown = matches!(self.store.capsule_summary(&capsule.id()), Ok(None));
             self.take_capsule(&capsule, rewraps, parcel.is_first_copy())?;
+            if let Some(publisher) = parcel.publisher() {
+                self.hold_seal_for_partners(publisher, &capsule);
+            }
             let is_new = was_unknown && matches!(self.store.capsule_summary(&capsule.id()), Ok(Some(_)));
             if is_new && self.role == Role::Archive && self.is_caught_up() {
                 self.follower.pay_for_capsule(capsule.producer(), capsule.to_bytes().len() as u64);
@@ -54,6 +60,17 @@ impl Engine {
         }
         self.transfer.accept(cx!(self), parcel, cost);
         Ok(())
+    }
+
+    /// We may be sure of a capsule by our own reseal, which proves nothing to a partner. Only its seal lets that one sign.
+    fn hold_seal_for_partners(&mut self, publisher: ConnId, capsule: &Capsule) {
+        let is_erased =
+            matches!(self.store.capsule_summary(&capsule.id()), Ok(Some(it)) if !it.has_reader_seal);
+        if let Some(open) = self.conns.get_mut(publisher).filter(|_| is_erased && capsule.has_reader_seal()) {
+            open.seals.retain(|earlier| earlier.id() != capsule.id());
+            open.seals.truncate(HELD_SEALS - 1);
+            open.seals.insert(0, capsule.clone());
+        }
     }
 
     pub(super) fn take_capsule(

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Heads, MachineId, RecordId};
+use blindmesh_seal::{Capsule, Heads, MachineId, RecordId};
 
 use super::Penalties;
 use super::delay::LineDelay;
@@ -77,6 +77,8 @@ pub(crate) struct Conn {
     pub our_heads: Heads,
     /// An admin's record that it has sent to this gateway, which could not take it yet.
     pub untaken: Option<RecordId>,
+    /// The last capsules that it has uploaded whose seals this archive had erased, and did not store again.
+    pub seals: Vec<Capsule>,
 
     pub frames: FrameQueue,
 }
@@ -113,6 +115,7 @@ impl Conn {
             their_heads: None,
             our_heads: heads,
             untaken: None,
+            seals: Vec::new(),
             frames: FrameQueue::default(),
         }
     }
