@@ -4,13 +4,14 @@
 
 **Cause.** The gateway aimed afresh at what the next archive claimed, as soon as that had answered a ping. Its welcome was still the one from the session before.
 
-**Fix, in part.** It has not caught up unless the archive of its present session has welcomed it (`engine/goals.rs`).
+**Fix.** It has not caught up unless the archive of its present session has welcomed it (`engine/goals.rs`).
 
 **Test.** `a_gateway_that_keeps_all_does_not_catch_up_with_an_archive_that_is_back_with_an_empty_disk` failed without the fix. The script that showed the bug now sees `sync` time out.
 
 **Cost.** None that was seen.
 
-**Still open.** An archive welcomes a gateway once its roster is fresh, which is before it has refilled. So if the others are back too, the `sync` still exits 0 with what the wiped one has so far.
-The gateway should go by the footing in that archive's `Pong`, and ask again or move on. That has not been tried.
+**The rest.** An archive welcomes a gateway once its roster is fresh, which is before it has refilled. So if the others were back too, the `sync` still exited 0 with what the wiped one had so far.
+Now its `Pong` tells a gateway if it has yet to catch up with the archives in its reach. The gateway asks again, and after 10 s with nothing to publish tries another archive.
+`nor_does_it_with_one_that_is_still_refilling_from_the_others` failed without that. A gateway that keeps more than its own, and reaches only such an archive, makes a handshake every 10 s while it waits.
 
 **Attacked.** A tester read the change, and reran the script that showed the bug, whose `sync` timed out as it should. Nothing new was tried.

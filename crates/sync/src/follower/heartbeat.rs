@@ -20,6 +20,7 @@ use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
 
 const UNANSWERED_PINGS: usize = 16;
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 const TIME_TO_DIAL: Duration = Duration::from_secs(3);
 
 /// A connection is flowing while it brings this much in each span: a small share of a thin line that many fill.
@@ -45,6 +46,8 @@ struct Pings {
     /// Whether the latest answer came without delay.
     was_prompt: bool,
     flow: Flow,
+    /// Since when the archive has told this gateway that it has yet to catch up.
+    behind_since: Option<Now>,
 }
 
 #[derive(Default)]
@@ -119,6 +122,21 @@ impl Heartbeats {
     /// Whether the archive has answered a ping that was sent no earlier than `since`.
     pub fn has_answered(&self, conn: ConnId, since: Now) -> bool {
         self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
+    }
+
+    pub fn note_behind(&mut self, now: Now, conn: ConnId, is_behind: bool) {
+        if let Some(pings) = self.0.get_mut(&conn) {
+            pings.behind_since = is_behind.then(|| pings.behind_since.unwrap_or(now));
+        }
+    }
+
+    pub fn ask_if_still_behind(&mut self, cx: &mut Cx, conn: ConnId) -> Option<Now> {
+        let pings = self.0.get(&conn)?;
+        let (since, answered) = pings.behind_since.zip(pings.answered)?;
+        if pings.unanswered.is_empty() && cx.is_due(answered + ASK_AGAIN) {
+            self.ping(cx, conn);
+        }
+        Some(since)
     }
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {

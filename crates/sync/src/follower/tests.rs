@@ -713,6 +713,20 @@ fn a_twin_that_is_slow_to_fetch_raises_no_alarm_and_a_fork_does() {
 }
 
 #[test]
+fn a_run_that_ends_before_it_starts_is_left_out_while_positions_are_contested() {
+    let fork = Sample::new(GATEWAYS[0], 1, 101);
+    let (_, mut scene) = is_alarmed_beside([&fork; 3]);
+    for (start, end) in [(2, 1), (1, 1)] {
+        claim_runs(
+            &mut scene,
+            0,
+            id(GATEWAYS[0]),
+            vec![Run { start, end, base: None, tip: fork.batch.id() }],
+        );
+    }
+}
+
+#[test]
 fn a_twin_that_was_shown_no_longer_counts_once_its_archive_returns_with_another_batch_there() {
     let twin = Sample::new(GATEWAYS[0], 1, 100).moved(GATEWAYS[0], 1, Some(BatchId::from_bytes([7; 32])));
     let fork = Sample::new(GATEWAYS[0], 1, 101).batch;

@@ -271,6 +271,26 @@ fn a_gateway_that_keeps_all_does_not_catch_up_with_an_archive_that_is_back_with_
 }
 
 #[test]
+fn nor_does_it_with_one_that_is_still_refilling_from_the_others() {
+    let (mut ring, keeper) = (with_one_object(), STOLEN_GATEWAY);
+    ring.stop(EMPTIED);
+    // Nothing reaches the emptied archive, and the gateway reaches no other.
+    hold_batches_back(&mut ring);
+    ring.start(EMPTIED, |_| {});
+    ring.start(keeper, |config| config.keep = blindmesh_sync::Keep::All);
+    for _ in 0..ARCHIVES.len() {
+        ring.run_for(3 * SECOND);
+        assert_eq!(state(&mut ring, keeper), State::CatchingUp);
+        let now = ring.now;
+        ARCHIVES[1..]
+            .iter()
+            .for_each(|&other| ring.engine(keeper).seek_second_opinion(now, CAST.signers[other].id()));
+    }
+    mend_links(&mut ring);
+    assert_eq!((state(&mut ring, keeper), runs(&mut ring, keeper, GATEWAY).len()), (State::Ready, 1));
+}
+
+#[test]
 fn a_gateway_that_has_reached_no_archive_since_its_start_cannot_tell_that_all_is_well() {
     let mut ring = archives();
     for (offline, is_unsure) in [(Some(GATEWAY), true), (None, false)] {

@@ -136,6 +136,13 @@ impl Follower {
         !has_own && before_rot.is_empty() && sources.is_any_unfetched()
     }
 
+    /// Whether the archives in reach may have something replicated that we lack, so that a gateway must not go by our list alone.
+    pub(super) fn is_behind(&self, cx: &Cx) -> bool {
+        let is_unfetched = |archive| !self.wholeness.sources.has_fetched_from(archive, Footing::Partial);
+        !self.is_caught_up(&cx.store)
+            || self.wholeness.lacks_own(cx) && cx.conns.archives().any(|(_, open)| is_unfetched(open.peer))
+    }
+
     /// The archives without which we cannot become whole, and which are dark or hand nothing over.
     pub fn dark_sources(&self, cx: &Cx) -> Vec<MachineId> {
         if cx.role != Role::Archive || self.wholeness.is_settled() {
