@@ -11,8 +11,10 @@ lagged. The other three had signed for an object. `sync` exited 0, three times o
 
 **Cost.** On such a laptop, each `sync` makes one roll call, as a read does.
 
-**Still open.** While dials to all the honest holders hang, and have yet to fail, no detour is taken. That lasts for up to 30 s, and a `sync` then succeeds as it does when they are dark.
-The script in `testing/known` shows that. Seed 338 still fails, since its dials hang and the simulator has no reader.
+**While dials hang.** No detour was taken until they had failed, and the follower does without any archive that has not answered in 1.5 s. So a `sync` could still succeed without what only such archives held.
+Now each `sync` of a laptop that follows the archives ends with a roll call, which waits for every archive that could hide something, if it is connected or another reaches it. And an archive that has answered a probe is asked through another at once, by reads too.
+`so_does_its_first_while_those_dials_still_hang` failed without that. The price is a round trip for each `sync`, and some seconds if two archives have just frozen. An admin's commands, which have 5 s, and `put --wait` do not make that call.
+The simulator has no reader, so it can still fault a laptop whose dials hang.
 
 **Attacked.** A tester had three laptops, with the default `keep`, `own` and `all`, dial only two of five archives. Each `sync` took about a second at most and listed the newest object, also with one of the far archives paused, and then another killed.
 The near archives did not lag in that run.

@@ -5,4 +5,9 @@ The version was not replicated. But P31 speaks of what "has reached the archives
 
 **Cause.** A roll call does without the last archive once all the others have answered, and `Roll::doubt` counts those that are dark, but not those that are late.
 
-**Still open.** No fix has been tried. The plain one is to give the mild warning for a late archive too, at the price of that line whenever one archive is by far the slowest.
+**Fix.** An archive that a roll call does without counts as dark, so the read names it. And it is waited for first: for as long again as the others took, and 3 s, where it had 100 ms.
+One that lets that run out gets only the 100 ms for the next 30 s, so a frozen or hostile archive does not slow every read. So does any under `--stale`, which waits for 2 s in all.
+
+**Test.** `a_read_that_does_without_one_frozen_archive_says_so` had no warning without the fix.
+
+**Cost.** With one archive frozen, or its dials hanging, a laptop that is not running takes 3 s longer for each read. One that is running does so once in 30 s, until it counts that archive as dark.

@@ -265,10 +265,6 @@ impl Hedger {
         wait.saturating_mul(unanswered.max(1)).min(MAX_TIMEOUT)
     }
 
-    pub fn is_penalised(&self, archive: MachineId) -> bool {
-        !self.penalty_left(archive).is_zero()
-    }
-
     pub fn penalise_as_slow(&self, archive: MachineId) {
         self.penalise(archive, SLOW_PENALTY);
     }

@@ -103,6 +103,11 @@ impl Reader {
         self.parts.capsules.copies_of(ids).await
     }
 
+    /// Lists all that is replicated, as far as any archive that is up has it.
+    pub async fn list_all(&self) -> Result<()> {
+        self.parts.checker.list_all().await
+    }
+
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
     /// what is pinned has been fetched.
     pub async fn sync(&self) -> Result<()> {

@@ -97,6 +97,23 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
 }
 
 #[test]
+fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"old")?;
+    analyst.start()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
+    // For all that the laptop knows, it alone has a newer version.
+    mesh["archive-0"].pause();
+    for _ in 0..2 {
+        let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+        assert!(text == "old" && warning.contains("archive-0"), "{text} {warning}");
+    }
+    mesh["archive-0"].resume();
+    wait_until("the warning to end", || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty()))
+}
+
+#[test]
 fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -790,6 +807,38 @@ fn a_version_that_was_listed_and_never_opened_is_warned_of_after_it_is_written_o
     })?;
     let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
     assert!(text == "monday" && warning.contains("written off"), "{warning}");
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_nothing_opens_stops_no_read_once_its_objects_have_come_in_another() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Analyst, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"monday")?;
+    gateway.put("level", b"tuesday")?;
+    let card = Image::of(gateway)?;
+    // From now on, that object leaves under a new cover each time.
+    analyst.remove("analyst-1", &[])?;
+    analyst.sync()?;
+    let images = mesh.of(Role::Archive).map(|archive| {
+        archive.stop();
+        Ok((archive, Image::of(archive)?, archive.start()?))
+    });
+    let images = images.collect::<Result<Vec<_>>>()?;
+    let (catalog, before) = (analyst.data_dir().join("catalog"), mesh.root().join("catalog"));
+    blindmesh_lab::harness::copy_folder(&catalog, &before)?;
+    gateway.sync()?;
+    analyst.sync()?;
+    fs::remove_dir_all(&catalog)?;
+    fs::rename(before, catalog)?;
+
+    images.iter().try_for_each(|(archive, image, ())| image.restore(archive))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    card.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "tuesday");
+    assert_eq!(exit_code(analyst, &["ls"])?, 0);
     Ok(())
 }
 

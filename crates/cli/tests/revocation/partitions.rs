@@ -148,3 +148,24 @@ fn a_laptops_sync_lists_what_only_archives_that_it_cannot_dial_hold() -> Result<
     assert_eq!(near[0].status()?.objects.held + near[1].status()?.objects.held, 0);
     Ok(())
 }
+
+#[test]
+fn so_does_its_first_while_those_dials_still_hang() -> Result<()> {
+    let mesh = Mesh::running(1, 5, 1)?;
+    let (laptop, near) = (&mesh["analyst-0"], [&mesh["archive-0"], &mesh["archive-1"]]);
+    near.iter().chain([&laptop]).for_each(|node| _ = node.stop());
+    mesh.partition(&["analyst-0", "archive-2 archive-3 archive-4"]);
+    write(&mesh["gateway-0"], "photo", 8 << 20)?;
+    mesh["gateway-0"].sync()?;
+    for archive in near {
+        archive.add_flags(["--rate-limit", "10kB"]);
+        archive.start()?;
+    }
+    wait_until("them to reach the others", || {
+        near.iter().try_fold(true, |all, archive| Ok(all && archive.status()?.holders.live == 5))
+    })?;
+    laptop.sync()?;
+    let listed = laptop.plain_command(["ls", "--names", "--stale", "--no-wait"]).output()?.stdout;
+    assert!(String::from_utf8_lossy(&listed).contains("photo"));
+    Ok(())
+}

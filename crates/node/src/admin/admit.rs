@@ -80,8 +80,11 @@ impl Admin {
     /// envelopes of the archives that it has reached. Give it a timeout.
     pub async fn catch_up_on_roster(&self) {
         let is_over = |engine: &mut Engine, now| {
-            let is_fresh =
-                engine.has_quorum() || engine.reach(now).iter().all(|(_, reach)| *reach != Reach::Expected);
+            let is_fresh = engine.has_quorum()
+                || engine
+                    .reach(now)
+                    .iter()
+                    .all(|(_, reach)| !matches!(reach, Reach::Expected | Reach::Unheard));
             is_fresh && engine.archives_with_our_keys() >= engine.sources(now, None).len().min(COPIES)
         };
         while self.driver.is_started() && !self.driver.with_engine(is_over) {

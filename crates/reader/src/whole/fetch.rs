@@ -58,7 +58,7 @@ impl Roll {
         let mut holders = self.claimers(producer, position, is_unlisted);
         let live = holders.intersection(&self.answered).count();
         if live > 0 {
-            holders.extend(self.dark.iter().chain(&self.late));
+            holders.extend(&self.dark);
         }
         // The third may have been removed since.
         holders.len() >= COPIES || live >= COPIES - 1

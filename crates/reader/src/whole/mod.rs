@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing};
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use serde::{Deserialize, Serialize};
@@ -30,8 +30,9 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::{Accounts, Losses};
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
-use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
+use self::roll_call::{Patience, RollCalls};
+use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
@@ -173,13 +174,21 @@ impl Checker {
         let reach = self.network.reach();
         let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
         if is_any(Reach::Followed) && (is_any(Reach::Unfollowed) || is_any(Reach::Detour)) {
-            self.hear_archives("").await?;
+            self.hear_archives("", Patience::Sync).await?;
+        }
+        Ok(())
+    }
+
+    /// Lists what any archive has that is up. The follower does without those that are slow to answer, or to be dialled.
+    pub async fn list_all(&self) -> Result<()> {
+        if self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed) {
+            self.hear_archives("", Patience::Sync).await?;
         }
         Ok(())
     }
 
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
-        let roll = self.roll_calls.call(producers.clone()).await;
+        let roll = self.roll_calls.call(producers.clone(), Patience::Hurried).await;
         self.fetcher.fetch_unlisted(&roll, &producers).await;
     }
 
@@ -196,22 +205,22 @@ impl Checker {
             return Ok(if analysts > 1 { Doubt::Offline } else { Doubt::NoArchives }.into());
         }
         match demand {
-            Demand::Whole => self.hear_archives(prefix).await,
+            Demand::Whole => self.hear_archives(prefix, Patience::Full).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
-            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix))
+            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::Hurried))
                 .await
                 .unwrap_or(Ok(Doubt::Offline.into())),
             Demand::AtOnce => Ok(Doubt::Unasked.into()),
         }
     }
 
-    async fn hear_archives(&self, prefix: &str) -> Result<Doubts> {
+    async fn hear_archives(&self, prefix: &str, patience: Patience) -> Result<Doubts> {
         loop {
             let before = self.store.roster();
             let asked = producers_under(&before, prefix);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
             let (roll, updated) =
-                join(self.roll_calls.call(asked.clone()), self.indexer.update(prefix)).await;
+                join(self.roll_calls.call(asked.clone(), patience), self.indexer.update(prefix)).await;
             updated?;
             let roster = self.store.roster();
             if roster.standing(self.indexer.own().id()) != Standing::Member {
@@ -244,7 +253,8 @@ impl Checker {
         timeout(limit, opening).await.unwrap_or(Ok(()))
     }
 
-    /// The batches that could not be opened. Those of which no name could be read anyway are left out.
+    /// The batches that could not be opened. Those of which no name could be read anyway are left out, and so are those
+    /// whose objects have opened in others.
     async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Doubts> {
         let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
         let doubts = self.indexer.query(move |snapshot, visibility| {
@@ -253,11 +263,16 @@ impl Checker {
                 // One that is written off may still have held a later version.
                 let mut absent = [Absence::Sealed, Absence::WrittenOff]
                     .map(|why| Absent::new(&visibility.roster, producer, why));
-                snapshot.each_sealed_batch(producer, |batch| {
-                    if !visibility.is_suspect_batch(&batch) {
-                        absent[usize::from(store.is_written_off(&batch))].add(batch.positions());
+                let mut sealed = BTreeSet::new();
+                snapshot.each_sealed_batch(producer, |batch| _ = sealed.insert(batch))?;
+                let is_open =
+                    |batch: &BatchRef| !sealed.contains(batch) && !visibility.is_suspect_batch(batch);
+                for batch in sealed.iter().filter(|batch| !visibility.is_suspect_batch(batch)) {
+                    let may_have_twins = logs.batches_at(producer, batch.first).iter().any(is_open);
+                    if !may_have_twins || !is_all_elsewhere(snapshot, &*store, batch, is_open)? {
+                        absent[usize::from(store.is_written_off(batch))].add(batch.positions());
                     }
-                })?;
+                }
                 let runs = logs.trusted_runs(producer);
                 doubts.extend(absent.into_iter().filter_map(|absent| absent.located_in(&runs).into_doubt()));
             }
@@ -265,6 +280,25 @@ impl Checker {
         });
         doubts.await
     }
+}
+
+/// Whether each object of a batch is at the same position in another that `counts`.
+fn is_all_elsewhere(
+    snapshot: &Snapshot,
+    store: &dyn Store,
+    batch: &BatchRef,
+    counts: impl Fn(&BatchRef) -> bool,
+) -> Result<bool> {
+    let Ok(signed) = store.batch(batch) else { return Ok(false) };
+    for (position, item) in batch.positions().zip(signed.items()) {
+        let is_twin = |(other, index): &(BatchRef, u32)| {
+            other.producer == batch.producer && other.first + u64::from(*index) == position && counts(other)
+        };
+        if !snapshot.places(&item.id)?.iter().any(is_twin) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// The machines whose objects could have names that start with `prefix`.

@@ -30,6 +30,8 @@ pub enum Reach {
     Detour,
     /// Not yet: this node has only just started, or the connection has only just ended.
     Expected,
+    /// The same, and no archive that we hear can reach it either.
+    Unheard,
     /// It is dark, and dials to it hang.
     Silent,
     /// It is dark, and there is nothing to wait for; or it has failed our audits.
@@ -128,10 +130,12 @@ impl Engine {
             };
         }
         let is_dialled = can_meet && !self.dialler.has_failed(archive, Now::ZERO);
-        if is_dialled && !holder.is_dark(self.now) {
-            return Reach::Expected;
-        }
+        // A dial that hangs is not waited for once its archive has answered through another.
+        let is_awaited =
+            is_dialled && !holder.is_dark(self.now) && !self.follower.has_heard_through_another(archive);
         match (is_dialled, self.queries.go_between(cx!(self), &self.follower, archive)) {
+            (_, Some(_)) if is_awaited => Reach::Expected,
+            (_, None) if is_awaited => Reach::Unheard,
             (_, Some(_)) if can_meet => Reach::Detour,
             (_, Some(_)) => Reach::Unfollowed,
             (true, None) => Reach::Silent,

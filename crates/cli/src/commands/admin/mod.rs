@@ -79,7 +79,7 @@ impl Syncing {
     /// Whether the node got in step with the archives in time.
     async fn sync(self, node: &Node) -> bool {
         !self.sync_timeout.is_zero()
-            && matches!(tokio::time::timeout(self.sync_timeout, node.sync()).await, Ok(Ok(())))
+            && matches!(tokio::time::timeout(self.sync_timeout, node.exchange()).await, Ok(Ok(())))
     }
 
     /// Passes on what was done, unless the archives have only just proved to be out of reach.
