@@ -122,7 +122,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Padding(vec![0; 40].into()),
         Message::Speed(1),
         Message::Refer { archives: vec![1, 2], thin_bytes_per_s: Some(1) },
-        Message::Probe { nonce, archive },
+        Message::Probe { nonce, archive, is_refilling: None },
         Message::Have { changes: runs.clone(), fresh: false, of: None },
         Message::Have { changes: runs.clone(), fresh: true, of: Some(archive) },
         Message::Stranded { archive, runs, witness: None },
