@@ -20,6 +20,7 @@ use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
 
 const UNANSWERED_PINGS: usize = 16;
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 const TIME_TO_DIAL: Duration = Duration::from_secs(3);
 
 /// A connection is flowing while it brings this much in each span: a small share of a thin line that many fill.
@@ -45,6 +46,8 @@ struct Pings {
     /// Whether the latest answer came without delay.
     was_prompt: bool,
     flow: Flow,
+    /// Since when the archive has told this gateway that it has yet to catch up.
+    behind_since: Option<Now>,
 }
 
 #[derive(Default)]
@@ -121,6 +124,26 @@ impl Heartbeats {
         self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
     }
 
+    /// Whether any archive answers without delay, which shows that our own line is not full.
+    pub fn is_any_prompt(&self, now: Now) -> bool {
+        self.0.values().any(|pings| pings.is_prompt(now))
+    }
+
+    pub fn note_behind(&mut self, now: Now, conn: ConnId, is_behind: bool) {
+        if let Some(pings) = self.0.get_mut(&conn) {
+            pings.behind_since = is_behind.then(|| pings.behind_since.unwrap_or(now));
+        }
+    }
+
+    pub fn ask_if_still_behind(&mut self, cx: &mut Cx, conn: ConnId) -> Option<Now> {
+        let pings = self.0.get(&conn)?;
+        let (since, answered) = pings.behind_since.zip(pings.answered)?;
+        if pings.unanswered.is_empty() && cx.is_due(answered + ASK_AGAIN) {
+            self.ping(cx, conn);
+        }
+        Some(since)
+    }
+
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
             if self.0.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
@@ -161,7 +184,7 @@ impl Heartbeats {
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
             // Its own pings show only that one way works, so they do not keep the connection until it is too late to dial.
             let is_last_chance =
-                cx.role == Role::Archive && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
+                cx.role != Role::Gateway && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
             let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
             if asked.is_some_and(|&(_, at)| cx.now > at.max(heard_at) + allowed) {
                 cx.close(conn, false);
