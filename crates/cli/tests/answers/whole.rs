@@ -663,6 +663,17 @@ pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, Str
 }
 
 #[test]
+fn recover_read_does_not_succeed_on_a_folder_whose_data_is_gone() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["archive-0"].stop();
+    fs::remove_dir_all(mesh["archive-0"].data_dir())?;
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("has no data"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
 fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<()> {
     let mesh = mesh()?;
     let (archive, mut starts) = (&mesh["archive-0"], vec![0]);

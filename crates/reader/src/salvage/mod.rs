@@ -55,6 +55,7 @@ pub struct Salvage {
     past_cutoffs: BTreeSet<BatchId>,
     including: Including,
     doubts: Doubts,
+    is_empty: bool,
     /// Last, so that it is deleted after the databases in it are closed.
     _scratch: TempDir,
 }
@@ -106,12 +107,14 @@ impl Salvage {
             past_cutoffs: BTreeSet::new(),
             including,
             doubts: Doubts::default(),
+            is_empty: false,
             roster: Arc::new(roster),
             recovery,
             _scratch: scratch,
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
         let mut chains = salvage.list(&*disk)?;
+        salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
         let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
@@ -123,6 +126,11 @@ impl Salvage {
         }
         salvage.doubts = salvage.doubts_of(chains)?;
         Ok(salvage)
+    }
+
+    /// Whether the folder has no batch at all.
+    pub fn is_empty(&self) -> bool {
+        self.is_empty
     }
 
     /// What the folder lacks of the names that start with `prefix`.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use blindmesh_node::Role;
 use blindmesh_node::admin::{self, Including, RecoveryKey, Salvaged, SalvagedFile};
 use blindmesh_node::{Answer, Doubt, Doubts, Folder};
 use indicatif::ProgressBar;
@@ -105,6 +106,20 @@ impl Read {
             ))?;
         }
         doubts.iter().try_for_each(remark)?;
+        // A missing folder lists as an empty one, and only an archive is meant to have everything.
+        let is_others = Folder::new(&self.from).role().is_ok_and(|role| role != Role::Archive);
+        if failed == 0 && !doubts.any_lack() && (is_others || salvage.is_empty()) {
+            let what = if is_others {
+                "is not an archive's, so files may be missing:"
+            } else {
+                "has no data: see that its disk is mounted, or"
+            };
+            return Err(Failure {
+                message: format!("this folder {what} try an archive's that has it"),
+                is_lack: true,
+            }
+            .into());
+        }
         let message = match failed {
             0 => "this archive's folder is damaged or incomplete, so files may be missing, short or out of date: try another archive's".to_owned(),
             _ => format!(
