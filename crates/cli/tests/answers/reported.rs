@@ -128,6 +128,23 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
 }
 
 #[test]
+fn an_import_tells_the_archives_of_a_loss_though_its_file_has_no_object() -> Result<()> {
+    for importer in ["analyst-1", "gateway-1"] {
+        let mut fleet = mesh()?;
+        fleet.enrol(Role::Gateway, 1)?;
+        fleet.enrol(Role::Analyst, 1)?;
+        fleet["analyst-0"].sync()?;
+        let (gateway, stick) = (&fleet["gateway-0"], fleet.root().join("stick"));
+        gateway.put_replicated("rating.txt", b"older")?;
+        lose(gateway, "rating.txt")?;
+        assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+        assert_eq!(exit_code(&fleet[importer], &["import", stick.to_str().unwrap()])?, 0);
+        wait_until("the report", || Ok(exit_code(&fleet["analyst-0"], &GET)? == UNHEALTHY))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_laptop_that_has_come_to_keep_only_its_own_shows_no_alert_that_has_ended() -> Result<()> {
     let fleet = mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use blindmesh_sync::courier::{CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Courier;
 use super::dir::CourierDir;
@@ -52,6 +52,19 @@ impl Deliverer {
             self.driver.with_engine(|engine, now| engine.sync(now));
         }
         self.wait_until(|underway| underway.has_room).await
+    }
+
+    /// Waits until an archive has the file's report. False if none takes it in time.
+    pub async fn pass_on_report(&mut self) -> Result<bool> {
+        self.needs_link.take().into_iter().for_each(|needs_link| _ = needs_link.send(()));
+        let (since, began) = (self.driver.with_engine(|engine, now| engine.sync(now)), Instant::now());
+        while !self.has_given_up && began.elapsed() <= self.stall_timeout {
+            if self.driver.with_engine(|engine, now| engine.has_passed_on_reports(now, since)) {
+                return Ok(true);
+            }
+            self.driver.cx().tasks.until_stopped(sleep(LOOK_EVERY)).await?;
+        }
+        Ok(false)
     }
 
     pub fn deliver(&mut self, parcel: CheckedParcel) {

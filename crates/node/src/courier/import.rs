@@ -13,7 +13,7 @@ use super::Courier;
 use super::deliver::Deliverer;
 use super::report::{Imported, Tally};
 use crate::threads::blocking;
-use crate::{Error, Result};
+use crate::{Error, Result, Role};
 
 /// An import that is under way.
 pub struct Import {
@@ -24,13 +24,15 @@ pub struct Import {
     large: Option<LargeWriter>,
     /// The last batches of this machine's runs, if the file says that it has too many.
     crowded_ends: Vec<Batch>,
+    /// Whether the file has a gateway's report of a loss, which may have no other way to the archives.
+    tells_of_loss: bool,
     tally: Tally,
 }
 
 impl Courier {
     /// Begins to import a courier's file.
     ///
-    /// If it has objects for the archives, `needs_link` is told, and the node must then be started. They
+    /// If it has objects or a loss for the archives, `needs_link` is told, and the node must then be started. They
     /// are given up on once nothing has moved for as long as `stall_timeout`.
     pub async fn import(&self, stall_timeout: Duration, needs_link: oneshot::Sender<()>) -> Import {
         Import {
@@ -39,6 +41,7 @@ impl Courier {
             scanner: Scanner::default(),
             large: None,
             crowded_ends: Vec::new(),
+            tells_of_loss: false,
             tally: Tally::default(),
         }
     }
@@ -57,6 +60,7 @@ impl Import {
         self.take_entries().await?;
         self.join_a_run().await;
         self.deliverer.finish().await?;
+        self.tally.is_loss_untold = self.tells_of_loss && !self.deliverer.pass_on_report().await?;
         let status = self.courier.driver.with_engine(|engine, now| engine.status(now));
         self.tally.report(self.deliverer.delivered, status.objects.unreplicated)
     }
@@ -80,6 +84,13 @@ impl Import {
                 Found::Entry(Entry::Letter(letter)) => {
                     self.take_letter(letter.clone()).await?;
                     self.courier.driver.with_engine(|engine, now| engine.take_report(now, &letter));
+                    self.tells_of_loss |= letter.tells_of_loss()
+                        && self
+                            .courier
+                            .driver
+                            .roster()
+                            .member(letter.author)
+                            .is_some_and(|it| it.role == Role::Gateway);
                 }
                 Found::Entry(Entry::Piece { size, offset, bytes }) => {
                     self.take_piece(size, offset, bytes).await?

@@ -47,6 +47,7 @@ pub(super) struct Tally {
     pub for_archives: u64,
     pub replicated: u64,
     pub out_of_turn: u64,
+    pub is_loss_untold: bool,
     has_entries: bool,
     from: Option<String>,
     records: u64,
@@ -114,6 +115,12 @@ impl Tally {
         }
         if self.unlisted_damage > 0 {
             add("damaged", format!("so are {} more stretches", self.unlisted_damage));
+        }
+        if self.is_loss_untold {
+            add(
+                "undelivered",
+                "it tells of a loss that no archive has heard of yet: run `blindmesh sync` here".to_owned(),
+            );
         }
         if !self.has_end {
             add("cut_short", "the file's end is missing".to_owned());

@@ -52,6 +52,11 @@ struct Enclosure {
 }
 
 impl Letter {
+    /// Whether its author says that it has ever lost an object, or cannot read one.
+    pub fn tells_of_loss(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.done_before.is_some())
+    }
+
     pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
         let roster = Bytes::from(roster.to_bytes());
         let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));

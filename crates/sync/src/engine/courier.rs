@@ -5,6 +5,7 @@ use blindmesh_seal::{Batch, BatchId, Capsule, RecordId};
 use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
 
 use super::{Engine, Side};
+use crate::SyncId;
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
 use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
@@ -59,6 +60,18 @@ impl Engine {
             publisher.carry_report(cx!(self), letter.author, report);
         } else {
             self.reports.on_carried(cx!(self), letter.author, report, letter.waiting.start);
+        }
+    }
+
+    /// Whether an archive has all the reports that were taken before the sync `since` began. An archive only has to have
+    /// met the others, since it tells each that follows it.
+    pub fn has_passed_on_reports(&mut self, now: Now, SyncId(since): SyncId) -> bool {
+        self.begin_activity(now);
+        match &mut self.side {
+            Side::Gateway { publisher } | Side::Analyst { publisher, .. } => {
+                publisher.is_visited_since(cx!(self), since)
+            }
+            Side::Archive { .. } => self.is_caught_up(),
         }
     }
 
