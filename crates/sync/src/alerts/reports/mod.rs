@@ -33,6 +33,8 @@ const PER_MESSAGE: usize = 1024;
 const CLOCK_LIMIT_MS: u64 = 1 << 43;
 /// Of how many of a gateway's disks a loss is kept.
 const DISKS: usize = 8;
+/// An alarm with a greater serial has it from a clock.
+const COUNTED_SERIALS: u64 = 1 << 24;
 const REPORTS_FILE: &str = "gateway-reports";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
@@ -204,8 +206,15 @@ impl Visits {
         self.iter().max_by_key(|heard| heard.rank())
     }
 
+    /// Those of its latest visit. A courier can bring a report late, and its alarm then shows that it has been outdone.
+    /// Only a clock orders two disks' alarms.
     fn faults(&self) -> Faults {
-        self.latest().map(Heard::faults).unwrap_or_default()
+        let own =
+            self.latest().and_then(|it| it.visit.report?.alarm).filter(|it| it.serial > COUNTED_SERIALS);
+        match self.alarm.and_then(|it| it.alarm).zip(own) {
+            Some((standing, own)) if standing.serial > own.serial => standing.faults,
+            _ => self.latest().map(Heard::faults).unwrap_or_default(),
+        }
     }
 
     fn signed_faults(&self) -> Faults {
@@ -391,7 +400,9 @@ impl Reports {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
             // Those are passed on by themselves.
-            (report.lost, report.unread, report.alarm) = (None, None, None);
+            (report.lost, report.unread) = (None, None);
+            // So is that, but here it dates the faults.
+            report.alarm.take_if(|alarm| alarm.faults.is_empty());
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
@@ -631,7 +642,10 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
             reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
-        } else if visit.alarm.is_none() && has_backing(roster, &visit) {
+        } else if let Some(alarm) = visit.alarm {
+            let is_signed = alarm.is_signed_by(roster.mesh(), visit.gateway);
+            reports.gateways.entry(visit.gateway).or_default().alarm = is_signed.then_some(visit);
+        } else if has_backing(roster, &visit) {
             reports.take(Now::ZERO, visit);
         }
     }

@@ -363,3 +363,39 @@ fn a_carried_report_with_a_later_number_ends_an_alert_though_its_disk_was_put_ba
         }
     }
 }
+
+fn carried(serial: u64, report: Report) -> Report {
+    let alarm = Some(Alarm::sign(&signer(GATEWAYS[0]), 2 * COUNTED_SERIALS + serial, report.faults));
+    Report { alarm, ..report }.signed(&signer(GATEWAYS[0]))
+}
+
+fn held_up() -> Report {
+    let faults = Faults::from_iter([Fault::SavedLost]);
+    Report { faults, done_before: Some(9), kept: Some((8..9).into()), ..Report::default() }
+}
+
+fn says_lost(node: &Node) -> bool {
+    node.reports.with_fault(Fault::SavedLost).next().is_some()
+        || node.reports.account(id(GATEWAYS[0])).has_alert
+}
+
+#[test]
+fn a_couriers_file_that_comes_late_brings_back_no_alert_that_has_ended() {
+    let [mut laptop, mut archive] = [ADMIN, ARCHIVES[0]].map(Node::new);
+    archive.visit(Some(carried(6, Report::default())));
+    laptop.reports.on_carried(&mut laptop.kit.cx(), id(GATEWAYS[0]), carried(5, held_up()), 8);
+    assert!(says_lost(&laptop));
+    archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+    laptop.hear(archive.all());
+    archive.restart();
+    assert!(!says_lost(&laptop) && !says_lost(&archive));
+}
+
+#[test]
+fn a_couriers_file_ends_the_alert_for_what_was_held_up_though_nothing_has_been_saved_since() {
+    let mut laptop = Node::new(ADMIN);
+    for (report, stands) in [(carried(5, held_up()), true), (carried(6, Report::default()), false)] {
+        laptop.reports.on_carried(&mut laptop.kit.cx(), id(GATEWAYS[0]), report, 9);
+        assert_eq!(says_lost(&laptop), stands);
+    }
+}
