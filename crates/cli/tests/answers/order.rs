@@ -259,6 +259,23 @@ fn clones_are_never_spliced_and_raise_an_alert_once_they_take_turns() -> Result<
 }
 
 #[test]
+fn running_clones_that_save_in_step_on_steady_links_raise_an_alert() -> Result<()> {
+    let mut mesh = mesh()?;
+    let twin = mesh.add(Role::Gateway);
+    let copies = [&mesh["gateway-0"], &*twin];
+    copies[0].put_replicated("level.csv", b"0")?;
+    Image::of(copies[0])?.restore(&twin)?;
+    copies.iter().try_for_each(|copy| copy.start())?;
+    wait_until("the alert", || {
+        for copy in copies {
+            copy.put_replicated("level.csv", b"1")?;
+            copy.sync()?;
+        }
+        Ok(copies[0].status()?.has_alert("cloned") || copies[1].status()?.has_alert("cloned"))
+    })
+}
+
+#[test]
 fn the_frozen_lives_of_a_gateway_read_as_they_always_have() -> Result<()> {
     let (vectors, out) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/vectors/frozen"), tempfile::tempdir()?);
