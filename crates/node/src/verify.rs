@@ -117,7 +117,7 @@ pub(crate) async fn store(
             if step == only_waiting { Err(store::Error::Cold) } else { Ok(step) }
         });
         let step = step.await?;
-        let damaged = step.damaged + step.rotten_indexes;
+        let damaged = driver.with_engine(|engine, _| engine.damage_in(&step));
         driver.with_engine(|engine, _| engine.note_damage(damaged));
         found.checked += step.checked;
         found.damaged += damaged + step.torn;

@@ -265,6 +265,29 @@ fn a_check_finds_a_node_stopped_though_another_command_has_taken_its_stand_in_on
 }
 
 #[test]
+fn a_write_off_ends_the_damage_of_what_every_archive_has_lost() -> Result<()> {
+    for folder in ["segments", "large"] {
+        let mesh = mesh()?;
+        let archive = &mesh["archive-0"];
+        mesh["gateway-0"].put_replicated("photo", &noise_bytes(0, MIB))?;
+        mesh.of(Role::Archive).for_each(|each| _ = each.stop());
+        for each in mesh.of(Role::Archive) {
+            std::fs::remove_dir_all(each.data_dir().join(folder))?;
+            each.start()?;
+        }
+        for each in mesh.of(Role::Archive) {
+            assert_eq!(exit_code(each, &["verify"])?, UNHEALTHY);
+        }
+        wait_for_alert(archive, "damaged")?;
+        wait_until("the write-off", || {
+            Ok(exit_code(archive, &["write-off"])? == 0 && !archive.status()?.has_alert("damaged"))
+        })?;
+        assert_eq!(exit_code(archive, &["verify"])?, 0, "{folder}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> Result<()> {
     let mesh = mesh()?;
     let analyst = &mesh["analyst-0"];

@@ -49,6 +49,8 @@ pub struct ScrubStep {
     pub damaged: u64,
     /// Those batches.
     pub batches: Vec<BatchRef>,
+    /// The objects among them that were once held, and of which the pass has met no trace.
+    pub unmet: u64,
     /// Objects in batches that a power cut tore, and that are not yet repaired.
     pub torn: u64,
     /// How often the index has proved wrong since the last step. It was rebuilt, and nothing was lost.
@@ -126,7 +128,8 @@ impl Store {
             step.found_rotten(batch);
         }
         let lacking = self.no_longer_held().into_iter().map(|(_, positions)| positions.end - positions.start);
-        step.damaged += lacking.fold(0, u64::saturating_add).min(u32::MAX.into()).saturating_sub(counted);
+        step.unmet = lacking.fold(0, u64::saturating_add).min(u32::MAX.into()).saturating_sub(counted);
+        step.damaged += step.unmet;
         self.key_logs.forget_cached();
         step.done = true;
         Ok(())

@@ -151,11 +151,25 @@ impl Snapshot<'_> {
 
     /// How many stretches this archive once held and now lacks, but for those that are written off.
     pub fn stretches_no_longer_held(&self) -> usize {
-        let is_given_up = |producer, gone: &Range<u64>| {
-            let mut given_up = self.lost.given_up.iter();
-            given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
-        };
-        self.store.no_longer_held().iter().filter(|(producer, gone)| !is_given_up(*producer, gone)).count()
+        self.store
+            .no_longer_held()
+            .iter()
+            .filter(|(producer, gone)| !self.is_given_up(*producer, gone))
+            .count()
+    }
+
+    fn is_given_up(&self, producer: MachineId, gone: &Range<u64>) -> bool {
+        let mut given_up = self.lost.given_up.iter();
+        given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
+    }
+
+    /// Whether this disk's lack of a batch is no longer damage. One that went with its segment is not even listed.
+    pub fn is_damage_written_off(&self, batch: &BatchRef) -> bool {
+        let positions = batch.positions();
+        let is_claimed = |run: &Run| run.start < positions.end && positions.start < run.end;
+        self.is_written_off(batch)
+            || self.is_given_up(batch.producer, &positions)
+                && !self.claims.believed_runs(batch.producer).any(is_claimed)
     }
 
     pub fn is_written_off(&self, batch: &BatchRef) -> bool {
