@@ -80,6 +80,8 @@ pub struct Account {
     pub overruled: [Option<SignedLoss>; DISKS],
     /// Objects that it has signed that it lost, whenever that was.
     pub lost: LostObjects,
+    /// Those of them that its present disk names: the last that it lost, and the last that it could not read.
+    pub last_lost: [Option<LostObject>; 2],
 }
 
 /// One disk's last word on what it had lost.
@@ -101,7 +103,8 @@ impl Account {
         // A gap that nothing follows is no loss at the log's end.
         let last_gap = unused.into_iter().flatten().find(|gap| Some(gap.end) == done_before);
         let done_before = last_gap.map(|gap| gap.start).or(done_before);
-        Self { done_before, has_alert, is_signed, kept, takeover, unused, ..Self::default() }
+        let last_lost = [report.lost, report.unread];
+        Self { done_before, has_alert, is_signed, kept, takeover, unused, last_lost, ..Self::default() }
     }
 }
 
@@ -399,9 +402,7 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // Those are passed on by themselves.
-            (report.lost, report.unread) = (None, None);
-            // So is that, but here it dates the faults.
+            // That is passed on by itself, but here it dates the faults.
             report.alarm.take_if(|alarm| alarm.faults.is_empty());
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
