@@ -16,7 +16,7 @@ while the archive signed for a write and was put back.
 **Test.** `two_archives_that_are_restored_do_not_vouch_for_each_other` got "was not found" and exit 1 from the earlier program.
 `vouching.rs` in `testing/attack` has the alert and its cure, the note, and a restart beside one dead archive.
 
-**Cost.** Availability. If all archives reboot or crash together while one is dead, or three do so in turn while two are dead, `get` and
+**Cost.** Availability. If all archives reboot or crash together while one is dead, or even one does while two are dead, `get` and
 `ls` warn, a missing name exits 3, S3 gives 503 and an archive's `sync` waits, until the dead return or are removed. Writes go on. A stop
 and a start with no reboot cost nothing where `/run/blindmesh` exists. A new archive's `sync` waits until all but one of the other new ones
 have been started. On the wire, `Pong` and the reply to `Runs` gain trailing fields.

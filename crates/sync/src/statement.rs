@@ -25,6 +25,9 @@ pub struct Receipt {
     /// The signer's heads, unless they are those that the sender last declared.
     #[n(2)]
     pub heads: Option<Heads>,
+    /// A number that the signer draws afresh whenever it may have lost something: at a start, and at rot. It is not signed.
+    #[n(3)]
+    pub life: Option<u32>,
 }
 
 /// A receipt whose signature has been checked, or that we signed.
@@ -33,6 +36,7 @@ pub(crate) struct VerifiedReceipt {
     signer: MachineId,
     heads: Heads,
     signature: Signature,
+    pub life: Option<u32>,
 }
 
 impl Receipt {
@@ -51,11 +55,21 @@ impl Receipt {
     ) -> Option<VerifiedReceipt> {
         let heads = self.heads.as_ref().unwrap_or(declared);
         let is_signed = self.is_by(signer, mesh, Domain::Receipt, || with_heads(batch.as_bytes(), heads));
-        is_signed.then(|| VerifiedReceipt { signer, heads: heads.clone(), signature: self.signature })
+        is_signed.then(|| VerifiedReceipt {
+            signer,
+            heads: heads.clone(),
+            signature: self.signature,
+            life: self.life,
+        })
     }
 
     fn new(signer: MachineId, signature: Signature, heads: &Heads, declared: &Heads) -> Self {
-        Self { signer: key_prefix(signer), signature, heads: (heads != declared).then(|| heads.clone()) }
+        Self {
+            signer: key_prefix(signer),
+            signature,
+            heads: (heads != declared).then(|| heads.clone()),
+            life: None,
+        }
     }
 
     fn is_by(&self, signer: MachineId, mesh: MeshId, domain: Domain, signed: impl Fn() -> Vec<u8>) -> bool {
@@ -66,7 +80,7 @@ impl Receipt {
 impl VerifiedReceipt {
     pub fn sign(signer: &Signer, batch: BatchId, heads: &Heads) -> Self {
         let signature = signer.sign(Domain::Receipt, &with_heads(batch.as_bytes(), heads));
-        Self { signer: signer.id(), heads: heads.clone(), signature }
+        Self { signer: signer.id(), heads: heads.clone(), signature, life: None }
     }
 
     pub fn signer(&self) -> MachineId {

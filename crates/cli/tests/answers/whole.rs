@@ -843,6 +843,44 @@ fn a_batch_that_nothing_opens_stops_no_read_once_its_objects_have_come_in_anothe
 }
 
 #[test]
+fn what_its_last_holder_has_lost_is_not_said_never_to_have_existed() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, holder) = (&mesh["analyst-0"], &mesh["archive-0"]);
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    let (segments, aside) = (holder.data_dir().join("segments"), mesh.root().join("segments"));
+    fs::rename(&segments, &aside)?;
+    ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive")?;
+
+    wait_until("the archive's operator to accept the loss", || {
+        attempt(holder, &["write-off"])?;
+        Ok(exit_code(analyst, &["get", "gateway-0/level"])? == 1)
+    })
+}
+
+#[test]
+fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 6, 1)?;
+    let (emptied, holders) = (&mesh["archive-0"], [&mesh["archive-1"], &mesh["archive-2"]]);
+    let absent = [&mesh["archive-3"], &mesh["archive-4"], &mesh["archive-5"]];
+    mesh.converge()?;
+    absent.iter().for_each(|archive| _ = archive.stop());
+    mesh["gateway-0"].put_replicated("photo", &noise_bytes(1, 2 * MIB))?;
+    mesh["gateway-0"].stop();
+    answer(&mesh["analyst-0"], &["allow", "100kB", "gateway-0"])?;
+    holders.iter().chain([&emptied]).for_each(|archive| _ = archive.stop());
+    fs::remove_dir_all(emptied.data_dir())?;
+    absent.iter().chain([&emptied]).try_for_each(|archive| archive.start())?;
+    wait_until("it to hear the three", || Ok(emptied.status()?.holders.live == 4))?;
+    holders.iter().try_for_each(|archive| archive.start())?;
+    assert_eq!(emptied.sync()?.objects.held, 1);
+    Ok(())
+}
+
+#[test]
 fn recover_read_writes_what_is_retracted_only_if_asked() -> Result<()> {
     let mesh = mesh()?;
     mesh["gateway-0"].put_replicated("level", b"old")?;

@@ -93,8 +93,14 @@ impl Lair {
                 };
                 let runs =
                     asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-                let reply =
-                    Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None, unkeyed: None };
+                let reply = Reply::Runs {
+                    runs,
+                    is_whole: true,
+                    is_indexing: false,
+                    signed: None,
+                    unkeyed: None,
+                    lacking: None,
+                };
                 _ = line.say(Message::Reply { number, reply });
                 then.take().map(|then| scope.spawn(then));
             }
@@ -319,6 +325,7 @@ fn receipt(named: &Signer, signer: &Signer, batch: BatchId, heads: &Heads) -> Re
         signer: u32::from_be_bytes(*named.id().as_bytes().first_chunk().unwrap()),
         signature,
         heads: None,
+        life: None,
     }
 }
 

@@ -27,10 +27,15 @@ impl Admin {
         if archives.is_empty() {
             return Ok(archives);
         }
+        if self.driver.with_engine(|engine, now| {
+            engine.keeps_only_its_own() && engine.reach(now).iter().any(|(_, reach)| reach.can_be_asked())
+        }) {
+            return Err(AdminError::CountsNoCopies.into());
+        }
         let (mut unheard, heard) = self.hear_from(&archives, timeout).await;
         // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
-        let dark = if unheard.is_empty() { Vec::new() } else { self.hear_from(&staying, timeout).await.0 };
+        let dark = if unheard.is_empty() { Vec::new() } else { self.dark_among(&staying, timeout).await };
         if self.check_copies(&archives, timeout).await? == Counted::Yes {
             // A thief can admit any number that never answer, and they must not hold up its removal.
             let unaccounted = roster.unaccounted(self.id());
@@ -61,6 +66,13 @@ impl Admin {
             return Err(AdminError::TooFewArchives(left));
         }
         Ok(())
+    }
+
+    /// Those that do not answer, or may have come back with an old or an empty disk.
+    async fn dark_among(&self, archives: &[MachineId], timeout: Duration) -> Vec<MachineId> {
+        let (unheard, mut heard) = self.hear_from(archives, timeout).await;
+        self.driver.with_engine(|engine, _| heard.retain(|&archive| engine.may_lack_its_own(archive)));
+        [unheard, heard].concat()
     }
 
     /// Asks archives what they hold now. Returns those that did not answer in time, and those that did.

@@ -40,9 +40,13 @@ pub enum AdminError {
     )]
     TooFewCopies(u64),
     #[error(
-        "those archives cannot be reached, so their copies cannot be counted, and with any that are dark or were removed before they could have all three: reach them first, or add --force"
+        "those archives cannot be reached, so their copies cannot be counted, and with any that are dark, have yet to catch up, or were removed before they could have all three: reach them first, or add --force"
     )]
     UncountedCopies,
+    #[error(
+        "a laptop with --keep own does not count the archives' copies: remove an archive from one that keeps the catalog, or add --force"
+    )]
+    CountsNoCopies,
     #[error("{} were removed, but not the rest: {why}", removed.join(", "))]
     PartlyRemoved { removed: Vec<String>, why: Box<AdminError> },
     #[error("no gateway or archive owes its place to that admin alone, so there is nothing to remove")]

@@ -434,6 +434,12 @@ fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Opt
     eras.max().map(|(_, start, end)| start..end)
 }
 
+/// Of a machine that is out, only what an admin has vouched for can be missed.
+fn may_be_missed(roster: &Roster, producer: MachineId, lost: &Range<u64>) -> bool {
+    let tips = roster.trusted(producer);
+    tips.is_none_or(|tips| tips.iter().any(|tip| tip.start < lost.end && lost.start < tip.end))
+}
+
 /// A producer's log, as this node lists it.
 struct Listed<'a>(&'a Losses, MachineId);
 
@@ -523,18 +529,25 @@ impl Losses {
             return Vec::new();
         }
         let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
-        // Of a machine that is out, only what an admin has vouched for can be missed.
-        let tips = roster.trusted(producer);
-        let is_trusted = |lost: &Range<u64>| {
-            tips.as_ref()
-                .is_none_or(|tips| tips.iter().any(|tip| tip.start < lost.end && lost.start < tip.end))
-        };
+        let is_trusted = |lost: &Range<u64>| may_be_missed(&roster, producer, lost);
         let losses = [(Absence::Vanished, counted), (Absence::WrittenOff, written_off)].into_iter();
         losses
             .filter_map(|(why, lost)| {
                 Absent::doubt(&roster, producer, why, lost.into_iter().filter(is_trusted), &runs)
             })
             .collect()
+    }
+
+    /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
+    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[Range<u64>]) -> Option<Doubt> {
+        let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
+        let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
+        known.extend(written_off.into_iter().chain(runs.iter().map(Run::positions)));
+        let mut unknown = known.clone();
+        unknown.clear();
+        unknown.extend(lacking.iter().flat_map(|positions| known.gaps(positions)));
+        let unknown = unknown.into_iter().filter(|lost| may_be_missed(&roster, producer, lost));
+        Absent::doubt(&roster, producer, Absence::KnownElsewhere, unknown, &runs)
     }
 
     /// Returns how many objects were not written off before.

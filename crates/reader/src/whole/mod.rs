@@ -232,6 +232,9 @@ impl Checker {
             if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
                 doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
+                let lacking = roll.lacking.iter().filter(|(producer, _)| asked.contains(producer));
+                doubts
+                    .extend(lacking.filter_map(|(&producer, it)| self.losses.known_elsewhere(producer, it)));
                 return Ok(doubts);
             }
         }

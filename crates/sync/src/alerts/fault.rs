@@ -106,7 +106,7 @@ faults! {
         "Look at each. The others make new copies if they can. If one is gone for good, admit another, and then run `blindmesh remove NAME`.";
     CannotVouch = 33, "cannot_vouch",
         "this archive cannot tell that its disk lacks nothing, so readers count it as dark, until it hears from these",
-        "Bring them back. If one is gone for good, run `blindmesh remove NAME` on an admin's laptop.";
+        "Bring them back. If one is gone for good, run `blindmesh remove NAME --force` on an admin's laptop.";
     AuditFailed = 19, "audit_failed",
         "these archives could not produce data that they claim to have, so their copies are not counted",
         "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";

@@ -115,8 +115,9 @@ impl Engine {
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }
 
-    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) {
-        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
+    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool, is_plain: bool) {
+        let is_plain = is_plain || self.conns.get(conn).is_some_and(|open| open.revision == 0);
+        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn, is_plain));
         let answer = Answer::sign(&self.signer, nonce, self.roster.heads(), list);
         cx!(self).send(conn, &Message::Answer(answer));
     }

@@ -86,6 +86,8 @@ struct UnservedClaim {
     /// How often it was asked to show the batch, and said that it could not just then, or hung up.
     deferrals: u32,
     is_false: bool,
+    /// Whether it has shown the batch, though it answers requests for it with nothing.
+    is_shown: bool,
 }
 
 enum Question {
@@ -272,8 +274,11 @@ impl Audit<'_> {
 
     /// Asks for the batch behind a claim that has long gone unserved, if there is one.
     fn query_unserved(&self, cx: &Cx) -> Option<Query> {
-        let &UnservedClaim { producer, position, .. } =
-            self.unserved(cx).filter(|it| it.unanswered_for >= UNANSWERED_FOR && !it.is_false)?;
+        let is_due = |it: &&UnservedClaim| {
+            it.unanswered_for >= UNANSWERED_FOR && !it.is_false
+                || it.empty_answers >= EMPTY_ANSWERS && !it.is_shown && !self.state.is_disproved
+        };
+        let &UnservedClaim { producer, position, .. } = self.unserved(cx).filter(is_due)?;
         let run = self.claims.run_at(self.archive, producer, position)?;
         Some(Query::Batches { producer, run, positions: position..position + 1 })
     }
@@ -300,6 +305,10 @@ impl Audit<'_> {
         let (producer, position) = (unserved.producer, unserved.position);
         let shown = reply.as_ref().and_then(|reply| shown_batch(cx, reply));
         let is_shown = shown.is_some_and(|it| it.producer == producer && it.positions().contains(&position));
+        if is_shown && unserved.empty_answers >= EMPTY_ANSWERS {
+            unserved.is_shown = true;
+            return self.recheck(cx);
+        }
         // An honest archive may have found rot meanwhile, and withdrawn the claim.
         if is_shown || self.claims.run_at(self.archive, producer, position).is_none() {
             return self.end_unserved(cx);
@@ -351,7 +360,7 @@ impl Audit<'_> {
         if is_new && self.claims.run_at(self.archive, producer, position).is_none() {
             self.state.retractions = (count.saturating_add(1), cx.now);
             if self.retractions(cx) >= RETRACTIONS {
-                self.discount(cx, true);
+                self.discount(cx, false);
             }
         }
     }
@@ -383,6 +392,7 @@ impl Audit<'_> {
             unanswered_for: Duration::ZERO,
             deferrals: 0,
             is_false: false,
+            is_shown: false,
         });
         if (it.producer, it.position) == (producer, position) || is_overdue {
             it.last_asked = cx.now;
@@ -392,10 +402,10 @@ impl Audit<'_> {
             }
         }
         self.state.recheck_at.get_or_insert(cx.now + RECHECK);
-        let is_answered = it.empty_answers >= EMPTY_ANSWERS;
-        if it.is_false || is_answered {
+        // An honest archive answers so too, if its budget is spent or a file will not open. Only a query can disprove it.
+        if it.is_false || it.empty_answers >= EMPTY_ANSWERS {
             it.is_false = true;
-            self.discount(cx, is_answered);
+            self.discount(cx, false);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
 use crate::peers::Conn;
-use crate::wire::ProducerRuns;
+use crate::wire::{Footing, ProducerRuns};
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub(crate) struct Claims {
     holders: BTreeMap<MachineId, Claimant>,
     /// Our own list, while we are an archive that is out. The disk is still there when we return.
     set_aside: Option<(MachineId, HaveList)>,
+    /// Whether we are an archive that is not whole, and so may ourselves be a signer that has lost its copy, or answer for one.
+    pub is_ours_missing: bool,
     /// Goes up whenever a census could come out differently.
     version: u64,
 }
@@ -45,6 +47,8 @@ pub(crate) struct Claimant {
     known_since: Now,
     /// It is not dark before this, since we have only just started, or its list is still arriving.
     awaited_until: Now,
+    /// Whether that heartbeat said that it may lack what it has signed for.
+    pub may_lack_its_own: bool,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
     /// The room on its disk. This is for operators: no rule uses it.
@@ -139,6 +143,7 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
+                may_lack_its_own: false,
                 known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
@@ -335,6 +340,12 @@ impl Claims {
             holder.awaited_until = Now::ZERO;
             holder.live_until =
                 if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };
+        }
+    }
+
+    pub fn note_footing(&mut self, archive: MachineId, footing: Option<Footing>) {
+        if let Some(holder) = self.holders.get_mut(&archive) {
+            holder.may_lack_its_own = footing.is_some_and(|it| it < Footing::Doubting);
         }
     }
 

@@ -55,6 +55,8 @@ pub(crate) struct Holder {
     stamps: Stamps,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,
+    /// What our receipts give as their [life](crate::Receipt::life).
+    life: Option<u32>,
     pub newcomers: Newcomers,
 }
 

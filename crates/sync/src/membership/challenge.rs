@@ -108,9 +108,11 @@ impl Challenges {
 impl Queues {
     fn send_first(&mut self, cx: &mut Cx, to: ConnId, machine: MachineId) {
         match self.by_machine.get(&machine).and_then(VecDeque::front) {
-            Some(&Request { question: question @ Question { nonce, with_list }, is_refilling, .. }) => {
+            Some(&Request { asker, question: question @ Question { nonce, with_list }, is_refilling }) => {
+                let is_plain =
+                    cx.conns.get(asker).is_some_and(|open| with_list && open.revision == 0).then_some(true);
                 self.sent.insert((question, machine));
-                cx.send(to, &Message::Challenge { nonce, with_list, is_refilling });
+                cx.send(to, &Message::Challenge { nonce, with_list, is_refilling, is_plain });
             }
             None => {
                 self.by_machine.remove(&machine);

@@ -296,6 +296,7 @@ mod tests {
                 is_indexing: false,
                 signed: None,
                 unkeyed: None,
+                lacking: None,
             };
             queries.on_reply(&mut kit.cx(), conn, number, reply);
             let whole = kit.take_actions(|it| {

@@ -154,6 +154,70 @@ fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
 }
 
 #[test]
+fn but_it_tells_readers_that_it_lacks_that_batch() {
+    let mut ring = with_a_declined_batch();
+    let line = ring.break_in(ADMIN, EMPTIED);
+    ring.say(line, &Message::Query { number: 1, query: Query::Runs(Vec::new(), None) });
+    ring.settle();
+    let said = ring.overhear(line).into_iter().find_map(|heard| match heard {
+        Message::Reply { reply: Reply::Runs { lacking, .. }, .. } => lacking,
+        _ => None,
+    });
+    assert_eq!(said, Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
+}
+
+/// Puts batches straight on these archives' disks, and tells every archive of a roster.
+fn plant(ring: &mut Ring, holders: &[Who], batches: u64, roster: &blindmesh_roster::Roster) {
+    let (mut thief, mut prev) = (Thief::of(STOLEN_GATEWAY), None);
+    for position in 1..=batches {
+        let forged = thief.forge(position, prev, 50_000);
+        prev = Some(forged.batch.id());
+        for &holder in holders {
+            let bodies = forged.batch.check_bodies(forged.body.clone().into()).unwrap();
+            let store = ring.engine(holder).tamper();
+            store.put_capsule(&forged.capsule).unwrap();
+            store.put(&forged.batch, blindmesh_store::Bodies::Small(bodies)).unwrap();
+            ring.engine(holder).flush();
+        }
+    }
+    let now = ring.now;
+    holders.iter().for_each(|&holder| ring.engine(holder).add_roster(now, roster).unwrap());
+}
+
+#[test]
+fn an_emptied_archive_takes_what_two_others_claim_whatever_the_cap_on_suspect_bytes() {
+    let holders = [ARCHIVES[2], ARCHIVES[3]];
+    let (mut ring, mut roster) = (Ring::of(holders, |_| {}), CAST.roster.clone());
+    roster.remove(&CAST.signers[ADMIN], vec![distrust(STOLEN_GATEWAY), distrust(ARCHIVES[1])]).unwrap();
+    plant(&mut ring, &holders, 8, &roster);
+    ring.start(EMPTIED, |config| config.suspect_cap_bytes = 60_000);
+    ring.run_for(60 * SECOND);
+    assert!(vouches(&mut ring, EMPTIED));
+    assert_eq!(runs(&mut ring, EMPTIED, STOLEN_GATEWAY), runs(&mut ring, holders[0], STOLEN_GATEWAY));
+}
+
+#[test]
+fn an_archive_that_answers_requests_with_nothing_is_not_taken_for_one_that_has_lost_its_disk() {
+    let (mut ring, emptied) = (with_one_object(), [ARCHIVES[0], ARCHIVES[1]]);
+    emptied.into_iter().for_each(|archive| ring.stop(archive));
+    // As one does whose budget is spent, or that cannot open a file.
+    ring.tap = Box::new(|_, sent| match Frame::decode(sent.clone()) {
+        Ok(
+            Frame::Data(..) | Frame::Batch(..) | Frame::Message(Message::Offer { .. } | Message::Capsule(_)),
+        ) => Vec::new(),
+        _ => vec![sent],
+    });
+    emptied.into_iter().for_each(|archive| ring.start(archive, |_| {}));
+    for _ in 0..30 {
+        ring.run_for(10 * SECOND);
+        assert!(ring.engine(EMPTIED).parting_note().is_none(), "it is whole after {:?}", ring.now);
+    }
+    mend_links(&mut ring);
+    ring.run_for(120 * SECOND);
+    assert!(vouches(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
+}
+
+#[test]
 fn an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk() {
     let (mut ring, emptied) = (with_one_object(), [ARCHIVES[0], ARCHIVES[1]]);
     emptied.into_iter().for_each(|archive| ring.stop(archive));

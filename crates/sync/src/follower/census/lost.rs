@@ -149,13 +149,17 @@ impl Snapshot<'_> {
         self.store.objects(Shelf::Listed, producer).saturating_sub(left.sum())
     }
 
-    /// How many stretches this archive once held and now lacks, but for those that are written off.
-    pub fn stretches_no_longer_held(&self) -> usize {
+    /// The stretches that this archive once held and now lacks, but for those that are written off.
+    pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
         let is_given_up = |producer, gone: &Range<u64>| {
             let mut given_up = self.lost.given_up.iter();
             given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
         };
-        self.store.no_longer_held().iter().filter(|(producer, gone)| !is_given_up(*producer, gone)).count()
+        self.store
+            .no_longer_held()
+            .into_iter()
+            .filter(|(producer, gone)| !is_given_up(*producer, gone))
+            .collect()
     }
 
     pub fn is_written_off(&self, batch: &BatchRef) -> bool {

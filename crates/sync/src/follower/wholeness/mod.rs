@@ -23,18 +23,20 @@ mod round;
 mod sources;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::{Run, Store, WriteNumber};
+use rangemap::RangeSet;
 
 pub(super) use self::round::Rounds;
 use self::sources::Sources;
-use super::Follower;
 use super::need::Ours;
+use super::{Follower, Snapshot};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::COPIES;
+use crate::limits::{COPIES, UNKEYED_RUNS};
 use crate::wire::{Footing, Message};
 
 #[derive(Default)]
@@ -143,6 +145,19 @@ impl Follower {
             || self.wholeness.lacks_own(cx) && cx.conns.archives().any(|(_, open)| is_unfetched(open.peer))
     }
 
+    /// Positions that we may have signed for and do not hold, whole or not: those that we once held, and those that others
+    /// claim and an allowance keeps out. No proof of being whole covers them, so readers are told.
+    pub fn known_lacks(&self, cx: &Cx) -> Vec<(MachineId, Range<u64>)> {
+        let mut lacks = Snapshot::of(cx, &self.claims, &self.lost).no_longer_held();
+        for producer in self.allowances.declined_producers() {
+            let claims = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
+            let gaps = claims.flat_map(|(_, it)| Ours::of(cx, producer).gaps(it.first_hand(producer)));
+            lacks.extend(RangeSet::from_iter(gaps).into_iter().map(|gap| (producer, gap)));
+        }
+        lacks.truncate(UNKEYED_RUNS);
+        lacks
+    }
+
     /// The archives without which we cannot become whole, and which are dark or hand nothing over.
     pub fn dark_sources(&self, cx: &Cx) -> Vec<MachineId> {
         if cx.role != Role::Archive || self.wholeness.is_settled() {
@@ -218,6 +233,7 @@ impl Follower {
             return;
         }
         self.wholeness.note_removals(cx.roster);
+        self.claims.is_ours_missing = !self.wholeness.is_settled();
         if self.wholeness.is_settled() || cx.store.is_indexing() {
             return;
         }

@@ -132,6 +132,41 @@ fn a_receipt_from_an_earlier_session_does_not_count_since_its_disk_may_have_gone
 }
 
 #[test]
+fn nor_does_it_once_three_have_signed_if_another_signer_has_joined_since() {
+    let (mut gateway, [first, second, third, fourth, _]) = (Gateway::new(), ARCHIVES);
+    let (object, mut batches) = (gateway.save(100), Vec::new());
+    // The second may have lost its disk before the third signed, and the third may then have refilled from it.
+    for signers in [&[first, second][..], &[third], &[first, fourth], &[third]] {
+        let conn = gateway.check_in(signers[0]);
+        batches.extend(gateway.upload(conn).batches);
+        assert_eq!(gateway.receipts(conn, &batches[0], signers), []);
+        gateway.hang_up(conn);
+    }
+    let conn = gateway.check_in(first);
+    gateway.upload(conn);
+    assert_eq!(gateway.receipts(conn, &batches[0], &[first, fourth]), [object]);
+}
+
+#[test]
+fn nor_if_another_signer_has_had_a_new_life_since() {
+    let (mut gateway, [first, second, third, ..]) = (Gateway::new(), ARCHIVES);
+    let (_, mut batches) = (gateway.save(100), Vec::new());
+    for (archive, life) in [(first, 1), (second, 1), (third, 1), (first, 1), (second, 2)] {
+        let conn = gateway.check_in(archive);
+        batches.extend(gateway.upload(conn).batches);
+        let (batch, heads) = (batches[0].id(), gateway.kit.roster.heads());
+        let receipt = VerifiedReceipt::sign(&kit::signer(archive), batch, heads).to_wire(heads);
+        let receipts = vec![crate::Receipt { life: Some(life), ..receipt }];
+        gateway
+            .publisher
+            .on_receipts(&mut gateway.kit.cx(), conn, prefix(batch.as_bytes()), receipts)
+            .unwrap();
+        assert!(!gateway.kit.events().iter().any(|event| matches!(event, Event::Replicated { .. })));
+        gateway.hang_up(conn);
+    }
+}
+
+#[test]
 fn once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without_waiting() {
     let (mut gateway, [first, second, third, ..]) = (Gateway::new(), ARCHIVES);
     let (object, mut batches) = (gateway.save(100), Vec::new());
