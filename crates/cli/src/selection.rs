@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, Reader, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, Reader, Stat, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -111,8 +111,12 @@ impl Selection {
             || self.glob.as_ref().is_some_and(|glob| ends.into_iter().any(|end| glob.is_match(&name[..end])))
     }
 
-    pub fn has(&mut self, name: &str, time_ns: u64) -> bool {
-        self.has_dated(name, time_ns, is_time_doubtful(time_ns))
+    /// Whether it has what a name reads as. If that is too old, the version before it may show that the clock went back.
+    pub async fn has_file(&mut self, reader: &Reader, file: &Stat) -> Result<bool> {
+        let is_too_old = self.period.since.is_some_and(|since| file.time_ns < since);
+        let is_doubtful =
+            is_time_doubtful(file.time_ns) || is_too_old && reader.has_clock_gone_back(file).await?;
+        Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
     }
 
     /// The same, for one who knows more of the clock that gave the time.

@@ -141,6 +141,21 @@ impl Reader {
         .await
     }
 
+    /// Whether a file's time is before that of the object before it under its name, whose own may be right.
+    pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
+        let (name, id, time_ns) = (file.name.clone(), file.id, file.time_ns);
+        self.query(move |snapshot, _| {
+            let (mut is_passed, mut earlier_ns) = (false, None);
+            snapshot.versions(&name, |other| {
+                earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
+                is_passed |= other.key.id == id;
+                Ok(earlier_ns.is_none())
+            })?;
+            Ok(earlier_ns.is_some_and(|earlier| time_ns < earlier && !crate::is_time_doubtful(earlier)))
+        })
+        .await
+    }
+
     /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
     pub async fn next_name(&self, prefix: &str, after: Option<&str>) -> Result<Option<String>> {
         let from = after.map(just_after).unwrap_or_default().max(prefix.to_owned());

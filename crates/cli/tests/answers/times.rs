@@ -84,7 +84,19 @@ fn a_version_whose_clock_went_back_is_counted_when_it_is_left_out() -> Result<()
         write_dated(&file, text, time)?;
         assert_eq!(exit_code(&mesh["gateway-0"], &["put", "--wait", &file.to_string_lossy()])?, 0);
     }
-    let listing = attempt(&mesh["analyst-0"], &["ls", "--versions", "--since=2020-06-15"])?;
-    assert!(String::from_utf8_lossy(&listing.stderr).contains("Left out 1 file"), "{listing:?}");
+    let copies = mesh.root().join("copies");
+    let get = ["get", "-r", "gateway-0/", "-o", &copies.to_string_lossy()].map(str::to_owned);
+    for words in [
+        &["ls", "--versions"][..],
+        &["ls", "--names"],
+        &["ls", "--json"],
+        &get.each_ref().map(String::as_str),
+    ] {
+        let listing = attempt(&mesh["analyst-0"], &[words, &["--since=2020-06-15"]].concat())?;
+        assert!(
+            String::from_utf8_lossy(&listing.stderr).contains("Left out 1 file"),
+            "{words:?}: {listing:?}"
+        );
+    }
     Ok(())
 }

@@ -166,6 +166,33 @@ fn but_it_tells_readers_that_it_lacks_that_batch() {
     assert_eq!(said, Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
 }
 
+#[test]
+fn a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check() {
+    for is_earlier in [true, false] {
+        let mut ring = Ring::under(roster_with_dial_only(&[ARCHIVES[3]]), ARCHIVES, |_| {});
+        ring.run_for(10 * SECOND);
+        let lists = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+        let heard = lists.clone();
+        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+            Some(mut hello @ Message::Hello { .. }) if from == ADMIN && is_earlier => {
+                if let Message::Hello { revision, .. } = &mut hello {
+                    *revision = None;
+                }
+                vec![frame(&hello)]
+            }
+            Some(Message::Answer(answer)) => {
+                heard.borrow_mut().extend(answer.list);
+                vec![sent]
+            }
+            _ => vec![sent],
+        });
+        ring.start(ADMIN, |_| {});
+        ring.run_for(5 * SECOND);
+        let plain = blake3::derive_key("blindmesh 1 have-list", &[]);
+        assert_eq!(lists.borrow().last().map(|list| *list == plain), Some(is_earlier));
+    }
+}
+
 /// Puts batches straight on these archives' disks, and tells every archive of a roster.
 fn plant(ring: &mut Ring, holders: &[Who], batches: u64, roster: &blindmesh_roster::Roster) {
     let (mut thief, mut prev) = (Thief::of(STOLEN_GATEWAY), None);

@@ -102,7 +102,7 @@ impl Source {
                 let page = self.reader.browse_knowing(asked.clone(), doubts.written_off()).await?;
                 let page = page.tell(&mut self.warnings);
                 for entry in page.files {
-                    let Some((name, offer)) = self.offer(entry) else { continue };
+                    let Some((name, offer)) = self.offer(entry).await? else { continue };
                     selected += usize::from(matches!(offer, Offer::Selected(_)));
                     offers.push((name, offer));
                 }
@@ -117,18 +117,18 @@ impl Source {
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.
-    fn offer(&mut self, Entry { name, answer }: Entry) -> Option<(String, Offer)> {
+    async fn offer(&mut self, Entry { name, answer }: Entry) -> Result<Option<(String, Offer)>> {
         if !self.selection.has_name(&name) {
-            return None;
+            return Ok(None);
         }
         let offer = match answer.tell(&mut self.warnings) {
-            Some(file) if self.selection.has(&name, file.time_ns) => {
+            Some(file) if self.selection.has_file(&self.reader, &file).await? => {
                 Offer::Selected(self.stamper.stamp(&file))
             }
             Some(file) => Offer::OtherDate(self.stamper.stamp(&file)),
             None => Offer::Hidden,
         };
-        Some((name, offer))
+        Ok(Some((name, offer)))
     }
 
     async fn send_page(

@@ -56,7 +56,7 @@ pub async fn list(
             let next = page.next.take().map(|last| browse(Some(last)));
             // The next page is looked up while this one is printed.
             let (next, sent) =
-                tokio::join!(OptionFuture::from(next), send_page(page, selection, flaws, output));
+                tokio::join!(OptionFuture::from(next), send_page(reader, page, selection, flaws, output));
             sent?;
             found = next;
         }
@@ -65,6 +65,7 @@ pub async fn list(
 }
 
 async fn send_page(
+    reader: &Reader,
     page: Page,
     selection: &mut Selection,
     flaws: &mut Flaws,
@@ -79,7 +80,7 @@ async fn send_page(
         }
         // Its doubts are told whatever its date, since they may be about which version's date counts.
         if let Some(file) = entry.answer.tell(flaws)
-            && selection.has(&file.name, file.time_ns)
+            && selection.has_file(reader, &file).await?
         {
             output.message(&Line::of(file)).await?;
         }

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
-use blindmesh_node::{KnownObject, Listed, Node, Reader};
+use blindmesh_node::{KnownObject, Listed, Node, Reader, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 
 use crate::local::Output;
@@ -38,10 +38,16 @@ pub async fn list_named(
     let uncounted = !node.takes_census();
     for prefix in selection.prefixes(reader) {
         let mut listing = reader.objects(&prefix);
+        let mut before: Option<(String, u64)> = None;
         while let Some(page) = listing.next_page().await? {
             for Listed { id, producer, name, size, time_ns, held, copies, suspect, retracted, .. } in page {
                 let named = name.as_ref().zip(time_ns);
-                if named.map_or(!selection.needs_names(), |(name, time_ns)| selection.has(name, time_ns)) {
+                let is_selected = named.map_or(!selection.needs_names(), |(name, time_ns)| {
+                    let earlier = before.replace((name.clone(), time_ns)).filter(|(other, _)| other == name);
+                    let went_back = earlier.is_some_and(|(_, it)| time_ns < it && !is_time_doubtful(it));
+                    selection.has_dated(name, time_ns, went_back || is_time_doubtful(time_ns))
+                });
+                if is_selected {
                     let (station, producer) = (node.station_of(producer), node.name_of(producer));
                     let object = KnownObject { id, producer, station, size, held, copies, suspect };
                     output.message(&Line { object, name, time_ns, retracted, uncounted }).await?;
