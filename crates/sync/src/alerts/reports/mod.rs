@@ -33,6 +33,8 @@ const PER_MESSAGE: usize = 1024;
 const CLOCK_LIMIT_MS: u64 = 1 << 43;
 /// Of how many of a gateway's disks a loss is kept.
 const DISKS: usize = 8;
+/// An alarm with a greater serial has it from a clock.
+const COUNTED_SERIALS: u64 = 1 << 24;
 const REPORTS_FILE: &str = "gateway-reports";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
@@ -207,8 +209,15 @@ impl Visits {
         self.iter().max_by_key(|heard| heard.rank())
     }
 
+    /// Those of its latest visit. A courier can bring a report late, and its alarm then shows that it has been outdone.
+    /// Only a clock orders two disks' alarms.
     fn faults(&self) -> Faults {
-        self.latest().map(Heard::faults).unwrap_or_default()
+        let own =
+            self.latest().and_then(|it| it.visit.report?.alarm).filter(|it| it.serial > COUNTED_SERIALS);
+        match self.alarm.and_then(|it| it.alarm).zip(own) {
+            Some((standing, own)) if standing.serial > own.serial => standing.faults,
+            _ => self.latest().map(Heard::faults).unwrap_or_default(),
+        }
     }
 
     fn signed_faults(&self) -> Faults {
@@ -393,8 +402,8 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // That is passed on by itself.
-            report.alarm = None;
+            // That is passed on by itself, but here it dates the faults.
+            report.alarm.take_if(|alarm| alarm.faults.is_empty());
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         // The last stamp runs on, so that a wrong clock does no harm. Our clock is for the visits that we have missed.
@@ -634,7 +643,10 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
             reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
-        } else if visit.alarm.is_none() && has_backing(roster, &visit) {
+        } else if let Some(alarm) = visit.alarm {
+            let is_signed = alarm.is_signed_by(roster.mesh(), visit.gateway);
+            reports.gateways.entry(visit.gateway).or_default().alarm = is_signed.then_some(visit);
+        } else if has_backing(roster, &visit) {
             reports.take(Now::ZERO, visit);
         }
     }
