@@ -12,8 +12,8 @@ use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MA
 use crate::record::NOTHING;
 use crate::trust::Decisions;
 use crate::{
-    Deed, Error, Member, Profile, Record, Request, Roster, Seat, Standing, Tip, Tips, Trust, first_release,
-    merge,
+    Deed, Error, Member, Profile, Record, Request, Role, Roster, Seat, Standing, Tip, Tips, Trust,
+    first_release, merge,
 };
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
@@ -82,9 +82,10 @@ impl Roster {
     }
 
     /// Takes responsibility for members, by admitting them again as they are. That ends any doubt about them.
+    /// One that [has several names](Self::has_several_names) is passed over, since a thief may have chosen how it is described.
     pub fn keep(&mut self, signer: &Signer, machines: &[MachineId]) -> Result<Vec<Record>, Error> {
         let (mut admins, mut others) = (Vec::new(), Vec::new());
-        for &machine in machines.iter().collect::<BTreeSet<_>>() {
+        for &machine in BTreeSet::from_iter(machines.iter().filter(|&&it| !self.has_several_names(it))) {
             let profile = self.profile(machine).ok_or(Error::UnknownMachine(machine))?.clone();
             // A void appointment must not come back.
             let is_admin = self.view().valid_grants_to(machine).any(|grant| grant.admin);
@@ -95,6 +96,21 @@ impl Roster {
             }
         }
         self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
+    }
+
+    /// Admits a gateway again, under one of the names that it has been admitted under.
+    pub fn give_name(
+        &mut self,
+        signer: &Signer,
+        gateway: MachineId,
+        name: &str,
+    ) -> Result<Vec<Record>, Error> {
+        let graph = self.graph();
+        let is_so_named = |profile: &Profile| profile.role == Role::Gateway && profile.name == name;
+        let grants = graph.grants_to(gateway).filter(|grant| is_so_named(graph.profile(grant)));
+        let grant = grants.max_by_key(|grant| graph.rank(grant.profile.0));
+        let profile = graph.profile(grant.ok_or_else(|| Error::UnknownName(name.to_owned()))?).clone();
+        self.sign_all(signer, admissions(vec![profile], false))
     }
 
     /// Makes an analyst an admin, with a record even if it is one.
@@ -134,7 +150,7 @@ impl Roster {
         self.sign(signer, Deed::Allow { producers: ascending(producers), monthly_bytes })
     }
 
-    /// Admits void machines again, as they first asked to be (rule 2).
+    /// Admits void machines again, as they first asked to be (rule 2). It passes over the same as [`Self::keep`].
     pub fn readmit(
         &mut self,
         signer: &Signer,
@@ -144,7 +160,7 @@ impl Roster {
         let mut void = Vec::new();
         for &machine in machines.iter().collect::<BTreeSet<_>>() {
             let entry = self.state().membership.get(machine).ok_or(Error::UnknownMachine(machine))?;
-            if entry.standing != Standing::Member {
+            if entry.standing != Standing::Member && !self.has_several_names(machine) {
                 void.push(self.graph().profile(&entry.grant).clone());
             }
         }

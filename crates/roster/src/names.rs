@@ -13,7 +13,7 @@ use crate::membership::{Entry, position, telling_grants, weight};
 use crate::past::Index;
 use crate::stations::Stations;
 use crate::view::View;
-use crate::{Deed, Error, MachineName, Member, Roster, Standing, Station, StationName};
+use crate::{Deed, Error, MachineName, Member, Role, Roster, Standing, Station, StationName};
 
 /// How many digits of its id follow a name that a machine does not own.
 const SUFFIX_DIGITS: usize = 8;
@@ -25,6 +25,8 @@ pub(crate) struct Names {
     /// Each name that machines of more than one station asked for, or that a machine has beside another.
     disputes: BTreeMap<String, Dispute>,
     stations: Stations,
+    /// The gateways that were admitted under several names, none of which prevails.
+    of_several_names: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -92,10 +94,16 @@ impl Names {
         }
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
         let in_use = LazyCell::new(|| BTreeSet::from_iter(members.map(|entry| entry.member.name.as_str())));
+        let mut of_several_names = BTreeSet::new();
         for (at, entry) in entries.iter().enumerate().filter(|(at, _)| !settlements.contains_key(at)) {
+            let names = rival_names(view, entry);
+            if entry.member.role == Role::Gateway && names.iter().any(|&name| entry.member.name != name) {
+                of_several_names.insert(at);
+            }
             // A key that is out can never be admitted again to choose, so it must not hold up a member's name.
-            let names = rival_names(view, entry).into_iter();
-            for name in names.filter(|name| entry.standing == Standing::Member || !in_use.contains(name)) {
+            for name in
+                names.into_iter().filter(|name| entry.standing == Standing::Member || !in_use.contains(name))
+            {
                 disputes.entry(name.to_owned()).or_default().machines.insert(at);
             }
         }
@@ -123,7 +131,7 @@ impl Names {
                 MachineName::new(suffixed(entries[at].member.name.as_str(), entries, at));
         }
         by_name.sort_by_key(|&at| &entries[at].member.name);
-        Self { by_name, disputes, stations }
+        Self { by_name, disputes, stations, of_several_names }
     }
 }
 
@@ -144,9 +152,14 @@ fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
     if view.grants_to(entry.member.id).all(|grant| is_same(&grant)) {
         return Vec::new();
     }
-    let (same, others): (Vec<&Grant>, Vec<&Grant>) =
+    let (same, mut others): (Vec<&Grant>, Vec<&Grant>) =
         telling_grants(view, entry.member.id).into_iter().partition(is_same);
     let most = same.iter().map(|grant| weight(view, grant)).max();
+    // A gateway signs for no name, and a thief can void what the stolen laptop had admitted. So the true one may be void.
+    if most == Some((Role::Gateway, false)) {
+        let all = view.grants_to(entry.member.id);
+        others = all.filter(|grant| !is_same(grant) && graph.profile(grant).role == Role::Gateway).collect();
+    }
     let is_rival = |grant: &&Grant| {
         Some(weight(view, grant).1) >= most.map(|(_, is_admin)| is_admin)
             && !graph.saw(chosen.profile.0, grant.profile.0)
@@ -292,6 +305,12 @@ impl Roster {
     pub fn contestants(&self, name: &str) -> Vec<&Member> {
         let dispute = self.names().disputes.get(name).filter(|dispute| dispute.owner.is_none());
         dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
+    }
+
+    /// Whether a gateway was admitted under several names, of which only an admin can [choose](Self::give_name) one.
+    pub fn has_several_names(&self, machine: MachineId) -> bool {
+        position(self.state().membership.entries(), machine)
+            .is_some_and(|at| self.names().of_several_names.contains(&at))
     }
 
     /// A machine's name, or its id if it was never admitted.

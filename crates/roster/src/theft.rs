@@ -92,7 +92,8 @@ impl Roster {
                 let left = machines.iter().filter(|id| !leaving.contains(id) && next.member(**id).is_some());
                 let [&only] = Vec::from_iter(left)[..] else { return None };
                 let was_disturbed = owner.is_none() && machines.iter().any(|id| leaving.contains(id));
-                (was_disturbed && !plan.staying.contains(&only)).then_some(only)
+                (was_disturbed && !plan.staying.contains(&only) && !next.has_several_names(only))
+                    .then_some(only)
             })
             .collect();
         if next.is_admin(signer.id()) {

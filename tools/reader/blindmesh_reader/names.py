@@ -1,6 +1,6 @@
 """FORMAT.md, "Names and stations": what each machine is called, and under which prefix it writes."""
 
-from .records import Deed
+from .records import Deed, Role
 
 VOID, LEFT_OUT, VALID = range(3)
 
@@ -57,6 +57,8 @@ class Names:
     def _rival_names(self, id):
         grants, chosen = [record.grants[id] for record in self._telling_grants(id)], self._described[id].grants[id]
         most = max(self._weight(grant)[1] for grant in grants if grant.profile == chosen.profile)
+        if chosen.role == Role.GATEWAY and not most:
+            grants = [grant for record in self._state.grants[id] if (grant := record.grants[id]).role == Role.GATEWAY]
         rivals = {
             grant.profile.name
             for grant in grants

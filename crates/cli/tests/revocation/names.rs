@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_node::Folder;
-use blindmesh_roster::{Deed, Profile, Request};
+use blindmesh_roster::{Deed, Profile, Request, Trust};
 use blindmesh_seal::Heads;
 use serde_json::Value;
 
-use crate::attacker::assert_new_objects_are_closed_to;
+use crate::attacker::{assert_new_objects_are_closed_to, roster_of};
 use crate::field::{UNHEALTHY, attempt, set_clock, wait_for_alert};
 use crate::forger::{Forger, made_up};
 use crate::mesh::*;
@@ -72,6 +72,40 @@ fn a_thief_cannot_take_a_gateways_name_on_an_earlier_past() -> Result<()> {
     mesh[&*admin].json::<Value>(&["remove", "--admitted-by", "analyst-1", "--yes"])?;
     assert_eq!(mesh[&*admin].get("gateway-0/level.csv")?, b"1.42");
     assert!(enrol_as(&mut mesh, &admin, "gateway-0", &[]).is_err());
+    Ok(())
+}
+
+#[test]
+fn gateways_whose_names_a_thief_has_swapped_are_kept_only_under_the_names_that_an_admin_gives() -> Result<()>
+{
+    let mut mesh = Mesh::running(0, 3, 2)?;
+    let early = roster_of(&mesh["analyst-1"]).heads().clone();
+    let weir = enrol_as(&mut mesh, "analyst-1", "weir", &[])?;
+    let ford = enrol_as(&mut mesh, "analyst-1", "ford", &[])?;
+    weir.put_replicated("level", b"weir")?;
+    ford.put_replicated("level", b"ford")?;
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let mut past = early;
+    for (gateway, name) in [(&weir, "ford"), (&ford, "weir")] {
+        let id = Folder::new(gateway.dir()).machine_key().unwrap().id();
+        let machines = vec![Profile { id, ..made_up(Role::Gateway, name) }];
+        past = forger.sign(&past, Deed::Admit { admin: false, machines });
+    }
+    let targets = vec![Trust { machine: forger.signer.id(), tips: [].into() }];
+    forger.sign(&past, Deed::Remove { targets });
+    forger.plant();
+    let admin = &mesh["analyst-0"];
+    wait_until("the forgery to arrive", || {
+        mesh["analyst-1"].command(["sync", "--timeout=2s"]).output()?;
+        Ok(out(admin)?.contains("analyst-1"))
+    })?;
+
+    admin.remove("analyst-1", &[])?;
+    attempt(admin, &["keep", "--admitted-by", "analyst-1", "--yes"])?;
+    let read = attempt(admin, &["get", "weir/level"])?;
+    assert_eq!((read.status.code(), &read.stdout[..]), (Some(UNHEALTHY), &b""[..]));
+    admin.json::<Value>(&["keep", &with_id(&weir, "weir"), &with_id(&ford, "ford"), "--yes"])?;
+    assert_eq!([admin.get("weir/level")?, admin.get("ford/level")?], [b"weir", b"ford"]);
     Ok(())
 }
 

@@ -5,7 +5,7 @@ use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, LOOK, find_all, names_of};
+use super::{Admin, AdminError, LOOK, find_all, names_chosen, names_of};
 use crate::Result;
 
 /// What an operator asks for.
@@ -94,16 +94,20 @@ impl Admin {
     pub async fn readmit(&self, names: Option<Vec<String>>, admin: bool) -> Result<Vec<String>> {
         self.run(move |this| {
             let mut roster = this.authority.roster()?;
+            let chosen = names_chosen(&roster, names.as_deref().unwrap_or_default())?;
             let machines = match names {
                 Some(names) => find_all(&roster, &names)?,
                 None => {
                     // Somebody removed those, so each takes a decision of its own.
                     let doubted = roster.doubted(this.id());
                     let void = roster.with_standing(Standing::Void).map(|machine| machine.id);
-                    void.filter(|id| !doubted.contains(id)).collect()
+                    void.filter(|id| !doubted.contains(id) && !roster.has_several_names(*id)).collect()
                 }
             };
             roster.readmit(&this.cx.signer, &machines, admin)?;
+            for (gateway, name) in chosen {
+                roster.give_name(&this.cx.signer, gateway, &name)?;
+            }
             this.authority.enact(&roster)?;
             this.authority.grant_all(machines.iter().copied())?;
             Ok(names_of(&roster, machines))

@@ -52,6 +52,10 @@ pub enum AdminError {
     #[error("{0} is out of the mesh, and only `blindmesh readmit` or a restatement can bring it back")]
     NotKeepable(MachineName),
     #[error(
+        "{0} was admitted under several names, and a thief may have chosen one: say which is right, as NAME~ID"
+    )]
+    SeveralNames(MachineName),
+    #[error(
         "{0} was put out of the mesh while you were asked, so nothing was changed: see `blindmesh members`"
     )]
     WentMeanwhile(String),

@@ -4,7 +4,7 @@ use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, Described, describe, find_all, names_of};
+use super::{Admin, AdminError, Described, describe, find_all, names_chosen, names_of};
 use crate::Result;
 
 /// What an operator asks for.
@@ -27,6 +27,7 @@ pub struct KeepingPlan {
     roster: Roster,
     admitted_again: Vec<MachineId>,
     given_names: Vec<MachineId>,
+    chosen: Vec<(MachineId, String)>,
 }
 
 impl Admin {
@@ -49,14 +50,19 @@ impl Admin {
         }
         admitted_again.sort_unstable();
         admitted_again.dedup();
-        let outline = describe(&roster, [&admitted_again[..], &out].concat());
-        Ok(KeepingPlan { outline, roster, admitted_again, given_names })
+        let chosen = names_chosen(&roster, &keeping.machines)?;
+        admitted_again.retain(|&id| !roster.has_several_names(id) || chosen.iter().any(|(it, _)| *it == id));
+        let mut outline = describe(&roster, [&admitted_again[..], &out].concat());
+        for (id, name) in &chosen {
+            outline.iter_mut().filter(|it| it.id == *id).for_each(|it| it.name.clone_from(name));
+        }
+        Ok(KeepingPlan { outline, roster, admitted_again, given_names, chosen })
     }
 
     /// Signs a keeping, and returns the names that the machines then have.
     pub async fn keep(&self, plan: KeepingPlan) -> Result<Vec<String>> {
         self.run(move |this| {
-            let KeepingPlan { outline, mut roster, admitted_again, given_names } = plan;
+            let KeepingPlan { outline, mut roster, admitted_again, given_names, chosen } = plan;
             this.authority.check_is_admin()?;
             let now = this.driver.roster();
             let has_gone =
@@ -66,6 +72,9 @@ impl Admin {
             }
             // Signed on the roster that the operator was shown, so that it overrules no removal that they were not.
             roster.keep(&this.cx.signer, &admitted_again)?;
+            for (gateway, name) in chosen {
+                roster.give_name(&this.cx.signer, gateway, &name)?;
+            }
             roster.settle(&this.cx.signer, &given_names)?;
             this.authority.enact(&roster)?;
             let is_analyst = |machine: &&Described| machine.role == Role::Analyst;

@@ -20,7 +20,7 @@ mod trust;
 
 use std::sync::Arc;
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::{MachineId, Signer};
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +104,20 @@ impl Admin {
 /// The machines, present or past, that have these names or ids.
 fn find_all(roster: &Roster, names: &[String]) -> Result<Vec<MachineId>> {
     names.iter().map(|name| Ok(roster.identify(name)?)).collect()
+}
+
+/// Among these machines, the gateways that have several names, each with the one that the operator has called it by.
+fn names_chosen(roster: &Roster, words: &[String]) -> Result<Vec<(MachineId, String)>> {
+    let mut chosen = Vec::new();
+    for (machine, word) in find_all(roster, words)?.into_iter().zip(words) {
+        if roster.has_several_names(machine) && roster.standing(machine) != Standing::Removed {
+            if word.parse::<MachineId>().is_ok() {
+                return Err(AdminError::SeveralNames(roster.name_of(machine)).into());
+            }
+            chosen.push((machine, word.split_once('~').map_or(&word[..], |(name, _)| name).to_owned()));
+        }
+    }
+    Ok(chosen)
 }
 
 /// The machines' names, in order.

@@ -79,6 +79,23 @@ fn a_key_that_a_thief_renames_on_an_earlier_past_gets_its_name_back_with_the_rem
     assert!(is_owner(&roster.restates_on("a", "b"), "weir", "one"));
 }
 
+#[test]
+fn a_thief_cannot_swap_in_silence_the_names_of_gateways_that_the_stolen_laptop_had_admitted() {
+    let honest = names(&names(&founded(), "b", "one", "weir"), "b", "two", "ford");
+    // Its own removal has not seen the true admissions, and so voids them.
+    let swapped = names(&names(&founded(), "b", "one", "ford"), "b", "two", "weir").removes("b", "b");
+    let roster = honest.and(&swapped).removes("a", "b");
+    for roster in [roster.restates_on("a", "b"), roster] {
+        assert_eq!((roster.find("weir"), roster.find("ford")), (None, None));
+        let both = [id("one"), id("two")];
+        let kept = roster.then(|it| it.keep(&signer("a"), &both).and(it.readmit(&signer("a"), &both, false)));
+        assert_eq!((kept.find("weir"), kept.find("ford")), (None, None));
+        let named = roster.then(|it| it.give_name(&signer("a"), id("one"), "weir"));
+        let named = named.then(|it| it.give_name(&signer("a"), id("two"), "ford"));
+        assert!(is_owner(&named, "weir", "one") && is_owner(&named, "ford", "two"));
+    }
+}
+
 /// The search for thefts found this.
 #[test]
 fn a_removed_key_with_two_names_does_not_keep_a_member_from_either() {

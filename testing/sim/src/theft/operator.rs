@@ -119,6 +119,12 @@ fn answer_alerts(mesh: &mut Mesh) -> Result<(), Violation> {
                 names(&[&in_doubt[..], &misnamed].concat())
             )
         });
+        // It calls each of its own by its true name.
+        for machine in ours(mesh, roster.machines().map(|machine| machine.id)) {
+            if roster.has_several_names(machine) && roster.standing(machine) != Standing::Removed {
+                roster.give_name(signer(ADA), machine, name(who(machine))).map_err(refused)?;
+            }
+        }
         roster.readmit(signer(ADA), &void, false).map_err(refused)?;
         roster.keep(signer(ADA), &[&in_doubt[..], &misnamed].concat()).map_err(refused)?;
         roster.settle(signer(ADA), &misnamed).map_err(refused)?;

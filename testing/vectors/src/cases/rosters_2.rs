@@ -18,6 +18,7 @@ pub(super) fn rosters() -> Cases {
     add_ended_deeds(&founded, &mut cases);
     let heir = founded.mesh.machine();
     add_settled_stations(&founded, &newcomers, &heir, &mut cases);
+    add_voided_name(&founded, &heir, &mut cases);
     cases
 }
 
@@ -114,6 +115,17 @@ fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
     cases.refuse("malformed", "a removal that the first release would not see", founded.with(&[&hidden]));
     let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()], parted: None });
     cases.refuse("malformed", "a settlement of version 1", founded.with(&[&settled]));
+}
+
+fn add_voided_name(founded: &Founded, gateway: &Signer, cases: &mut Cases) {
+    let (bob, last) = (&founded.bob, &founded.records[founded.records.len() - 1]);
+    let [first, second] =
+        ["gauge-8", "gauge-9"].map(|name| sign(bob, &[last], admit(gateway, Role::Gateway, name)));
+    let bob_out = sign(bob, &[&second], remove(bob));
+    cases.accept(
+        "two names by a former admin, of which one is void",
+        founded.with(&[&first, &second, &bob_out]),
+    );
 }
 
 fn replace(new: &Signer, name: &str, old: &Signer) -> Deed {
