@@ -12,6 +12,7 @@ from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
+from .losses import gaps, signed_losses
 from .roster import Roster
 
 _LATEST_TIME = 2**63 - 1
@@ -77,6 +78,7 @@ class Dataset:
             raise Unreadable(f"no machine is called {only}")
         self._undecided, self._retracted = self.roster.undecided(), set(self.roster.retracted())
         batches, places = self._read_batches()
+        self._report_what_never_came(batches.values())
         chains = self._open_capsules()
         self._opened = defaultdict(int)
         self.objects = self._read_objects(chains, batches, places)
@@ -247,6 +249,20 @@ class Dataset:
         if roster.recovery is None:
             raise Unreadable("no folder has the roster of this phrase's mesh")
         return roster.state()
+
+    def _report_what_never_came(self, batches):
+        losses, logs = set(), defaultdict(list)
+        for folder in self._folders:
+            self._each("a file of reports", folder.reports(), lambda it: losses.update(signed_losses(self._key.mesh, it)))
+        for batch in batches:
+            logs[batch.producer].append(batch)
+        doubt = "so a file of that station may be missing, or older than its latest version"
+        for producer, position in sorted(losses):
+            if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
+                self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
+        for producer, log in logs.items():
+            for gap in gaps(log):
+                self._report(self.roster.machines[producer].station, f"has no batch from {gap.start} to {gap.stop}, {doubt}")
 
     def _open_capsules(self):
         chains = {}

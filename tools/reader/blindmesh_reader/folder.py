@@ -35,6 +35,11 @@ class Folder:
             except Refused:
                 self.report(self.path, "has a roster that is cut short")
 
+    def reports(self):
+        """The contents of each file of the gateways' reports."""
+        paths = (folder / name for folder in self._folders("files") for name in ("gateway-reports", "gateway-reports.2"))
+        return filter(None, map(self._small_file, filter(os.path.exists, paths)))
+
     def capsules(self):
         return (payload for kind, payload, _ in self._entries("keys") if kind == _CAPSULE)
 
@@ -57,7 +62,9 @@ class Folder:
 
     def _roster_file(self):
         paths = (folder / name for folder in self._folders("files") for name in ("roster.2", "roster"))
-        path = next(filter(os.path.exists, paths), self.data / "files/roster")
+        return self._small_file(next(filter(os.path.exists, paths), self.data / "files/roster"))
+
+    def _small_file(self, path):
         data = bytes(self._read(path))
         for half in (data[: len(data) // 2], data[len(data) // 2 :]):
             if half[-4:] == struct.pack("<I", zlib.crc32(half[:-4])):

@@ -168,3 +168,34 @@ class FreshArchive(unittest.TestCase):
         _, _, files = read(self.phrase, holed)
         self.assertEqual(self.files.keys() - files.keys(), {"gauge/2027/Gießen.raw"})
         self.assertEqual(read(self.phrase, holed, self.root / "archive-3")[2], self.files)
+
+
+class LostVersion(unittest.TestCase):
+    def complaints_after(self, is_followed):
+        """A gateway's second version of a name rots before it is sent."""
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        with contextlib.ExitStack() as running:
+            mesh = Mesh(root, running)
+            for archive in mesh.archives:
+                mesh.start(archive)
+            mesh.run("gauge", "put", "--wait", "--name", "level", "-", data=b"older")
+            mesh.run("gauge", "put", "--name", "level", "-", data=random.Random(1).randbytes(40_000))
+            log = max((root / "gauge/data/outbox").glob("0*"))
+            with open(log, "r+b") as file:
+                file.seek(len(log.read_bytes().rstrip(b"\0")) - 20_000)
+                file.write(b"rot")
+            if is_followed:
+                mesh.run("gauge", "put", "--name", "other", "-", data=b"later")
+            deadline = time.monotonic() + PATIENCE_S
+            while not all(b"gateway_saved_lost" in mesh.run(archive, "status") for archive in mesh.archives):
+                self.assertLess(time.monotonic(), deadline, "the loss is not reported")
+                subprocess.run(mesh.command("gauge", "sync", "--timeout", "5s"), capture_output=True)
+        code, complaints, files = read(mesh.phrase, *(root / archive for archive in mesh.archives))
+        self.assertEqual((code, files["gauge/level"]), (3, b"older"))
+        return complaints
+
+    def test_a_loss_at_the_end_of_a_log_is_named(self):
+        self.assertIn("gauge has lost the object at", self.complaints_after(is_followed=False))
+
+    def test_so_is_a_gap(self):
+        self.assertIn("gauge has no batch from", self.complaints_after(is_followed=True))
