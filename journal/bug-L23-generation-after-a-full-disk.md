@@ -20,7 +20,8 @@ run without the fix. The tester's script failed five times in six, and now passe
 recovers what there is, fails, and says to remove the laptop that minted the generation.
 
 **Attacked.** A tester removed a laptop on a full disk, just after one, and out of reach with a kill and a restart on a full disk. Each time the admin's laptop was then killed for good, and the other read what was saved next.
-With a generation that an earlier build had left with no envelopes, `recover keys` opened what was saved, and a running gateway's next save opened too. A backlog that came later under that generation took a second `recover keys`. Reads exited 3 until then, and no alert said so.
+With a generation that an earlier build had left with no envelopes, `recover keys` opened what was saved, and a running gateway's next save opened too. A backlog that came later under that generation took a second `recover keys`. Reads exited 3 until then, and no alert said so. That is [T30](bug-T30-generation-for-nobody.md).
+
 **A test that failed now and then.** A tester saw `a_generation_that_the_store_had_no_room_for_opens_to_every_laptop` wait in vain for `keys_stuck`, on a busy machine. The test was wrong to take its disk to stay full.
 A save of the roster cuts its reserve to length, and only then sets room aside again. If the store tried again in between, it took the envelopes, and the alert rightly ended. With `fallocate` delayed by 1.5 s, the test failed in that way.
 It now keeps `data/files` on another disk, so that only the store is full, and passes with that delay. Its checks and limits are the same.

@@ -53,4 +53,4 @@ To see whether giving way harms an honest storm, 240 gateways with a file each c
 But the flood outlasts its author. The honest admin minted another generation and was lost, and a spare admin removed it before it had synced. The lost one's envelopes then ranked with the flood, and the spare could not read what had been saved since.
 Among the envelopes of those who are out, the latest generation's now go first (`an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed`, which failed before), and the spare reads it.
 By reading, a thief that is still a member can have the envelopes erased of a generation that is minted after its flood, the phrase's among them. If no laptop is left with that key, the data takes the phrase, which opens each capsule with no envelope.
-That loses no data, and gains the thief nothing over minting a generation for nobody: see [L23](bug-L23-generation-after-a-full-disk.md).
+That loses no data, and gains the thief nothing over minting a generation for nobody: see [T30](bug-T30-generation-for-nobody.md).

@@ -19,7 +19,7 @@ rewrap that one analyst who is no admin did alone. It seals and signs once for e
 A reseal of over 32 KiB is not taken from another archive, and one that rots is not fetched again.
 
 A thief with an admin's laptop can still make the phrase necessary, by forcing a removal and minting its generation for nobody. It can do that to new data too.
-Sealing to each analyst would stop that, at eight times the size, unless the thief removed them all.
+Sealing to each analyst would stop that, at eight times the size, unless the thief removed them all. That is [T30](bug-T30-generation-for-nobody.md).
 
 **Attacked.** Two admins removed two laptops, each unaware of the other. The archives resealed to a generation that the second laptop had, and it opened everything until the
 removals met. They then sealed again, and both laptops together opened nothing (`a_reseal_to_a_generation_that_a_laptop_removed_meanwhile_has_is_closed_to_it_in_turn`).
