@@ -97,6 +97,23 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
 }
 
 #[test]
+fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"old")?;
+    analyst.start()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
+    // For all that the laptop knows, it alone has a newer version.
+    mesh["archive-0"].pause();
+    for _ in 0..2 {
+        let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+        assert!(text == "old" && warning.contains("archive-0"), "{text} {warning}");
+    }
+    mesh["archive-0"].resume();
+    wait_until("the warning to end", || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty()))
+}
+
+#[test]
 fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -615,6 +632,82 @@ fn a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position(
 }
 
 #[test]
+fn what_an_image_loses_may_be_later_than_all_that_its_original_saved() -> Result<()> {
+    for is_by_courier in [false, true] {
+        let mesh = mesh()?;
+        let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        gateway.put_replicated("first", b"1.21")?;
+        let image = Image::of(gateway)?;
+        gateway.put_replicated("other", b"")?;
+        gateway.put_replicated("rating", b"older")?;
+
+        image.restore(gateway)?;
+        save_and_rot(gateway, "rating")?;
+        if is_by_courier {
+            let stick = mesh.root().join("stick").to_string_lossy().into_owned();
+            exit_code(gateway, &["export", &stick])?;
+            answer(analyst, &["import", &stick])?;
+        } else {
+            assert_eq!(exit_code(gateway, &["sync"])?, 1);
+        }
+        wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/first"])? == UNHEALTHY))?;
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+        answer(gateway, &["write-off"])?;
+        gateway.put_replicated("later", b"1.57")?;
+        assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+    }
+    Ok(())
+}
+
+/// While the first file is there, the catalog cannot be written. A write that fails makes the second, and then reads fail too.
+const FAILING_CATALOG: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int fd) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/catalog/") && !access(getenv("FAIL_WHILE"), F_OK);
+}
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    return fails(fd) && !access(getenv("HAS_FAILED"), F_OK) ? (errno = EIO, -1) : syscall(SYS_pread64, fd, to, length, at);
+}
+ssize_t pwrite64(int fd, const void *from, size_t length, off64_t at) {
+    return fails(fd) ? (close(creat(getenv("HAS_FAILED"), 0600)), errno = EIO, -1) : syscall(SYS_pwrite64, fd, from, length, at);
+}
+"#;
+
+#[test]
+fn a_version_whose_commit_to_the_catalog_failed_is_read_once_the_disk_is_well() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let [fail, failed] = ["fail", "failed"].map(|name| mesh.root().join(name));
+    analyst.stop();
+    preload(analyst, FAILING_CATALOG)?;
+    analyst.set_env("FAIL_WHILE", &fail.to_string_lossy());
+    analyst.set_env("HAS_FAILED", &failed.to_string_lossy());
+    analyst.start()?;
+    gateway.put_replicated("rating", b"older")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "older");
+
+    std::fs::write(&fail, [])?;
+    gateway.put_replicated("rating", b"newer")?;
+    wait_until("a write to fail", || Ok(failed.exists()))?;
+    wait_for_alert(analyst, "catalog_behind")?;
+    std::fs::remove_file(&fail)?;
+    analyst.sync()?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "newer");
+    Ok(())
+}
+
+#[test]
 fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -790,6 +883,38 @@ fn a_version_that_was_listed_and_never_opened_is_warned_of_after_it_is_written_o
     })?;
     let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
     assert!(text == "monday" && warning.contains("written off"), "{warning}");
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_nothing_opens_stops_no_read_once_its_objects_have_come_in_another() -> Result<()> {
+    let mut mesh = mesh()?;
+    mesh.enrol(Role::Analyst, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"monday")?;
+    gateway.put("level", b"tuesday")?;
+    let card = Image::of(gateway)?;
+    // From now on, that object leaves under a new cover each time.
+    analyst.remove("analyst-1", &[])?;
+    analyst.sync()?;
+    let images = mesh.of(Role::Archive).map(|archive| {
+        archive.stop();
+        Ok((archive, Image::of(archive)?, archive.start()?))
+    });
+    let images = images.collect::<Result<Vec<_>>>()?;
+    let (catalog, before) = (analyst.data_dir().join("catalog"), mesh.root().join("catalog"));
+    blindmesh_lab::harness::copy_folder(&catalog, &before)?;
+    gateway.sync()?;
+    analyst.sync()?;
+    fs::remove_dir_all(&catalog)?;
+    fs::rename(before, catalog)?;
+
+    images.iter().try_for_each(|(archive, image, ())| image.restore(archive))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    card.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "tuesday");
+    assert_eq!(exit_code(analyst, &["ls"])?, 0);
     Ok(())
 }
 

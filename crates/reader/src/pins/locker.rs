@@ -59,7 +59,8 @@ impl Locker {
                 self.folder.mend()?;
                 self.transact(&mut slot, &work)
             }
-            result => result,
+            // If a rollback could not read, SQLite goes on believing the pages that it failed to commit.
+            result => result.inspect_err(|_| *slot = self.folder.connect().ok()),
         }
     }
 
@@ -294,6 +295,7 @@ impl Shelves<'_> {
 
     /// Fails unless every page is intact, and every row that has a checksum.
     fn verify(&self) -> Result<()> {
+        crate::database::forget_cached(self.0)?;
         if self.0.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0))? != "ok" {
             return Err(Error::CatalogDamaged);
         }
