@@ -12,7 +12,7 @@ from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
-from .losses import gaps, signed_losses
+from .losses import gaps, signed_losses, unused_spans
 from .roster import Roster
 
 _LATEST_TIME = 2**63 - 1
@@ -268,9 +268,14 @@ class Dataset:
         return roster.state()
 
     def _report_what_never_came(self, batches):
-        losses, logs = set(), defaultdict(list)
+        losses, unused, logs = set(), set(), defaultdict(list)
+
+        def read(contents):
+            losses.update(signed_losses(self._key.mesh, contents))
+            unused.update(unused_spans(contents))
+
         for folder in self._folders:
-            self._each("a file of reports", folder.reports(), lambda it: losses.update(signed_losses(self._key.mesh, it)))
+            self._each("a file of reports", folder.reports(), read)
         for batch in batches:
             logs[batch.producer].append(batch)
         doubt = "so a file of that station may be missing, or older than its latest version"
@@ -278,7 +283,7 @@ class Dataset:
             if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
                 self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
         for producer, log in logs.items():
-            for gap in gaps(log):
+            for gap in (it for it in gaps(log) if (producer, it.start, it.stop) not in unused):
                 self._report(self.roster.machines[producer].station, f"has no batch from {gap.start} to {gap.stop}, {doubt}")
 
     def _open_capsules(self):

@@ -23,6 +23,15 @@ def signed_losses(mesh, contents):
             yield producer, position
 
 
+def unused_spans(contents):
+    """Yields each producer, with the start and end of positions that it has said never had an object."""
+    for visit in typed(one_cbor_item(contents), list):
+        producer, report = array(visit, 2)
+        *_, signature, _, _, unused = array(report or [], 11)
+        for span in typed(signature and unused or [], list):
+            yield byte_string(producer, 32), *(typed(it, int) for it in array(span, 2))
+
+
 def gaps(batches):
     """Yields the positions between one producer's batches that none of them has."""
     reached = None
