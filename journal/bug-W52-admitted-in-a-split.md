@@ -7,6 +7,7 @@ A laptop with the other five counted two dark. It gave the older version and "no
 
 **Fix.** An archive signs nothing until it is *established*: three established archives have its admission, or all that were admitted before it do (`holder/newcomers.rs`, which has the proof). So newcomers cannot
 establish each other. Archives remember who is established and tell each other, so an empty disk or a dark elder costs nothing later. An archive that has data and no such file signed under an earlier build, and goes on.
+A file that had rotted once passed for none, as a reviewer found by reading. Such an archive now waits to be told again (`a_newcomer_whose_file_has_rotted_does_not_pass_for_one_that_signed_under_an_earlier_build`, which failed before).
 
 **Test.** `a_new_archive_signs_nothing_while_a_reader_could_vouch_without_having_heard_of_it` saw the write replicated without the fix. `new_archives_do_not_establish_each_other`,
 `an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark` and `an_archive_that_signed_under_an_earlier_build_goes_on_and_one_that_has_only_fetched_does_not` came with the rule.

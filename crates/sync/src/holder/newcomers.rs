@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::MachineId;
+use blindmesh_store::files;
 
 use crate::ConnId;
 use crate::cx::Cx;
@@ -37,8 +38,10 @@ pub(crate) struct Newcomers {
 
 impl Newcomers {
     pub fn start(&mut self, cx: &mut Cx) {
-        // Earlier builds kept no such file, and signed from the first.
-        let has_signed = cx.store.producers().next().is_some();
+        // Earlier builds kept no such file, and signed from the first. One that is there and cannot be read shows no such past.
+        let lacks_file =
+            files::names(&**cx.store.disk()).is_ok_and(|names| !names.iter().any(|it| it.starts_with(FILE)));
+        let has_signed = lacks_file && cx.store.producers().next().is_some();
         let saved = cx.load_state::<Option<_>>(FILE);
         self.established = saved.unwrap_or_else(|| has_signed.then(|| cx.me()).into_iter().collect());
         self.on_roster_changed(cx);
@@ -181,5 +184,18 @@ mod tests {
             restarted.start(&mut kit.cx());
             assert_eq!(restarted.is_waiting(id(NEW[0])), !is_upgraded);
         }
+    }
+
+    #[test]
+    fn a_newcomer_whose_file_has_rotted_does_not_pass_for_one_that_signed_under_an_earlier_build() {
+        let (mut kit, mut newcomers) = after_admissions(NEW[0]);
+        newcomers.start(&mut kit.cx());
+        Sample::new(GATEWAYS[0], 0, 10).put(&mut kit.store);
+        kit.store.commit().unwrap();
+        let file = kit.store.disk().open(&format!("files/{FILE}")).unwrap();
+        file.write_at(0, &[&vec![0xFF; file.size().unwrap().try_into().unwrap()]]).unwrap();
+        let mut restarted = Newcomers::default();
+        restarted.start(&mut kit.cx());
+        assert!(restarted.is_waiting(id(NEW[0])));
     }
 }
