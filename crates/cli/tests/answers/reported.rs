@@ -128,6 +128,29 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
 }
 
 #[test]
+fn a_stopped_gateway_reports_no_loss_of_a_log_that_it_has_only_set_aside() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    // It keeps no copy by which a start could tell that these are replicated.
+    fs::write(gateway.dir().join("config.toml"), "disk-budget = '50kB'")?;
+    gateway.start()?;
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.put_replicated("photo", &noise_bytes(0, 70_000))?;
+    gateway.put_replicated("second", b"2")?;
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    gateway.put("third", b"3")?;
+    gateway.stop();
+    fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    for _ in 0..2 {
+        assert!(!gateway.status()?.has_alert("saved_lost"));
+    }
+    assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, 0);
+    assert_eq!(exit_code(analyst, &["import", stick.to_str().unwrap()])?, 0);
+    assert_eq!(analyst.get(GET[1])?, b"older");
+    Ok(())
+}
+
+#[test]
 fn an_import_tells_the_archives_of_a_loss_though_its_file_has_no_object() -> Result<()> {
     for importer in ["analyst-1", "gateway-1"] {
         let mut fleet = mesh()?;

@@ -44,6 +44,8 @@ impl Courier {
             saver.gather().await;
         }
         let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
+        let count_lost = || self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
+        let lost_before = count_lost();
         let (cursor, letter) =
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter(&heads))).await?;
         let mut export = Export { courier: self, file, done: Exported::default() };
@@ -54,9 +56,9 @@ impl Courier {
         export.write_proofs().await?;
         export.write_frontiers().await?;
         export.write_outbox(cursor, enough_bytes).await?;
-        let lost = self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
-        if lost > 0 {
-            // This export may be what has found them, and then the first letter's report is out of date.
+        let lost = count_lost();
+        if lost > 0 || lost_before > 0 {
+            // This export may be what has found them, or read them after all, and then the first letter's report is out of date.
             export
                 .write(&Entry::Letter(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?))
                 .await?;
