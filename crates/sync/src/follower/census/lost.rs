@@ -149,13 +149,11 @@ impl Snapshot<'_> {
         self.store.objects(Shelf::Listed, producer).saturating_sub(left.sum())
     }
 
-    /// How many stretches this archive once held and now lacks, but for those that are written off.
-    pub fn stretches_no_longer_held(&self) -> usize {
-        self.store
-            .no_longer_held()
-            .iter()
-            .filter(|(producer, gone)| !self.is_given_up(*producer, gone))
-            .count()
+    /// The stretches that this archive once held and now lacks, but for those that are written off.
+    pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
+        let mut stretches = self.store.no_longer_held();
+        stretches.retain(|(producer, gone)| !self.is_given_up(*producer, gone));
+        stretches
     }
 
     fn is_given_up(&self, producer: MachineId, gone: &Range<u64>) -> bool {
