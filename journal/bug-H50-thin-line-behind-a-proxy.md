@@ -25,10 +25,13 @@ The false alarm that is left showed in four runs of four, when the line fell fro
 the node's own line, a redial, or its own pause.
 
 **Fix.** One rule, in `follower/doubt.rs`. Such an archive's copies stop counting as before, but the node says only that it cannot tell, and names it. `holders_dark` and `offline` need evidence: a dial that fails outright, the word of half of the others,
-or 25 s with no sign of life. On a fast line only a heartbeat is such a sign. While no archive answers promptly, or most take over a second, so is any byte of the archive's, and for a minute the word of two others.
+or 25 s with no sign of life. On a fast line only a heartbeat is such a sign. While no archive answers promptly, or most take over two seconds, so is any byte of the archive's, and for a minute the word of two others.
 No `below_three` begins while every missing archive is in such doubt. A node that wakes from a pause has 8 s to ask again. A laptop also ends a connection that has stalled one way, as an archive does.
 
 **Test.** `an_archive_is_not_called_dark_while_a_slow_line_brings_anything_of_its`, `a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_time_is_up` and
 `a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark` failed with the rule taken out. The scripts of H50 and H54 found all well, in one run each.
+
+**A fault of that fix.** At first it allowed the 25 s on a fast line too, so an archive that was cut off was reported some seconds after its copies had stopped counting. `objects_that_fall_below_three_are_reported_with_their_producers_and_the_dark_archives` failed.
+There is now doubt only if the line is slow, a new connection has been made, or the node has just woken.
 
 **Cost.** A node whose own link goes silent raises its alerts after 25 s, where it took 10 to 17. On a slow line, a dead archive is dark once the others have said so. Nothing is counted for longer than before, and reads are as they were.

@@ -1,9 +1,9 @@
 //! Slow is not failed: whether an archive that is not live is *called* dark.
 //!
-//! A heartbeat that has run out may only be waiting on our own line, or for a redial. The archive's copies stop counting at
-//! once, but the node only says that it cannot tell, until there is evidence. That is a dial that fails outright, the word of
-//! the other archives, or [`DOUBT`] with no sign of life. On a fast line only a heartbeat is such a sign. On a slow one any
-//! byte is, and so for a while is the word of others.
+//! A heartbeat that has run out may only be waiting on our own slow line, on a connection that has just been made again, or on
+//! our own pause. The archive's copies stop counting at once, but the node then only says that it cannot tell, until there is
+//! evidence. That is a dial that fails outright, the word of the other archives, or [`DOUBT`] with no sign of life. On a fast
+//! line only a heartbeat is such a sign. On a slow one any byte is, and so for a while is the word of others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,13 +22,15 @@ const DOUBT: Duration = Duration::from_secs(25);
 const LONGEST_HEARSAY: Duration = Duration::from_secs(60);
 const WITNESSES: usize = 2;
 /// A line is slow while most round trips take this long.
-const SLOW: Duration = Duration::from_secs(1);
+const SLOW: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Doubts {
     /// An archive that has left this comes back only with a heartbeat.
     archives: BTreeMap<MachineId, Doubt>,
     looked_at: Now,
+    /// A pause of ours explains any silence until then.
+    waking_until: Now,
     is_alarm_told: bool,
 }
 
@@ -36,11 +38,17 @@ struct Doubt {
     until: Now,
     /// When its last byte came, on any connection.
     heard_at: Now,
+    /// Whether anything explains why its heartbeat would be late.
+    has_reason: bool,
 }
 
 impl Doubts {
     pub fn on_heartbeat(&mut self, now: Now, archive: MachineId, asked_at: Now) {
-        let doubt = self.archives.entry(archive).or_insert(Doubt { until: Now::ZERO, heard_at: now });
+        let doubt = self.archives.entry(archive).or_insert(Doubt {
+            until: Now::ZERO,
+            heard_at: now,
+            has_reason: false,
+        });
         (doubt.until, doubt.heard_at) = (doubt.until.max(asked_at + DOUBT), now);
     }
 
@@ -52,12 +60,14 @@ impl Doubts {
     pub fn allow_for_pause(&mut self, now: Now) {
         let looked_at = std::mem::replace(&mut self.looked_at, now);
         if now > looked_at + SILENCE {
-            let open = self.archives.values_mut().filter(|it| looked_at < it.until);
-            open.for_each(|it| it.until = it.until.max(now + HEARTBEAT));
+            self.waking_until = now + HEARTBEAT;
+            for doubt in self.archives.values_mut().filter(|it| looked_at < it.until) {
+                (doubt.until, doubt.has_reason) = (doubt.until.max(self.waking_until), true);
+            }
         }
     }
 
-    pub fn weigh(&mut self, cx: &Cx, probes: &Probes, is_any_prompt: bool) {
+    pub fn weigh(&mut self, cx: &Cx, claims: &Claims, probes: &Probes, is_any_prompt: bool) {
         self.allow_for_pause(cx.now);
         let is_slow = !is_any_prompt || cx.conns.line_delay.get(cx.now) >= SLOW;
         let heard = cx.conns.archives().filter(|(_, open)| cx.now < open.heard_at + LIVE_FOR);
@@ -72,12 +82,18 @@ impl Doubts {
                 let by_others = if is_vouched_for { by_others } else { Now::ZERO };
                 doubt.until = doubt.until.max(doubt.heard_at + DOUBT).max(by_others);
             }
-            is_open && !probes.is_lost_to(cx, archive, &witnesses)
+            let holder = claims.get(archive);
+            let opened_at = conn.and_then(|it| cx.conns.get(it)).map(|it| it.opened_at);
+            let is_redialled = opened_at > holder.and_then(|it| it.heard_at);
+            doubt.has_reason = is_slow || is_redialled || cx.now < self.waking_until;
+            is_open
+                && (doubt.has_reason || holder.is_some_and(|it| it.is_live))
+                && !probes.is_lost_to(cx, archive, &witnesses)
         });
     }
 
     pub fn has(&self, now: Now, archive: MachineId) -> bool {
-        self.archives.get(&archive).is_some_and(|it| now < it.until)
+        self.archives.get(&archive).is_some_and(|it| it.has_reason && now < it.until)
     }
 
     /// Whether the census's alarm is to be told. None begins while all the archives that are missing are in doubt.

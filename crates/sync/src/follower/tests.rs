@@ -1048,7 +1048,7 @@ fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_ti
     };
     assert_eq!(lost(false, others_agree), 9);
     assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(id(ARCHIVES[1]))), 9);
-    assert!((20..28).contains(&lost(true, |_| ())));
+    assert!(lost(true, |_| ()) < 6, "on a fast line, a redial would have got through");
     assert!((55..65).contains(&lost(false, |_| ())));
 }
 
