@@ -48,4 +48,10 @@ A mesh that is upgraded before it holds any data counts as new, so it waits for 
 **Cost.** Availability after a theft. Archives that come back wait for three that stayed, or for all of those. So if fewer than three of those answer, one that is dead, or a thief's that the restatement did not leave out, holds up replication
 until it is removed. `holders_dark` names it, and says so. Both were played, and replication went on at once after the removal. If all archives come back together, they sign at once.
 
-**Not played.** By the code, an archive still signs at once if its admitter knew of no archive that is still a member. So does one whose removal is voided by a restatement that had not seen it.
+## An admin that knew no archive
+
+**This part is open.** An archive still signs at once if its admitter knew of no archive that is still a member. A script in `testing/known` shows the old wrong answer: such an admin's courier brings the admission to the small side of a split.
+In the roster, that archive and the mesh's first are alike: each admission saw no archive, and they are concurrent. To have both wait would let a stolen admin stop a mesh's first archives with one backdated admission.
+Remembering that the first were established would tell them apart, but not on an empty disk. That was worked through, and not built.
+
+By the code, an archive whose removal is voided by a restatement that had not seen it also signs at once. A script that played that on six archives got no wrong answer.

@@ -11,3 +11,5 @@
 **Cost.** A loss that is written off before its gateway has found all of it takes a second `write-off`.
 
 **Attacked.** A write-off on a laptop covered the loss of the next card's first object, which is part of [W87](bug-W87-loss-of-a-cards-first-objects.md). It still covers a loss that an image has at the very same position. That read exits 0, and warns that the version may be old.
+
+**Still open.** That case has a script in `testing/known`. A write-off would have to name the lost object, and not only its position. That has not been tried.

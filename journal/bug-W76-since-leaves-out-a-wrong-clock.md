@@ -4,10 +4,10 @@
 
 **Cause.** The mark also goes by the version before. The count went only by whether the time was possible.
 
-**Fix.** The count goes by the mark. A listing of names does not look at earlier versions, so it neither marks nor counts such a file.
+**Fix.** The count goes by the mark. A listing of names or of objects, and `get -r`, count such a file too, by the object before it under its name. They do not mark it.
 
 **Test.** `a_version_whose_clock_went_back_is_counted_when_it_is_left_out` failed without the fix.
 
-**Cost.** None.
+**Cost.** With `--since`, one more look in the catalog for each file that is too old.
 
 **Attacked.** A tester ran the first script again, and it passed. Reading the change showed nothing more.

@@ -139,3 +139,33 @@ fn an_archive_that_has_only_stale_rewraps_of_a_backlog_is_brought_its_seal_and_s
     }
     Ok(())
 }
+
+#[test]
+fn empty_lists_from_different_times_are_no_proof_of_being_whole() -> Result<(), Violation> {
+    let (slow, first, second) = (2, 3, 4);
+    let mut world = mesh_of(3);
+    world.restart_all()?;
+    world.save_one()?;
+    world.run_until(World::check_drained)?;
+    world.stop(GATEWAY, false)?;
+
+    // At no time have all three lost the object. But the slow one hears each of the others only while that is empty.
+    let mut meet = |pair: (usize, usize), wiped: &[usize]| {
+        world.link_only(&[pair]);
+        world.cut(|_, _| true);
+        wiped.iter().try_for_each(|&archive| world.wipe(archive))?;
+        world.run_for(30 * SECOND)
+    };
+    meet((slow, first), &[slow, first])?;
+    meet((first, second), &[])?;
+    meet((slow, second), &[second])?;
+    let is_whole = |world: &mut World| {
+        world.call(world.process(slow).expect("it runs"), |engine, _| engine.parting_note().is_some())
+    };
+    assert_eq!((world.held_by(first), is_whole(&mut world)), (1, false));
+
+    world.network.severed.clear();
+    world.run_for(30 * SECOND)?;
+    assert_eq!((world.held_by(slow), is_whole(&mut world)), (1, true));
+    Ok(())
+}

@@ -362,10 +362,11 @@ impl Claims {
         }
     }
 
-    pub fn note_footing(&mut self, archive: MachineId, footing: Option<Footing>) {
-        if let Some(holder) = self.holders.get_mut(&archive) {
-            holder.may_lack_its_own = footing.is_some_and(|it| it < Footing::Doubting);
-        }
+    /// Says whether the archive has only now said that it may lack what it has signed for.
+    pub fn note_footing(&mut self, archive: MachineId, footing: Option<Footing>) -> bool {
+        let may_lack = footing.is_some_and(|it| it < Footing::Doubting);
+        let holder = self.holders.get_mut(&archive);
+        holder.is_some_and(|holder| !std::mem::replace(&mut holder.may_lack_its_own, may_lack)) && may_lack
     }
 
     /// Its next heartbeat is on its way. Until one has come behind its list, that is not counted.

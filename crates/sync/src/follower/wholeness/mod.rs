@@ -9,7 +9,8 @@
 //!
 //! An archive becomes whole by fetching lists from others, each given since its start and in knowledge of every removal:
 //!
-//! 1. From all the others. One of them has kept the object.
+//! 1. From all the others. One of them has kept the object. Those that are partial must have been so at one time, or
+//!    two could have handed it to and fro.
 //! 2. From all but one, if each of those is whole. Any of them has what removed archives signed for, and of our two
 //!    fellow signers of anything else, one is among them.
 //! 3. If it was whole until some were removed: from so many that are at least doubting, that the rest and those removed
@@ -206,6 +207,32 @@ impl Follower {
     fn become_whole(&mut self, cx: &Cx) {
         let removed = cx.roster.lost_archives().collect();
         self.wholeness = Wholeness { has_own: true, removed, ..Wholeness::default() };
+    }
+
+    /// The same as [`aim_at`](Self::aim_at). With `is_fresh`, this is the first that we hear of the archive's being on this footing.
+    pub(super) fn hear_source(
+        &mut self,
+        cx: &mut Cx,
+        archive: MachineId,
+        asked_at: Now,
+        (footing, is_fresh): (Footing, bool),
+        heads: &Heads,
+    ) {
+        let mut to_ask = Vec::new();
+        if self.wholeness.lacks_own(cx) && footing == Footing::Partial {
+            let sources = &mut self.wholeness.sources;
+            to_ask.extend(is_fresh.then(|| sources.suspect(archive, cx.now)).into_iter().flatten());
+            to_ask.extend(sources.is_too_early(archive, asked_at).then_some(archive));
+        }
+        if !to_ask.contains(&archive) {
+            self.aim_at(cx, archive, asked_at, footing, heads);
+        }
+        for other in to_ask {
+            match cx.conns.to_archive(other) {
+                Some(conn) => self.ping(cx, conn),
+                None => self.probes.hurry(other),
+            }
+        }
     }
 
     /// An archive's heartbeat has come, behind its list.

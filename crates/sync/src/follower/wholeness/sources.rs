@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::Run;
 
+use crate::Now;
 use crate::cx::Cx;
 use crate::follower::need::Ours;
 use crate::follower::{Follower, HaveList};
@@ -20,6 +21,8 @@ struct Source {
     target: Option<Target>,
     /// The heads that it had declared when we last asked it for a heartbeat out of turn.
     asked_under: Option<Heads>,
+    /// When we last learnt that it may have lost something.
+    suspected_at: Now,
 }
 
 /// What is left of the list that an archive claimed at one heartbeat.
@@ -52,6 +55,24 @@ impl Sources {
             *asked_under = Some(heads.clone());
             true
         }
+    }
+
+    /// An archive may just have lost its disk, and another that was empty may have refilled from it first. So the partial
+    /// lists of the others no longer count. Says whose those were.
+    pub fn suspect(&mut self, archive: MachineId, now: Now) -> Vec<MachineId> {
+        self.0.entry(archive).or_default().suspected_at = now;
+        let others = self.0.iter_mut().filter(|(id, _)| **id != archive);
+        let dropped = others.filter_map(|(&id, source)| {
+            let was_fetched = source.fetched.take_if(|footing| *footing == Footing::Partial).is_some();
+            let was_target = source.target.take_if(|target| target.footing == Footing::Partial).is_some();
+            (was_fetched || was_target).then_some(id)
+        });
+        dropped.collect()
+    }
+
+    /// Whether a partial list was asked for before some other archive was [suspected](Self::suspect).
+    pub fn is_too_early(&self, archive: MachineId, asked_at: Now) -> bool {
+        self.0.iter().any(|(&id, source)| id != archive && asked_at < source.suspected_at)
     }
 
     /// An archive's heartbeat has come, behind its list.
