@@ -52,4 +52,4 @@ and S3 served them. Rows that began again, or were earlier, still warned. `rows_
 - The histories now check, apart from the tracker's own verdict, that only a file which has grown is joined in silence. That failed at seeds 65 and 260. A file of state that had been joined, in doubt, passed for a log, and passed that on to one that
   replaced it during a restart. The next join was then silent. Only a row that was seen to be added now counts (`a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends`).
 
-**Attacked again.** In 327 random appends, pauses and kills on real processes, every name read as all its rows. A rotation by renames found [W86](bug-W86-rotated-onto-a-deleted-name.md).
+**Attacked again.** In 327 random appends, pauses and kills on real processes, every name read as all its rows. A rotation by renames found [W86](bug-W86-rotated-onto-a-deleted-name.md). A log that is begun again each day found [W99](bug-W99-daily-log-is-spliced.md).

@@ -79,6 +79,7 @@ class History:
             is_own = self._is_in(own, other) and other.dot[:2] not in self._replaced
             has_other_rows = _is_same_file(other, latest) and not is_own and not begins_with(other)
             may_be_a_copys = other is greatest and other.era > latest.era and other not in same
+            may_be_a_copys = may_be_a_copys and not any(_is_gathered_in(other, it, latest.era) for it in versions)
             if may_be_a_copys and not (_is_same_file(other, latest) and begins_with(other)):
                 return True
             return has_other_rows or not (other in same or self._is_in(past, other))
@@ -130,6 +131,13 @@ class History:
 
 def _is_dated_later(other, latest):
     return _START_OF_2020_NS <= latest.label.time_ns < other.label.time_ns < time.time_ns() + _DAY_NS
+
+
+def _is_gathered_in(rows, part, era):
+    if not (_is_same_file(rows, part) and part.era and part.era <= era and part.end() == rows.end()):
+        return False
+    ours, theirs = rows.label.part, part.label.part
+    return theirs.offset <= ours.offset < rows.end() and ours.after == theirs.after
 
 
 def _is_same_file(one, other):

@@ -190,3 +190,26 @@ fn live_rows_leave_unasked_and_cost_the_link_less_than_their_bytes() -> Result<(
     assert!(spent <= rows.len() as u64, "{} bytes of rows cost {spent}", rows.len());
     Ok(())
 }
+
+#[test]
+fn rows_that_were_held_when_a_card_was_copied_are_no_later_than_what_the_other_card_saved_next() -> Result<()>
+{
+    let station = Station::new()?;
+    station.watch(&OFFLINE)?;
+    let rows = log_rows(&station, "level.csv", 3)?;
+    station.gateway().stop();
+    let image = Image::of(station.gateway())?;
+    let written = fs::metadata(station.logger.join("level.csv"))?.modified()?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", &rows)?;
+    fs::write(station.logger.join("level.csv"), "begun again\n")?;
+    station.wait_to_read("level.csv", "begun again\n")?;
+
+    image.restore(station.gateway())?;
+    fs::write(station.logger.join("level.csv"), &rows)?;
+    fs::File::open(station.logger.join("level.csv"))?.set_modified(written)?;
+    station.gateway().set_flags([""; 0]);
+    station.gateway().sync()?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("begun again\n"));
+    Ok(())
+}

@@ -390,6 +390,32 @@ fn the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_de
     Ok(())
 }
 
+#[test]
+fn a_card_that_goes_back_to_before_a_rotation_has_lost_rows_and_a_rotation_in_a_stop_has_not() -> Result<()> {
+    let station = Station::new()?;
+    let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+    let rotate_and_log = |day: u64| {
+        station.gateway().stop();
+        if log.exists() {
+            fs::rename(&log, &rotated)?;
+        }
+        station.watch(&[])?;
+        ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", &format!("{day},{row}")))?;
+        station.wait_to_read("level.csv", &format!("{day},1\n{day},2\n"))
+    };
+    (0..3).try_for_each(|day| rotate_and_log(day).map(drop))?;
+    assert_eq!(station.wait_to_read("level.csv.1", "1,1\n1,2\n")?, Read::plainly("1,1\n1,2\n"));
+
+    station.sync_and_kill()?;
+    fs::rename(&rotated, &log)?;
+    station.watch(&[])?;
+    assert_eq!(
+        station.wait_to_read("level.csv", "1,1\n1,2\n")?,
+        Read::against("1,1\n1,2\n", &["2,1\n2,2\n"])
+    );
+    Ok(())
+}
+
 const DELETING: [&str; 3] = ["--watch-delete", "--watch-finished-after", "1s"];
 
 /// A station whose watcher has saved these rows one by one, and then deleted their file.

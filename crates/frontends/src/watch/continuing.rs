@@ -15,6 +15,7 @@ use blindmesh_seal::Mark;
 use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, Origin};
+use super::ending::Ending;
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
 use super::joins::Join;
@@ -46,6 +47,9 @@ pub struct Earlier {
     /// The position after their last part, if that was not known to be replicated.
     #[n(6)]
     unsent_until: Option<u64>,
+    /// How their rows ended, until the file has a row to compare with that.
+    #[n(7)]
+    pub ending: Option<Ending>,
 }
 
 /// What the logger has been seen to do under a name.
@@ -146,13 +150,14 @@ impl Cursor {
             join: self.join_with(name, file, next.stamp.len)?,
             is_only_held_up: false,
             unsent_until: self.unsent_until,
+            ending: self.ending.or(self.earlier.ending),
         };
         let &Self {
             mark, unsent_from, unsent_until, has_overwritten, takeover, takeover_at, has_grown, ..
         } = self;
         let pauses = if self.pauses == Pauses::Resumes { Pauses::Resumes } else { next.pauses };
         let habit = Habit::Appends;
-        Ok(Some(Self {
+        let mut continued = Self {
             earlier,
             mark,
             unsent_from,
@@ -164,7 +169,9 @@ impl Cursor {
             takeover_at,
             has_grown,
             ..next.clone()
-        }))
+        };
+        continued.judge_first_row(file, next.pauses)?;
+        Ok(Some(continued))
     }
 
     /// Those of a file that is made in its place.

@@ -55,6 +55,17 @@ impl Ending {
         let times = rising_times(lines(&start_of(file)?), self.shape);
         Ok(times.is_some_and(|times| times.first().is_some_and(|&first| first > self.time)))
     }
+
+    /// Whether this file's rows begin again, where they could have gone on. `None` until it has a row of the same kind.
+    pub fn goes_back_in(&self, file: &File) -> io::Result<Option<bool>> {
+        let start = start_of(file)?;
+        let mut rows = lines(&start).enumerate().filter(|(_, row)| shape_of(row) == self.shape);
+        Ok(rows.find_map(|(lines_before, row)| {
+            let (time, (word, _)) = time_of(row).zip(time_words(row))?;
+            let is_earlier = time < self.time || time == self.time && time < LEAST_CLOCK;
+            Some(is_earlier && (lines_before > 0 || !may_wrap(word)))
+        }))
+    }
 }
 
 /// The times of the rows of one shape, if they rise.
@@ -67,6 +78,11 @@ fn rising_times<'a>(rows: impl Iterator<Item = &'a [u8]>, shape: u16) -> Option<
 fn is_clocks(word: &[u8], time: u64) -> bool {
     word.iter().any(|byte| b"-/:".contains(byte))
         || [time, time / 1000].iter().any(|it| UNIX_SECONDS.contains(it))
+}
+
+/// Whether a time falls at each midnight or month's end, since it does not begin with its year.
+fn may_wrap(word: &[u8]) -> bool {
+    word.iter().position(|byte| b"-/:".contains(byte)).is_some_and(|digits| digits <= 2)
 }
 
 /// A name such as G1 or "TOA5" is no number.

@@ -50,6 +50,19 @@ impl Cursor {
         })
     }
 
+    /// Doubts the join if the file's first row goes back in time, whatever else the logger has done: one that begins its
+    /// log again each day adds rows too. The file is then kept for as long as its `pauses` say, to see what comes next.
+    pub fn judge_first_row(&mut self, file: &File, pauses: Pauses) -> io::Result<()> {
+        let Some(goes_back) = self.earlier.ending.map_or(Ok(None), |it| it.goes_back_in(file))? else {
+            return Ok(());
+        };
+        self.earlier.ending = None;
+        if goes_back {
+            (self.earlier.join, self.pauses) = (Join::Doubted(self.earlier.mark), pauses);
+        }
+        Ok(())
+    }
+
     /// Whether that file may begin as this one did. Nothing is kept of a short one but its length.
     fn may_begin(&self, file: &File, len: u64) -> io::Result<bool> {
         match self.saved.len {

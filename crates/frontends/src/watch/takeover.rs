@@ -5,6 +5,7 @@
 //! versions. So nothing need be remembered once one is replicated, and nothing that happens later can end the warning.
 //!
 //! A watcher that deletes says so whenever it does not know better. A reader is then silent if it finds the rows elsewhere.
+//! Any watcher says so of a file that a card may have taken back to an earlier name, since its number can cast no doubt.
 
 use blindmesh_seal::Takeover;
 

@@ -1174,6 +1174,35 @@ fn rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt() {
 }
 
 #[test]
+fn a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file() {
+    let (counted, of_day): (fn(usize) -> String, fn(usize) -> String) =
+        (|row| format!("{row},1.5\n"), |row| format!("{:02}:{:02},1.5\n", row / 60, row % 60));
+    // A time of day falls at each midnight, so that alone shows nothing.
+    for (style, header, first_look, is_in_doubt) in [
+        (counted, "row,level\n", 3, true),
+        (counted, "row,level\n", 0, true),
+        (counted, "", 3, true),
+        (of_day, "time,level\n", 0, true),
+        (of_day, "", 3, false),
+    ] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        for day in 0..3 {
+            logger.append("today.csv", header);
+            for rows in [0..first_look, first_look..20, 20..40] {
+                logger.append("today.csv", &String::from_iter(rows.map(style)));
+                logger.round();
+            }
+            assert_eq!(
+                logger.is_in_doubt("today.csv"),
+                is_in_doubt && day > 0,
+                "{header} {first_look} {day}"
+            );
+            logger.pause_until_deleted("today.csv");
+        }
+    }
+}
+
+#[test]
 fn a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     let write = |logger: &Logger, text, second| {

@@ -82,7 +82,7 @@ pub struct Part {
     /// Whether the file was already longer than one part can take, so that what ends here is only its start.
     #[n(3)]
     pub more_follows: bool,
-    /// Set in the first parts under a name, if its file may have taken that from rows which the watcher had deleted.
+    /// Set in the first parts under a name, if its file may have taken that from rows that the logger never replaced.
     #[n(4)]
     pub takeover: Option<Takeover>,
 }

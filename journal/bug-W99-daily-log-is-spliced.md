@@ -1,0 +1,16 @@
+# W99: a log that is begun again each day was joined to the last in silence
+
+**How it showed.** A tester found it with no fault at all. A logger emptied `today.csv` each morning, wrote a header, and added rows that were numbered from 0. `--watch-delete` deleted it overnight.
+After three days `get` gave all three files as one, with no warning, and S3 served that.
+
+**Cause.** A join became sure once the logger added a row. But a logger that replaces its log adds rows too. The gateway knew that the new rows went back in time, and took that only as a lack of proof.
+
+**Fix.** A join is in doubt for good if the new file's first row is earlier than the deleted file's last (`Cursor::judge_first_row`), even if that row comes long after the header.
+A time that does not begin with its year falls at each midnight or month's end, so that counts only behind a header. The file is then kept for twice the pause, so the next morning's is seen to replace it, and reads as itself.
+
+**Test.** `a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file` fails without the fix.
+
+**Cost.** Such a logger's name warns from its second day until an admin settles that, and S3 refuses it meanwhile. So does that of a logger which appends, if its clock or its count of rows goes back just while its file is deleted. A cursor gains a field.
+
+**What cannot be told.** If the rows go on in time, or have none, a logger that begins its file again leaves the same bytes as one that appends, and writes a header when it finds no file.
+The second must read whole, so both are joined. The first is found out when it next replaces the file that was kept.
