@@ -20,3 +20,4 @@ after 15 s that is `watch_gone`. No cursor is erased meanwhile. `a_card_inside_t
 
 **Looked at again,** and not changed. The stuck thread has the cursors, and may wake at any time, so a second watcher could not safely take them over, and a gateway has no thread for one.
 It would take a process that does all of a card's listing and reading.
+Nor can the stuck call be cut short: a share or a card that has not answered heeds at most a signal that ends the whole process.

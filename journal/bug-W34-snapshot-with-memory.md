@@ -36,8 +36,18 @@ One process that saves the name twice, and sends the first late, publishes the s
 - *The batch after a gap names the last of the backlog.* It does already. But a removal, rot or a courier's other cut gives an honest backlog other ids, and those would warn.
 - *A late batch proves that its signer had the newer object,* by a path in a tree of hashes or by a new era at each jump. An honest batch can be exported before the newer object is saved, and be imported after it. It can prove nothing of that object.
 
-So in that last history only the newer batch can tell the true object from a copy's, and it must do so for each object that it overtook. That is no proof that there is no fix. It would take some bytes for each overtaken object, ahead of the newest reading,
-in a new format of batch, which is the wait that sending the newest first exists to avoid.
+**No format ends it altogether.** Take two histories. In the first, one process saves A under a name and then B, and both are published. In the second it does the same, but a snapshot was taken before A, and is put back after B.
+The copy saves A again, and exports it. If its clock and the kernel's random bytes went back with it, its export is byte for byte what the original had published, whatever a label or a batch holds.
+The archives have the same in both, and the last write is B in one and A in the other. Only a warning on every name that was ever saved twice would cover that.
+
+**With fresh random bytes it can be ended, at one of two prices.** Say that a reader has the newest batch, and one object that this overtook. That object may have been exported before the newest was saved, so only the newest can vouch for it.
+The snapshot may have been taken before any of the n that were overtaken, and each has random bytes of its own. So the newest batch must be a filter for n independent values. To catch all but one copy in 2^b takes n times b bits.
+
+- *Pay those bytes.* At 32 bits, a backlog of 10,000 objects puts 40 kB ahead of the newest reading. That is the wait which sending the newest first exists to avoid.
+- *Or prove no order across a gap.* This was tried as a count in the histories. Of 29,156 reads of a gateway that was never copied, 161 would have warned, and S3 would have refused each. That is worse than the bug.
+
+**Other evidence was looked for.** The disk goes back with the memory. Fresh random bytes tell the copy nothing, since it cannot compare them with its original's. A hypervisor's generation id would tell it,
+but on the virtual machine that was tried, Linux has its driver and gives programs no file from which to read it. Each version could name the last of its own name, but that shows nothing if the original lost that one too, or has restarted since.
 
 The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was never published looks like none. A thief with the key signs what its gateway could have. The first release never let its time go back on one disk,
 so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.

@@ -6,7 +6,7 @@ After three days `get` gave all three files as one, with no warning, and S3 serv
 **Cause.** A join became sure once the logger added a row. But a logger that replaces its log adds rows too. The gateway knew that the new rows went back in time, and took that only as a lack of proof.
 
 **Fix.** A join is in doubt for good if the new file's first row is earlier than the deleted file's last (`Cursor::judge_first_row`), even if that row comes long after the header.
-A time that does not begin with its year falls at each midnight or month's end, so that counts only behind a header. The file is then kept for twice the pause, so the next morning's is seen to replace it, and reads as itself.
+A time that does not begin with its year falls at each midnight or month's end, so that counts only behind a header. So does any under a name with a date. The file is then kept for twice the pause, so the next morning's is seen to replace it, and reads as itself.
 
 **Test.** `a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file` fails without the fix.
 

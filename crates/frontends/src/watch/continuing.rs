@@ -150,7 +150,12 @@ impl Cursor {
             join: self.join_with(name, file, next.stamp.len)?,
             is_only_held_up: false,
             unsent_until: self.unsent_until,
-            ending: self.ending.or(self.earlier.ending),
+            // No logger begins one day's file again, so a count that falls in it is only a restart's.
+            ending: if self.is_a_days_log_of(name, file)? {
+                None
+            } else {
+                self.ending.or(self.earlier.ending)
+            },
         };
         let &Self {
             mark, unsent_from, unsent_until, has_overwritten, takeover, takeover_at, has_grown, ..

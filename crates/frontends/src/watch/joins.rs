@@ -73,7 +73,7 @@ impl Cursor {
     }
 
     /// Whether more rows like its own, with no header, have come under a name that has a date.
-    fn is_a_days_log_of(&self, name: &str, file: &File) -> io::Result<bool> {
+    pub fn is_a_days_log_of(&self, name: &str, file: &File) -> io::Result<bool> {
         let is_dated = name.bytes().filter(u8::is_ascii_digit).count() >= DATE_DIGITS;
         let start = start_of(file)?;
         let shape = lines(&start).next().map(shape_of);
