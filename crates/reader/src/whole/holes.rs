@@ -33,11 +33,13 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
     /// If only a report tells of it: how far that says that it may reach.
     reported_end: Option<u64>,
+    /// If another copy of its disk has used the positions after it: where its own goes on, or else where the log ends.
+    goes_on_at: Option<u64>,
 }
 
 impl Hole {
     fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
-        Self { positions, fate, next_outbox, reported_end: None }
+        Self { positions, fate, next_outbox, reported_end: None, goes_on_at: None }
     }
 
     fn end(&self) -> u64 {
@@ -163,6 +165,11 @@ fn with_reports(
     // While anything waits, a report does not say that the log is done as far as its last loss.
     for lost in latest.lost.iter().flatten() {
         holes.extend(unshown_loss(log, runs, &holes, latest, lost));
+    }
+    for lost in latest.last_lost.iter().flatten().filter(|it| latest.lost.contains(&Some(**it))) {
+        let goes_on_at = branch_after(log, runs, latest, lost);
+        let holes = holes.iter_mut().filter(|hole| hole.positions.contains(&lost.position));
+        holes.for_each(|hole| hole.goes_on_at = goes_on_at.or(hole.goes_on_at));
     }
     holes
 }
@@ -345,6 +352,32 @@ fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, acco
     }
 }
 
+/// If the present disk lost this object, and an earlier copy of it had used later positions: where the present one goes on.
+fn branch_after(log: &impl Log, runs: &[Run], account: Account, lost: &LostObject) -> Option<u64> {
+    let in_its_place = log.batches_at(lost.position);
+    let is_shown = |era| runs.iter().any(|run| log.last_era(run) >= Some(era));
+    let is_unshown = account.takeover.is_some_and(|it| !is_shown(it.era));
+    if in_its_place.iter().any(|it| lost.is_in(it)) || in_its_place.is_empty() && !is_unshown {
+        return None;
+    }
+    let (life, their_era) = (lost.after.life, in_its_place.iter().filter_map(era_of).max());
+    let is_own = |batch: &Batch| {
+        era_of(batch) > their_era
+            || batch.dot().life == life
+            || log.capsule(batch.capsule()).is_some_and(|it| it.after().iter().any(|dot| dot.life == life))
+    };
+    let goes_on = |run: &&Run| {
+        let is_first = |batch: &Batch| batch.first() == run.start && batch.prev() == run.base;
+        !is_unshown
+            && run.start > lost.position
+            && log.batches_at(run.start).iter().filter(|it| is_first(it)).any(is_own)
+    };
+    let later = runs.iter().filter(|run| (2..ONE_OUTBOX).contains(&run.end.saturating_sub(lost.position)));
+    let (own, others): (Vec<&Run>, Vec<&Run>) = later.partition(goes_on);
+    let end = others.iter().map(|run| run.end).max()?;
+    Some(own.first().map_or(end, |run| run.start))
+}
+
 /// An object that its producer has lost or could not read, if the log has nothing at its position and no hole has it yet.
 fn unshown_loss(
     log: &impl Log,
@@ -432,6 +465,12 @@ fn present_outbox(runs: &[Run], last_era: impl Fn(&Run) -> Option<EraId>) -> Opt
         .filter(|_| outboxes.len() > 1)
         .filter_map(|runs| Some((last_era(runs.last()?)?, runs[0].start, runs.last()?.end)));
     eras.max().map(|(_, start, end)| start..end)
+}
+
+/// Of a machine that is out, only what an admin has vouched for can be missed.
+fn may_be_missed(roster: &Roster, producer: MachineId, lost: &Range<u64>) -> bool {
+    let tips = roster.trusted(producer);
+    tips.is_none_or(|tips| tips.iter().any(|tip| tip.start < lost.end && lost.start < tip.end))
 }
 
 /// A producer's log, as this node lists it.
@@ -523,18 +562,25 @@ impl Losses {
             return Vec::new();
         }
         let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
-        // Of a machine that is out, only what an admin has vouched for can be missed.
-        let tips = roster.trusted(producer);
-        let is_trusted = |lost: &Range<u64>| {
-            tips.as_ref()
-                .is_none_or(|tips| tips.iter().any(|tip| tip.start < lost.end && lost.start < tip.end))
-        };
+        let is_trusted = |lost: &Range<u64>| may_be_missed(&roster, producer, lost);
         let losses = [(Absence::Vanished, counted), (Absence::WrittenOff, written_off)].into_iter();
         losses
             .filter_map(|(why, lost)| {
                 Absent::doubt(&roster, producer, why, lost.into_iter().filter(is_trusted), &runs)
             })
             .collect()
+    }
+
+    /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
+    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[Range<u64>]) -> Option<Doubt> {
+        let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
+        let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
+        known.extend(written_off.into_iter().chain(runs.iter().map(Run::positions)));
+        let mut unknown = known.clone();
+        unknown.clear();
+        unknown.extend(lacking.iter().flat_map(|positions| known.gaps(positions)));
+        let unknown = unknown.into_iter().filter(|lost| may_be_missed(&roster, producer, lost));
+        Absent::doubt(&roster, producer, Absence::KnownElsewhere, unknown, &runs)
     }
 
     /// Returns how many objects were not written off before.
@@ -580,7 +626,10 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.add_hole(hole.positions.clone(), hole.next_outbox);
+        match hole.goes_on_at {
+            Some(position) => entry.add_hole_on_a_branch(hole.positions.clone(), position),
+            None => entry.add_hole(hole.positions.clone(), hole.next_outbox),
+        }
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
 }
