@@ -1175,8 +1175,8 @@ fn rows_that_go_on_in_time_from_a_deleted_file_are_in_no_doubt() {
 
 #[test]
 fn a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file() {
-    let (counted, of_day): (fn(usize) -> String, fn(usize) -> String) =
-        (|row| format!("{row},1.5\n"), |row| format!("{:02}:{:02},1.5\n", row / 60, row % 60));
+    let counted: fn(usize) -> String = |row| format!("{row},1.5\n");
+    let of_day: fn(usize) -> String = |row| format!("{:02}:{:02},1.5\n", row / 60, row % 60);
     // A time of day falls at each midnight, so that alone shows nothing.
     for (style, header, first_look, is_in_doubt) in [
         (counted, "row,level\n", 3, true),
