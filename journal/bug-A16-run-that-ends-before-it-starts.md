@@ -9,3 +9,5 @@
 **Test.** `a_run_that_ends_before_it_starts_is_left_out_while_positions_are_contested` panicked without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change, and found nothing to try.

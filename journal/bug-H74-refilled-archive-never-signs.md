@@ -11,3 +11,5 @@ The gateway still had the seal. But it was never asked for it, an archive that i
 **Test.** The simulator's `an_archive_that_has_only_stale_rewraps_of_a_backlog_is_brought_its_seal_and_signs` never drained without the fix.
 
 **Cost.** Such a batch crosses the radio once more. A hostile archive can cause that at each visit, but only for a backlog whose seal is erased, and while no honest third archive is in reach.
+
+**Attacked.** A tester read the change and played the first seed again, which passed.

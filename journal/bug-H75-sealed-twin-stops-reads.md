@@ -10,3 +10,5 @@ and sent the same objects in another batch. Other laptops read them. This one ex
 **Test.** `a_batch_that_nothing_opens_stops_no_read_once_its_objects_have_come_in_another` exited 3 without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and reran the first script, which passed.

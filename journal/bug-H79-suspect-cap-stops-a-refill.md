@@ -9,3 +9,5 @@
 **Test.** `an_emptied_archive_takes_what_two_others_claim_whatever_the_cap_on_suspect_bytes` held two of eight without the fix.
 
 **Cost.** That of W105. If two of three archives lose their disks at once, the cap still holds.
+
+**Attacked.** A tester read the change and reran the first script, which passed. Forks beyond the cap were not tried.

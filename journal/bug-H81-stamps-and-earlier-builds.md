@@ -9,3 +9,5 @@
 **Test.** `a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check`.
 
 **Cost.** `Challenge` gains a last field.
+
+**Attacked.** A tester read the change and reran the first script, which passed.

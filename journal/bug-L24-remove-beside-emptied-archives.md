@@ -9,3 +9,5 @@
 **Test.** `an_archive_that_is_down_is_not_removed_while_two_others_are_back_with_empty_disks` saw the removal succeed without the fix.
 
 **Cost.** The cure for `cannot_vouch` takes `--force`, since nothing shows that an archive which has restarted did not come back with an old disk. An archive of an earlier build counts as before.
+
+**Attacked.** A tester reran the first script, which passed, and then removed an emptied archive too: see [L26](bug-L26-remove-of-an-emptied-archive.md). With the last holder's budget spent, `remove` refused.

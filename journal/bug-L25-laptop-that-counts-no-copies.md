@@ -9,3 +9,5 @@
 **Test.** `a_laptop_that_keeps_only_its_own_says_that_it_cannot_count` saw the removal succeed without the fix.
 
 **Cost.** An admin needs a laptop that keeps the catalog to retire an archive, or `--force`.
+
+**Attacked.** A tester read the change and reran the first script, which passed.

@@ -11,3 +11,6 @@
 **Cost.** The reply to `Runs` gains a last field. A hostile archive can invent such a lack, and so make reads of a station warn, and exit 3 for a name that does not exist.
 
 **What stays.** The emptied archives' `sync` still ends, as it does after a loss that is for good: they have all that anybody can hand over. The holder shows `damaged` meanwhile.
+
+**Attacked.** A tester reran the first script, which passed. With the holder's segments gone, `get`, `get --stale` and `ls` all warned of an older version. A seized archive invented lacks: see [A17](bug-A17-invented-lack-names-nobody.md).
+`remove` of the holder needs no `--force`, since it claims nothing, and the warning goes with it.

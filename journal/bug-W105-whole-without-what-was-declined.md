@@ -9,3 +9,5 @@
 **Test.** `an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance` held nothing without the fix. `but_it_tells_readers_that_it_lacks_that_batch` came with the new field.
 
 **Cost.** With a stolen gateway, two hostile archives can get past an allowance on an archive that has just started, where it took three.
+
+**Attacked.** A tester reran the first script, which passed, and then emptied two signers and restarted the archives: see [W128](bug-W128-restart-forgets-what-was-declined.md).

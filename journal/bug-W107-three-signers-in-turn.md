@@ -10,3 +10,5 @@ A receipt from an earlier session stands only if every other signer had the batc
 **Test.** `nor_does_it_once_three_have_signed_if_another_signer_has_joined_since` saw the object replicated without the fix. `nor_if_another_signer_has_had_a_new_life_since` came with the new field.
 
 **Cost.** Only where archives cannot reach each other: more visits, if a signer restarts or a fourth joins. A receipt gains a last field, which crosses the radio only then. An archive of an earlier build names no life, and is taken to have kept it.
+
+**Attacked.** A tester reran the first script, which passed, and then cut three to ten archives off from each other, alone or in pairs. Each write was replicated in the end. With seven alone that took 157 s and 211 s, where the build before took 158 s. With ten in pairs it took 121 s against 96 s, and nine archives got the batch, where four had.

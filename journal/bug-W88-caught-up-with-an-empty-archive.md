@@ -15,3 +15,5 @@ Now its `Pong` tells a gateway if it has yet to catch up with the archives in it
 `nor_does_it_with_one_that_is_still_refilling_from_the_others` failed without that. A gateway that keeps more than its own, and reaches only such an archive, makes a handshake every 10 s while it waits.
 
 **Attacked.** A tester read the change, and reran the script that showed the bug, whose `sync` timed out as it should. Nothing new was tried.
+
+**Attacked again.** A tester reran the script with a refilling archive, which did not show the bug. A seized archive can hold up such a gateway: see [W100](bug-W100-archive-that-cannot-serve.md).

@@ -18,3 +18,5 @@ The simulator has no reader, so it can still fault a laptop whose dials hang.
 
 **Attacked.** A tester had three laptops, with the default `keep`, `own` and `all`, dial only two of five archives. Each `sync` took about a second at most and listed the newest object, also with one of the far archives paused, and then another killed.
 The near archives did not lag in that run.
+
+**Attacked again.** A tester reran the script with hanging dials, which passed. With one archive dark and a seized one that never answered the roll call, `sync` took 12 s and succeeded.

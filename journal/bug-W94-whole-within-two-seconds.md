@@ -15,3 +15,5 @@ messages on one connection, and on no clock.
 **Test.** The simulator's `a_receipt_does_not_count_once_its_signer_has_refilled_however_soon` saw the write replicated with two copies without the fix, both if the signer dials the third archive and if it probes it. No test plays the rot.
 
 **Cost.** Nothing while the archives stay connected. A batch that is on its way when one connects takes a second round. The protocol's revision is 3. An archive of an earlier build says nothing, so the window stays open until all are upgraded.
+
+**Attacked.** A tester read the change and reran the first script once, which did not show the bug. Writes went on through rolling upgrades from two earlier builds, with an archive killed or wiped at each step.

@@ -11,3 +11,5 @@ One that lets that run out gets only the 100 ms for the next 30 s, so a frozen o
 **Test.** `a_read_that_does_without_one_frozen_archive_says_so` had no warning without the fix.
 
 **Cost.** With one archive frozen, or its dials hanging, a laptop that is not running takes 3 s longer for each read. One that is running does so once in 30 s, until it counts that archive as dark.
+
+**Attacked.** A tester reran the first script, which did not show the bug. Reads through a rolling upgrade with no dark archive had no warning.

@@ -940,7 +940,7 @@ fn what_its_last_holder_has_lost_is_not_said_never_to_have_existed() -> Result<(
     ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
-    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive")?;
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive (archive-0)")?;
 
     wait_until("the archive's operator to accept the loss", || {
         attempt(holder, &["write-off"])?;

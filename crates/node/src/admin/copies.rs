@@ -32,10 +32,11 @@ impl Admin {
         }) {
             return Err(AdminError::CountsNoCopies.into());
         }
-        let (mut unheard, heard) = self.hear_from(&archives, timeout).await;
+        let (mut unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
         // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
-        let dark = if unheard.is_empty() { Vec::new() } else { self.dark_among(&staying, timeout).await };
+        let dark =
+            if unheard.is_empty() { Vec::new() } else { self.hear_whole_lists(&staying, timeout).await.0 };
         if self.check_copies(&archives, timeout).await? == Counted::Yes {
             // A thief can admit any number that never answer, and they must not hold up its removal.
             let unaccounted = roster.unaccounted(self.id());
@@ -68,11 +69,25 @@ impl Admin {
         Ok(())
     }
 
-    /// Those that do not answer, or may have come back with an old or an empty disk.
-    async fn dark_among(&self, archives: &[MachineId], timeout: Duration) -> Vec<MachineId> {
-        let (unheard, mut heard) = self.hear_from(archives, timeout).await;
-        self.driver.with_engine(|engine, _| heard.retain(|&archive| engine.may_lack_its_own(archive)));
-        [unheard, heard].concat()
+    /// As [`hear_from`](Self::hear_from), but one that may have come back with an old or an empty disk counts as unheard.
+    /// It has until the timeout to make sure of its disk, as each must after a start.
+    async fn hear_whole_lists(
+        &self,
+        archives: &[MachineId],
+        timeout: Duration,
+    ) -> (Vec<MachineId>, Vec<MachineId>) {
+        let deadline = Instant::now() + timeout;
+        let (unheard, heard) = self.hear_from(archives, timeout).await;
+        loop {
+            let (unsure, sure): (Vec<_>, _) = self
+                .driver
+                .with_engine(|engine, _| heard.iter().partition(|&&id| engine.may_lack_its_own(id)));
+            if unsure.is_empty() || !self.driver.is_started() || Instant::now() >= deadline {
+                return ([unheard, unsure].concat(), sure);
+            }
+            sleep(10 * LOOK).await;
+            self.hear_from(&unsure, deadline.saturating_duration_since(Instant::now())).await;
+        }
     }
 
     /// Asks archives what they hold now. Returns those that did not answer in time, and those that did.

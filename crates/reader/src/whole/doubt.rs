@@ -92,8 +92,8 @@ pub enum Absence {
     Rumoured,
     /// Three archives had them, and none has now.
     Vanished,
-    /// An archive says that it once held them, or has declined them, and none in reach has handed them over.
-    KnownElsewhere,
+    /// These archives say that they once held them, or have declined them, and none in reach has handed them over.
+    KnownElsewhere(Vec<String>),
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
     /// Archives claim them, and none of those has handed them over.
@@ -139,7 +139,7 @@ impl Doubt {
                     why: Absence::OnTheirWay
                         | Absence::Abandoned
                         | Absence::Rumoured
-                        | Absence::KnownElsewhere
+                        | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
                         | Absence::NoCopy,
                     ..
@@ -150,7 +150,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         self.is_lack()
-            || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere, .. }))
+            || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }))
             || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
@@ -180,7 +180,7 @@ impl Doubt {
                 | Absence::Rumoured
                 | Absence::Vanished
                 | Absence::WrittenOff => "lost",
-                Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere => "behind",
+                Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::NotInFolder => "damaged",
             },
@@ -431,9 +431,13 @@ impl Display for Absent {
                 "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \
                  an old version. See `blindmesh status` on that machine."
             }
-            Absence::KnownElsewhere => {
-                "known to an archive, which cannot read them or has not taken them, and no other in reach has them. Files \
-                 may be missing or out of date. See `blindmesh status` on the archives."
+            Absence::KnownElsewhere(archives) => {
+                return write!(
+                    f,
+                    "known to an archive ({}), which cannot read them or has not taken them, and no other in reach has \
+                     them. Files may be missing or out of date. See `blindmesh status` there.",
+                    spell_out(archives, ", ")
+                );
             }
             Absence::Vanished => {
                 "lost: three archives had them, and no archive in reach has them now. Its files may be short, or an \

@@ -572,15 +572,22 @@ impl Losses {
     }
 
     /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
-    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[Range<u64>]) -> Option<Doubt> {
+    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Range<u64>)]) -> Option<Doubt> {
         let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
         let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
         known.extend(written_off.into_iter().chain(runs.iter().map(Run::positions)));
         let mut unknown = known.clone();
         unknown.clear();
-        unknown.extend(lacking.iter().flat_map(|positions| known.gaps(positions)));
-        let unknown = unknown.into_iter().filter(|lost| may_be_missed(&roster, producer, lost));
-        Absent::doubt(&roster, producer, Absence::KnownElsewhere, unknown, &runs)
+        // They are named, since one may have made it up, and then only its removal ends this.
+        let mut tellers = BTreeSet::new();
+        for (archive, positions) in lacking {
+            for gap in known.gaps(positions).filter(|lost| may_be_missed(&roster, producer, lost)) {
+                tellers.insert(*archive);
+                unknown.insert(gap);
+            }
+        }
+        let tellers = tellers.into_iter().map(|id| roster.name_of(id).to_string()).collect();
+        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, &runs)
     }
 
     /// Returns how many objects were not written off before.

@@ -153,17 +153,32 @@ fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
     assert!(state(&mut ring, EMPTIED) == State::Ready && vouches(&mut ring, EMPTIED));
 }
 
-#[test]
-fn but_it_tells_readers_that_it_lacks_that_batch() {
-    let mut ring = with_a_declined_batch();
+fn says_it_lacks(ring: &mut Ring) -> Option<Vec<(blindmesh_seal::MachineId, std::ops::Range<u64>)>> {
     let line = ring.break_in(ADMIN, EMPTIED);
     ring.say(line, &Message::Query { number: 1, query: Query::Runs(Vec::new(), None) });
     ring.settle();
-    let said = ring.overhear(line).into_iter().find_map(|heard| match heard {
+    ring.overhear(line).into_iter().find_map(|heard| match heard {
         Message::Reply { reply: Reply::Runs { lacking, .. }, .. } => lacking,
         _ => None,
-    });
-    assert_eq!(said, Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
+    })
+}
+
+#[test]
+fn but_it_tells_readers_that_it_lacks_that_batch() {
+    let mut ring = with_a_declined_batch();
+    assert_eq!(says_it_lacks(&mut ring), Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
+}
+
+#[test]
+fn and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_claims_it() {
+    let mut ring = with_a_declined_batch();
+    ring.stop(ARCHIVES[3]);
+    ring.restart(EMPTIED);
+    ring.run_for(30 * SECOND);
+    assert_eq!(says_it_lacks(&mut ring), Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
+    ring.start(ARCHIVES[3], |_| {});
+    ring.run_for(120 * SECOND);
+    assert_eq!(says_it_lacks(&mut ring), None);
 }
 
 #[test]

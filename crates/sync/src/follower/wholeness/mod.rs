@@ -23,7 +23,7 @@ mod model;
 mod round;
 mod sources;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
@@ -150,10 +150,14 @@ impl Follower {
     /// claim and an allowance keeps out. No proof of being whole covers them, so readers are told.
     pub fn known_lacks(&self, cx: &Cx) -> Vec<(MachineId, Range<u64>)> {
         let mut lacks = Snapshot::of(cx, &self.claims, &self.lost).no_longer_held();
-        for producer in self.allowances.declined_producers() {
-            let claims = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
-            let gaps = claims.flat_map(|(_, it)| Ours::of(cx, producer).gaps(it.first_hand(producer)));
-            lacks.extend(RangeSet::from_iter(gaps).into_iter().map(|gap| (producer, gap)));
+        let mut declined = BTreeMap::<_, RangeSet<u64>>::new();
+        for ((producer, archive), runs) in self.allowances.kept_out(cx, &self.claims) {
+            if !self.claims.is_discounted(archive) {
+                declined.entry(producer).or_default().extend(Ours::of(cx, producer).gaps(&runs));
+            }
+        }
+        for (producer, gaps) in declined {
+            lacks.extend(gaps.into_iter().map(|gap| (producer, gap)));
         }
         lacks.truncate(UNKEYED_RUNS);
         lacks

@@ -1,0 +1,12 @@
+# A17: an archive that invented a lack could not be found
+
+**How it showed.** A tester who attacked [W101](bug-W101-read-errors-on-the-last-holder.md)'s fix found it, with one seized archive among five. It said that it lacked a position far ahead in a gateway's log.
+Every `get` of that station warned, and S3 refused with 409. No alert stood, `write-off` on the laptop did nothing, and the warning named no archive. Only that archive's removal ends it.
+
+**Cause.** A roll call pooled what the archives said that they lack.
+
+**Fix.** The warning names the archives that say so. A position that several name is counted once.
+
+**Test.** `what_its_last_holder_has_lost_is_not_said_never_to_have_existed` now wants the name.
+
+**What stays.** Until it is removed, it can still do that. Nothing tells it from an honest last holder that cannot read its disk.
