@@ -7,6 +7,6 @@ Every `get` of that station warned, and S3 refused with 409. No alert stood, `wr
 
 **Fix.** The warning names the archives that say so. A position that several name is counted once.
 
-**Test.** `what_its_last_holder_has_lost_is_not_said_never_to_have_existed` now wants the name.
+**Test.** `what_its_last_holder_has_lost_is_not_said_never_to_have_existed` now wants the name, and failed without the fix.
 
 **What stays.** Until it is removed, it can still do that. Nothing tells it from an honest last holder that cannot read its disk.

@@ -7,6 +7,6 @@
 
 **Fix.** It counts as dark whether it leaves or stays (`hear_whole_lists`). Since every archive is not whole for a moment after a crash, it has until the command's timeout to become so.
 
-**Test.** `nor_is_one_of_those_two_removed_with_it_or_ahead_of_it`.
+**Test.** `nor_is_one_of_those_two_removed_with_it_or_ahead_of_it` saw the removal succeed without the fix.
 
 **Cost.** To remove an archive that has yet to make sure of its disk takes `--force`, if two others are dark or in the same state.

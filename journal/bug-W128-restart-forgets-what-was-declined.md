@@ -7,6 +7,6 @@ With the third dark, a read warned. Then the five were restarted cleanly, one by
 
 **Fix.** It keeps those claims in `data/files/kept-out`, until it has what they name, their archive no longer claims it, or that archive is removed (`Allowances::kept_out`). So they also outlast a raise of the allowance.
 
-**Test.** `and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_claims_it`.
+**Test.** `and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_claims_it` was told of no lack without the fix.
 
 **Cost.** One small file. If the only archive that took a batch beyond an allowance goes dark, reads of that station warn until it is back or removed, and no restart ends that.
