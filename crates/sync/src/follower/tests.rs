@@ -1034,8 +1034,9 @@ fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_ti
     let lost = |others_answer, evidence: fn(&mut Scene)| {
         is_called_dark_after(|scene, second| {
             match second {
-                0 => scene.lose(0),
-                9 => evidence(scene),
+                // By now a ping to each is overdue, unless it answers.
+                14 => scene.lose(0),
+                22 => evidence(scene),
                 _ => {}
             }
             flow_for_a_second(scene, 10, others_answer);
@@ -1046,10 +1047,10 @@ fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_ti
             scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[1])]);
         }
     };
-    assert_eq!(lost(false, others_agree), 9);
-    assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(id(ARCHIVES[1]))), 9);
-    assert!(lost(true, |_| ()) < 6, "on a fast line, a redial would have got through");
-    assert!((55..65).contains(&lost(false, |_| ())));
+    assert_eq!(lost(false, others_agree), 22);
+    assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(id(ARCHIVES[1]))), 22);
+    assert!(lost(true, |_| ()) < 20, "on a fast line, a redial would have got through");
+    assert!((70..80).contains(&lost(false, |_| ())));
 }
 
 #[test]
