@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Role;
 
-use crate::alerts::{Progress, Stall};
+use crate::alerts::{Faults, Progress, Stall};
 use crate::follower::Arrears;
 use crate::limits::{GATEWAY_BACKOFF, IDLE_HOUSEKEEPING};
 use crate::{Engine, Fault, Now};
@@ -13,8 +13,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A link counts as up for this long after an archive has answered, since a node that fails waits before it dials again.
 const LINK_LINGERS: Duration = GATEWAY_BACKOFF;
 
+const FILE: &str = "stuck";
+
 #[derive(Default)]
 pub(super) struct Backstop {
+    /// The alerts that saved data gets nowhere, as an earlier start left them, and as they are on the disk now.
+    inherited: Faults,
+    saved: Faults,
     sending: Stall,
     fetching: Stall,
     arrears: Arrears,
@@ -39,7 +44,30 @@ impl Backstop {
 }
 
 impl Engine {
+    pub(super) fn load_stalls(&mut self) {
+        let saved = cx!(self).load_state(FILE);
+        (self.backstop.inherited, self.backstop.saved) = (saved, saved);
+    }
+
+    /// A restart is no cure, so these stand until something is replicated, or nothing waits.
+    pub(super) fn inherited_stalls(&self) -> Faults {
+        let is_stuck = self.side.publisher().is_some_and(|it| it.unreplicated() > 0 && !it.has_delivered());
+        if is_stuck { self.backstop.inherited } else { Faults::default() }
+    }
+
+    fn save_stalls(&mut self) {
+        self.backstop.inherited = self.inherited_stalls();
+        let own = self.side.publisher().and_then(|it| it.alert()).map(|(fault, _)| fault);
+        let own = own.filter(|fault| [Fault::NotReplicating, Fault::BatchRefused].contains(fault));
+        let stalled = self.backstop.sending.is_stalled().then_some(Fault::NoProgress);
+        let standing: Faults = self.backstop.inherited.iter().chain(own).chain(stalled).collect();
+        if std::mem::replace(&mut self.backstop.saved, standing) != standing {
+            cx!(self).save_state(FILE, &standing);
+        }
+    }
+
     pub(super) fn look_for_stalls(&mut self) {
+        self.save_stalls();
         if self.conns.archives().next().is_some() {
             self.backstop.on_link(self.now);
         }
@@ -56,6 +84,7 @@ impl Engine {
         self.backstop.sending.note(sending, linked_for);
         self.backstop.fetching.note(fetching, linked_for);
         self.backstop.looked_at = self.now;
+        self.save_stalls();
     }
 
     /// `None` if there is nothing to fetch, or if the index has first to be made.

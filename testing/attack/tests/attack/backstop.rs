@@ -49,6 +49,36 @@ fn a_large_object_that_leaves_whole_and_that_no_archive_keeps_is_an_alert_as_soo
 }
 
 #[test]
+fn a_restart_does_not_end_the_alerts_of_a_gateway_that_is_still_stuck() {
+    let mut ring = ring();
+    ring.tap = Box::new(|from, sent| match Frame::decode(sent.clone()) {
+        Ok(Frame::Data(..) | Frame::Batch(..) | Frame::Message(Message::Offer { .. })) if from == GATEWAY => {
+            Vec::new()
+        }
+        _ => vec![sent],
+    });
+    let object = ring.save(GATEWAY);
+    let alerts =
+        |ring: &mut Ring| ["no_progress", "not_replicating"].map(|code| has_alert(ring, GATEWAY, code));
+    ring.run_for(13 * MINUTE);
+    assert_eq!(alerts(&mut ring), [true; 2]);
+    for _ in 0..2 {
+        ring.restart(GATEWAY);
+        assert_eq!(alerts(&mut ring), [true; 2]);
+        ring.run_for(MINUTE);
+        assert!(has_alert(&mut ring, ARCHIVES[0], "gateway_no_progress"));
+    }
+
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(5 * MINUTE);
+    assert!(ring.replicated.contains(&object));
+    ring.offline = Some(GATEWAY);
+    ring.restart(GATEWAY);
+    ring.save(GATEWAY);
+    assert_eq!(alerts(&mut ring), [false; 2]);
+}
+
+#[test]
 fn saved_data_that_waits_for_a_link_is_no_alert() {
     let mut ring = ring();
     ring.offline = Some(GATEWAY);
