@@ -10,3 +10,8 @@ under the new date, so that every later query gave them. It showed in 47 of 200 
 **Test.** `test_a_query_reads_one_version_of_a_name_that_is_saved_meanwhile` and `test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest`. Both failed without the fix.
 
 **Cost.** Nothing tells one query from another. So while one has a Parquet file open, another that begins after a save reads the open version too. Both then warn.
+
+**Attacked.** The script found all well in 200 rounds. Views, prepared statements, relations and a query that had failed all read the latest version. Two holes showed, and are mended.
+A result that was left unfinished kept a Parquet file open, and of the queries that followed within a second of each other only the first warned that it read the older version. Each opening now warns.
+A query that named a CSV twice mixed two versions in silence, in one round of 15. It still can, but now warns, as does any query of a CSV whose older version is open.
+`test_every_query_warns_while_an_unfinished_result_holds_an_older_version` and `test_a_query_that_names_a_csv_twice_does_not_mix_two_versions_in_silence` failed without these.

@@ -33,7 +33,7 @@ class FileSystem(AbstractFileSystem):
     def __init__(self, dir=None, stale=False, **options):
         super().__init__(**options)
         self._program = Program(dir, stale)
-        self._queries = Queries(self._program.warn)
+        self._queries = Queries()
 
     @classmethod
     def _strip_protocol(cls, path):

@@ -57,11 +57,8 @@ class Program:
         if ended.returncode != 0:
             raise (NotWhole if ended.returncode == EXIT_NOT_WHOLE else Error)(said)
         if said:
-            self.warn(said)
+            warnings.warn_explicit(said, Doubt, "blindmesh", 0, registry=self._warned)
         return ended.stdout
-
-    def warn(self, text):
-        warnings.warn_explicit(text, Doubt, "blindmesh", 0, registry=self._warned)
 
     def lines(self, verb, *arguments):
         return [json.loads(line) for line in self.output(verb, "--json", *arguments).splitlines()]

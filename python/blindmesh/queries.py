@@ -5,8 +5,16 @@ the files that it reads in pieces, such as Parquet. It opens those again in each
 """
 
 import threading
+import warnings
 import weakref
 from dataclasses import dataclass
+
+from .program import Doubt
+
+
+def _warn(text):
+    """Each time, since the query that was warned a moment ago may have been another."""
+    warnings.warn_explicit(text, Doubt, "blindmesh", 0)
 
 
 @dataclass
@@ -20,12 +28,15 @@ class _Opening:
 class Queries:
     """The files that are open in DuckDB's way. `latest` is always what a name's `info` has just given."""
 
-    def __init__(self, warn):
-        self._warn, self._openings, self._lock = warn, [], threading.Lock()
+    def __init__(self):
+        self._openings, self._lock = [], threading.Lock()
 
     def open(self, latest, make_file):
         with self._lock:
             details = self._choose(latest, lambda opening: opening.is_dated)
+            # A file that is not dated is read afresh each time, so a query that names it twice can get two versions.
+            if any(it["fingerprint"] != details["fingerprint"] for it in self._open_versions(details["name"])):
+                _warn(f"{details['name']} was saved again while a query had it open, which may mix two versions.")
             file = make_file(details)
             self._openings.append(_Opening(weakref.ref(file), details, threading.get_ident()))
             return file
@@ -35,6 +46,9 @@ class Queries:
         with self._lock:
             return self._choose(latest, lambda opening: opening.thread == threading.get_ident(), is_dated)
 
+    def _open_versions(self, name):
+        return [opening.details for opening in self._openings if opening.details["name"] == name]
+
     def _choose(self, latest, is_wanted, is_dated=False):
         self._openings = [opening for opening in self._openings if not getattr(opening.file(), "closed", True)]
         found = [opening for opening in self._openings if opening.details["name"] == latest["name"] and is_wanted(opening)]
@@ -43,5 +57,5 @@ class Queries:
         found[-1].is_dated |= is_dated
         # Nothing tells a later query from the one that has the file open, so an older version is never given in silence.
         if found[-1].details["fingerprint"] != latest.get("fingerprint"):
-            self._warn(f"{latest['name']} was saved again while a query had it open. This is the version that was open.")
+            _warn(f"{latest['name']} was saved again while a query had it open. This is the version that was open.")
         return found[-1].details

@@ -219,6 +219,34 @@ class Reading(unittest.TestCase):
             name = self.put("left-open.csv", b"level\n%d\n" % level)
             self.assertEqual(cursor.execute(f"select max(level) from 'blindmesh://{name}'").fetchone(), (level,))
 
+    def test_every_query_warns_while_an_unfinished_result_holds_an_older_version(self):
+        import duckdb  # noqa: F401
+
+        url = f"blindmesh://{self.put('unfinished', b'older')}"
+        with self.mesh.open(url, "rb"), warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("default")
+            self.mesh.modified(url)
+            self.put("unfinished", b"the newer")
+            with unittest.mock.patch("blindmesh.program.QUERY_PAUSE_SECONDS", float("inf")):
+                for _ in range(3):
+                    self.mesh.open(url, "rb").close()
+        self.assertEqual(sum("saved again" in str(warning.message) for warning in caught), 3)
+
+    def test_a_query_that_names_a_csv_twice_does_not_mix_two_versions_in_silence(self):
+        import duckdb
+
+        database, opened = duckdb.connect(), []
+        database.register_filesystem(self.mesh)
+        table = f"from 'blindmesh://{self.put('named-twice.csv', b'1')}'"
+
+        def save_and_open(*arguments, really_open=self.mesh.open):
+            opened.append(len(opened) == 1 and self.put("named-twice.csv", b"2"))
+            return really_open(*arguments)
+
+        with unittest.mock.patch.object(self.mesh, "open", save_and_open):
+            with self.assertWarnsRegex(sys.modules["blindmesh"].Doubt, "saved again"):
+                database.execute(f"{table} union {table}").fetchall()
+
     def test_a_query_that_opens_a_name_twice_gets_one_version_and_others_get_the_latest(self):
         import duckdb  # noqa: F401
 
