@@ -16,3 +16,7 @@ The script that showed the bug finds all well if a second passes between the los
 **Still open, with no fix possible.** A gateway with no clock has only a count, so it ends the alert once it has made as many exports as its predecessor had. If it is put back before each, it never does.
 Such a file is byte for byte one that it could have exported before the loss, and an old file must not end an alert. A visit ends it. The same holds for a card that is put back to a build which signs no alerts
 ([A15](bug-A15-loss-taken-back.md)): that all is well with it is then only an archive's word, which a liar could give as well. The script in `testing/known` shows the first.
+
+**Attacked.** Old files that came after a loss, through a laptop or a gateway, did not end its alert. One hole showed, and is mended. A gateway that was offline imported a file from before the loss, and then one from the card that was put back.
+It took the second report for a repeat of the first, since their signatures leave out the alarm, and the alert stood. It now keeps the one with the later alarm.
+`of_two_reports_that_say_the_same_the_one_with_the_later_alarm_is_passed_on` failed without that.

@@ -29,7 +29,16 @@ impl CarriedReports {
 
     pub fn add(&mut self, cx: &mut Cx, author: MachineId, report: Report) {
         let report = report.checked(cx.roster.mesh(), author);
-        let is_news = !self.waiting.iter().any(|(by, it)| (*by, it.signature) == (author, report.signature));
+        let is_same = |(by, it): &(MachineId, Report)| (*by, it.signature) == (author, report.signature);
+        // The signature leaves out the alarm, and only a later one can end an alert, or raise it again.
+        let serial =
+            |it: &Report| it.alarm.filter(|it| it.is_signed_by(cx.roster.mesh(), author)).map(|it| it.serial);
+        if let Some(place) = self.waiting.iter().position(|it| is_same(it) && serial(&it.1) < serial(&report))
+        {
+            self.waiting.remove(place);
+            self.told = None;
+        }
+        let is_news = !self.waiting.iter().any(is_same);
         // One that tells of no holes may end an alert.
         let counts =
             report.signature.is_some() && cx.roster.member(author).is_some_and(|it| it.role != Role::Archive);
@@ -58,5 +67,29 @@ impl CarriedReports {
             cx.save_state(FILE, &self.waiting);
         }
         self.tell(cx, conn);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Faults;
+    use crate::kit::{GATEWAYS, Kit, id, signer};
+    use crate::wire::Alarm;
+
+    #[test]
+    fn of_two_reports_that_say_the_same_the_one_with_the_later_alarm_is_passed_on() {
+        let (mut kit, mut carried) = (Kit::new(GATEWAYS[0]), CarriedReports::default());
+        let author = signer(GATEWAYS[1]);
+        for serial in [1, 3, 2] {
+            let alarm = Some(Alarm::sign(&author, serial, Faults::default()));
+            carried.add(
+                &mut kit.cx(),
+                id(GATEWAYS[1]),
+                Report { alarm, ..Report::default() }.signed(&author),
+            );
+        }
+        let serials = carried.waiting.iter().map(|(_, report)| report.alarm.map(|it| it.serial));
+        assert_eq!(Vec::from_iter(serials), [Some(3)]);
     }
 }
