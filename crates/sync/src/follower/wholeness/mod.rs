@@ -9,7 +9,8 @@
 //!
 //! An archive becomes whole by fetching lists from others, each given since its start and in knowledge of every removal:
 //!
-//! 1. From all the others. One of them has kept the object.
+//! 1. From all the others. One of them has kept the object. Those that are partial must have been so at one time, or
+//!    two could have handed it to and fro.
 //! 2. From all but one, if each of those is whole. Any of them has what removed archives signed for, and of our two
 //!    fellow signers of anything else, one is among them.
 //! 3. If it was whole until some were removed: from so many that are at least doubting, that the rest and those removed
@@ -23,18 +24,20 @@ mod round;
 mod sources;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::{Run, Store, WriteNumber};
+use rangemap::RangeSet;
 
 pub(super) use self::round::Rounds;
 use self::sources::Sources;
-use super::Follower;
 use super::need::Ours;
+use super::{Follower, Snapshot};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::COPIES;
+use crate::limits::{COPIES, UNKEYED_RUNS};
 use crate::wire::{Footing, Message};
 
 #[derive(Default)]
@@ -143,6 +146,19 @@ impl Follower {
             || self.wholeness.lacks_own(cx) && cx.conns.archives().any(|(_, open)| is_unfetched(open.peer))
     }
 
+    /// Positions that we may have signed for and do not hold, whole or not: those that we once held, and those that others
+    /// claim and an allowance keeps out. No proof of being whole covers them, so readers are told.
+    pub fn known_lacks(&self, cx: &Cx) -> Vec<(MachineId, Range<u64>)> {
+        let mut lacks = Snapshot::of(cx, &self.claims, &self.lost).no_longer_held();
+        for producer in self.allowances.declined_producers() {
+            let claims = self.claims.iter().filter(|(_, holder)| !holder.is_discounted);
+            let gaps = claims.flat_map(|(_, it)| Ours::of(cx, producer).gaps(it.first_hand(producer)));
+            lacks.extend(RangeSet::from_iter(gaps).into_iter().map(|gap| (producer, gap)));
+        }
+        lacks.truncate(UNKEYED_RUNS);
+        lacks
+    }
+
     /// The archives without which we cannot become whole, and which are dark or hand nothing over.
     pub fn dark_sources(&self, cx: &Cx) -> Vec<MachineId> {
         if cx.role != Role::Archive || self.wholeness.is_settled() {
@@ -193,6 +209,32 @@ impl Follower {
         self.wholeness = Wholeness { has_own: true, removed, ..Wholeness::default() };
     }
 
+    /// The same as [`aim_at`](Self::aim_at). With `is_fresh`, this is the first that we hear of the archive's being on this footing.
+    pub(super) fn hear_source(
+        &mut self,
+        cx: &mut Cx,
+        archive: MachineId,
+        asked_at: Now,
+        (footing, is_fresh): (Footing, bool),
+        heads: &Heads,
+    ) {
+        let mut to_ask = Vec::new();
+        if self.wholeness.lacks_own(cx) && footing == Footing::Partial {
+            let sources = &mut self.wholeness.sources;
+            to_ask.extend(is_fresh.then(|| sources.suspect(archive, cx.now)).into_iter().flatten());
+            to_ask.extend(sources.is_too_early(archive, asked_at).then_some(archive));
+        }
+        if !to_ask.contains(&archive) {
+            self.aim_at(cx, archive, asked_at, footing, heads);
+        }
+        for other in to_ask {
+            match cx.conns.to_archive(other) {
+                Some(conn) => self.ping(cx, conn),
+                None => self.probes.hurry(other),
+            }
+        }
+    }
+
     /// An archive's heartbeat has come, behind its list.
     pub(super) fn aim_at(
         &mut self,
@@ -218,6 +260,7 @@ impl Follower {
             return;
         }
         self.wholeness.note_removals(cx.roster);
+        self.claims.is_ours_missing = !self.wholeness.is_settled();
         if self.wholeness.is_settled() || cx.store.is_indexing() {
             return;
         }
