@@ -37,3 +37,7 @@ The script took 266 MiB before, and 225 to 231 MiB after. With the liars first i
 
 **Still open.** With 1,800 connections that upload at once, which alone took 227 MiB, the attack took an archive to between 256 and 269 MiB. The script now plays that. A budget of 96 MiB for uploads was tried, and left the 227 MiB as they were,
 so it was not kept. What takes that memory was not traced.
+
+**Attacked.** While 1,600 slow uploads filled one of 20 archives, it spread 47 MB to the others over 200 Mbit/s, and lost no connection to them. But the lists that it relays count too.
+With 420 producers, three archives that had addresses and 27 that had none, 1,680 slow uploads made one hang up on honest archives 13 times in 17 s, and then no more. They dialled again, and the four nodes that were watched raised no alert.
+With such uploads at all three it hung up 41 times in 11 s. That run then stalled for minutes, on an overloaded machine, and was not repeated. No storm of the fleet's own size was played.

@@ -41,4 +41,8 @@ While it is over a second, an answer that is arriving is not asked for again. An
 **Cost.** For 30 s after three archives of five were slow, a laptop gives a frozen one five times that round trip, and 50 s at most, before it asks another. A read that began before any round trip was slow can still ask twice for its first 256 kB.
 While a read fills the line, a heartbeat can still be too late, and its archive does not count until the next.
 
-**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. [H50's last rule](bug-H50-thin-line-behind-a-proxy.md#slow-is-not-failed) mends that.
+**Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. [H50's last rule](bug-H50-thin-line-behind-a-proxy.md#slow-is-not-failed) was to mend that.
+
+**Still open.** It mends only most of it. Played again, the script showed the false `holders_dark` in three runs of nine. In the one whose log was read, the laptop ended eleven healthy connections within 6 s, and a new dial was reset after ten more on the full line.
+A tester tried to take a dial that is slow to fail for no evidence. The alert still came in two whole reads of ten, as it had without that, and a laptop that kept being paused then reported no frozen archive in 90 s. So that was not kept.
+Before the rule, five reads of five raised it.

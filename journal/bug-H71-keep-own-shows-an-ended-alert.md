@@ -10,3 +10,5 @@ The gateway was restarted, and the alert ended on every archive. The laptop stil
 **Test.** `a_laptop_that_has_come_to_keep_only_its_own_shows_no_alert_that_has_ended` timed out without the fix. The script that showed the bug found all well.
 
 **Cost.** None. To tell it at each visit would have cost it the bytes that it was set up to save.
+
+**Attacked.** Its script found all well. Nothing else was tried.

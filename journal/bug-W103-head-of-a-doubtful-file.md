@@ -9,3 +9,5 @@
 **Test.** `no_head_lets_a_copy_of_a_doubtful_file_pass_for_current` failed without the fix.
 
 **Cost.** Such a file's metadata is read by its `VersionId`.
+
+**Attacked.** Its script, with rclone, found all well. No other client was tried.

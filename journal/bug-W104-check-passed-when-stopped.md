@@ -9,3 +9,5 @@
 **Test.** `a_check_finds_a_node_stopped_though_another_command_has_taken_its_stand_in_online` found no `stopped` without the fix.
 
 **Cost.** None.
+
+**Attacked.** Its script found all well, in one run. Nothing else was tried.

@@ -9,3 +9,5 @@
 **Test.** `limits_that_are_set_at_once_with_no_running_node_all_hold` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** Its script found all well, in one run. Nothing else was tried.

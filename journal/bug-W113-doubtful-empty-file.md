@@ -9,3 +9,5 @@
 **Test.** `a_doubtful_file_that_is_empty_is_not_read_from_its_listing` failed without the fix.
 
 **Cost.** That size is not true.
+
+**Attacked.** Its script found all well. No other client was tried.

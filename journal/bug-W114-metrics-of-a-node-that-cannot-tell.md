@@ -9,3 +9,5 @@
 **Test.** `a_laptop_that_counts_no_copies_does_not_tell_prometheus_that_it_is_watching` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** Its script found all well. Such a laptop still gave `blindmesh_archives_live 3` when one had been dead for 45 s, since that is as of its last sync. `blindmesh_ready` was 0 throughout.

@@ -22,3 +22,6 @@ The index is still read as the kernel has it. It holds no data, and its rows hav
 **Test.** `verify_reads_what_is_pinned_from_the_disk` got exit 0 without the fix, and `the_scrub_finds_rot_beneath_what_the_kernel_remembers` timed out.
 
 **Cost.** Each file leaves the cache once in each pass of the scrub.
+
+**Attacked again.** One sector at a time was made unreadable beneath a running node's cache. A laptop's `verify` exited 3 for its catalog, pins, keys and segments, and an archive's for its keys and a large object. The scrub found those, and a segment's.
+For an archive's segment `verify` exited 1, after 469,000 reads of that sector had failed. That was not traced. The index, `held` and the outbox's cursor were not read from the disk.
