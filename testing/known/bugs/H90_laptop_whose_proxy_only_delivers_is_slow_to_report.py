@@ -1,4 +1,5 @@
-"""A laptop's proxy stops passing on what the laptop sends, and still brings what the archives send. No archive answers any more.
+"""A laptop's proxy stops passing on what the laptop sends, and still brings what the archives send.
+No archive answers any more.
 The laptop takes those bytes for signs of life on a full line, and for about a minute says only that it cannot tell.
 
 Right: it raises `holders_dark` or `offline` within 30 s, as it does if the proxy stops both ways (--control).
