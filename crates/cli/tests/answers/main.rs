@@ -13,6 +13,7 @@ mod proof;
 mod reported;
 mod slow_links;
 mod times;
+mod tools;
 mod watching;
 mod whole;
 

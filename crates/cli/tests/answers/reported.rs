@@ -8,7 +8,7 @@ use crate::whole::rescue;
 const GET: [&str; 2] = ["get", "gateway-0/rating.txt"];
 
 /// Saves a version, which rots on the card before it is sent.
-fn lose(gateway: &Node, name: &str) -> Result<()> {
+pub fn lose(gateway: &Node, name: &str) -> Result<()> {
     gateway.put(name, &noise_bytes(0, 50_000))?;
     let log = outbox_log(gateway);
     let written = fs::read(&log)?.iter().rposition(|&byte| byte != 0).expect("it has an object");

@@ -45,6 +45,10 @@ impl Chains {
         batch.positions().all(|position| runs.iter().any(|run| run.positions().contains(&position)))
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.runs.is_empty()
+    }
+
     pub fn runs_of(&self, producer: MachineId) -> &[Run] {
         self.runs.get(&producer).map_or(&[], Vec::as_slice)
     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::{CutBodies, Disk, Run, scan};
+use blindmesh_sync::{REPORTS_FILE, ROSTER_FILE};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -116,6 +117,7 @@ impl Salvage {
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
         let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
+        chains.damaged += lost_small_files(&*disk, &chains);
         chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         if !including.suspect {
@@ -328,6 +330,13 @@ impl Salvage {
         let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
         Opened::new(self.roster.mesh(), id, (batch, index), seeds, Body::Local(ciphertext))
     }
+}
+
+/// Without all of the roster, honest data passes for suspect and what was retracted is read. Without the reports, no loss
+/// at the end of a log shows. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
+fn lost_small_files(disk: &dyn Disk, chains: &Chains) -> u64 {
+    let lacks_roster = scan::file(disk, ROSTER_FILE).map_or(true, |it| it.is_none() && chains.has_any());
+    u64::from(lacks_roster) + u64::from(scan::file(disk, REPORTS_FILE).is_err())
 }
 
 /// SQLite changes a database when it opens it. The folder is read all the same if its index cannot be.

@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, Now};
+use crate::{ConnId, Now, REPORTS_FILE};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -33,7 +33,6 @@ const PER_MESSAGE: usize = 1024;
 const CLOCK_LIMIT_MS: u64 = 1 << 43;
 /// Of how many of a gateway's disks a loss is kept.
 const DISKS: usize = 8;
-const REPORTS_FILE: &str = "gateway-reports";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,51 @@
+//! What the operator's tools mean by exit 0: all of it.
+
+use std::fs;
+use std::path::Path;
+
+use crate::field::*;
+use crate::whole::rescue;
+
+/// Inverts a byte that lies this many percent into a file.
+fn rot(path: &Path, percent: u64) -> Result<()> {
+    spoil(path, fs::metadata(path)?.len() * percent / 100, 1)
+}
+
+#[test]
+fn a_rescue_does_not_succeed_with_part_of_a_roster() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    archive.stop();
+    let (stored, copy) = (archive.data_dir().join("files/roster"), archive.dir().join("identity/roster"));
+    let whole = fs::read(&copy)?;
+    // The last record admitted the gateway.
+    fs::write(&copy, &whole[..whole.len() - 1])?;
+    assert_eq!(rescue(&mesh, &[])?.0, 0);
+    rot(&stored, 25).and_then(|()| rot(&stored, 75))?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    fs::remove_file(stored)?;
+    let (code, files, said) = rescue(&mesh, &["--suspect"])?;
+    assert!(code == UNHEALTHY && files["level"] == "1.42", "{code}: {said}");
+    Ok(())
+}
+
+/// Every archive has heard that the gateway lost the newest version of a name.
+fn after_a_loss() -> Result<Fleet> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("rating.txt", b"older")?;
+    crate::reported::lose(&mesh["gateway-0"], "rating.txt")?;
+    assert_eq!(exit_code(&mesh["gateway-0"], &["sync"])?, 1);
+    mesh.of(Role::Archive).try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    Ok(mesh)
+}
+
+#[test]
+fn a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted() -> Result<()> {
+    let mesh = after_a_loss()?;
+    mesh["archive-0"].stop();
+    let reports = mesh["archive-0"].data_dir().join("files/gateway-reports");
+    rot(&reports, 25).and_then(|()| rot(&reports, 75))?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    Ok(())
+}

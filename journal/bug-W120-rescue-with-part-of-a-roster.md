@@ -1,0 +1,13 @@
+# W120: `recover read` succeeded with part of a roster
+
+**How it showed.** A tester of the operator's tools damaged an archive's files at random. With both copies of the roster damaged, the rescue called every
+object suspect, wrote nothing, and exited 0. Likewise, with the file of gateways' reports damaged, it gave the version before a reported loss, and exited 0.
+
+**Cause.** A small file that could not be read counted as an empty one, and `identity/roster` gave up whatever was intact in it.
+
+**Fix.** Either counts as a damaged place, so the rescue writes what it can and exits 3 (`reader/salvage/mod.rs`). So does a folder that has batches, and no roster in its
+store. Only the store's roster has a checksum, so an intact `identity/roster` does not excuse that. The Python reader has the same rule for the roster.
+
+**Tests.** `a_rescue_does_not_succeed_with_part_of_a_roster` and `a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted` found exit 0 without the fix.
+
+**Cost.** A rescue that is in fact whole exits 3, if the store's roster is gone. A file of reports that has been deleted still looks like one that was never written.
