@@ -49,3 +49,16 @@ fn a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted() -> Result<()
     assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
     Ok(())
 }
+
+#[test]
+fn an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses() -> Result<()> {
+    let mesh = after_a_loss()?;
+    let archive = &mesh["archive-0"];
+    archive.wipe()?;
+    archive.start()?;
+    archive.sync()?;
+    archive.kill();
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
+    Ok(())
+}
