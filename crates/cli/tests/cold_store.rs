@@ -89,6 +89,29 @@ fn the_bucket_alone_refills_two_wiped_archives() -> Result<()> {
 }
 
 #[test]
+fn what_only_the_bucket_has_is_not_called_lost_while_that_is_down() -> Result<()> {
+    let mut mesh = Mesh::start()?;
+    for name in ["archive-1", "archive-2"] {
+        let archive = &mesh.fleet[name];
+        archive.add_flags(["--cold-store", LOCATION, "--hot-bytes", "0"]);
+        mesh.server.environment().iter().for_each(|(name, value)| archive.set_env(name, value));
+        archive.stop();
+        archive.start()?;
+        wait_until("the files to move", || Ok(files(&archive.data_dir().join("segments")).is_empty()))?;
+    }
+    mesh.fleet["analyst-0"].wipe()?;
+    mesh.server.stop();
+    mesh.put(100)?;
+    mesh.fleet["gateway-0"].wipe()?;
+    mesh.put(100)?;
+
+    let listing = field::attempt(&mesh.fleet["analyst-0"], &["ls"])?;
+    let said = String::from_utf8_lossy(&listing.stderr);
+    assert!(listing.status.code() == Some(field::UNHEALTHY) && !said.contains(" lost"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn an_analyst_reads_from_the_bucket_alone() -> Result<()> {
     let mesh = Mesh::start()?;
     mesh.fleet["archive-1"].kill();

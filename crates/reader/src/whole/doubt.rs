@@ -63,6 +63,8 @@ pub struct Absent {
     is_located: bool,
     /// If they are holes in a log, the position that follows each.
     hole_ends: Vec<u64>,
+    /// If they could not be listed here, the positions that archives have all the same.
+    claimed: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -191,8 +193,8 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        let (spans, hole_ends) = Default::default();
-        Self { folder, objects: 0, why, producer, successors, spans, is_located: true, hole_ends }
+        let (spans, hole_ends, claimed) = Default::default();
+        Self { folder, objects: 0, why, producer, successors, spans, is_located: true, hole_ends, claimed }
     }
 
     /// The doubt about these positions, if there are any. `runs` are as for [`located_in`](Self::located_in).
@@ -229,6 +231,10 @@ impl Absent {
     pub(super) fn add_hole(&mut self, positions: Range<u64>, next_outbox: Option<u64>) {
         self.hole_ends.push(positions.end);
         self.add_before(positions, next_outbox);
+    }
+
+    pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
+        Self { claimed, ..self }
     }
 
     /// The position that follows each hole, if all that is absent is holes in this producer's log.
@@ -275,6 +281,14 @@ impl Doubts {
     /// Whether no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         self.iter().any(Doubt::is_cut_off)
+    }
+
+    /// Whether they tell already that this node lacks these positions, which archives have.
+    pub(super) fn are_of_unlisted(&self, producer: MachineId, positions: &Range<u64>) -> bool {
+        let has_all = |claimed: &Range<u64>| claimed.start <= positions.start && positions.end <= claimed.end;
+        self.iter().any(|doubt| {
+            matches!(doubt, Doubt::Absent(it) if it.producer == producer && it.claimed.iter().any(has_all))
+        })
     }
 
     /// Those that pass a test.

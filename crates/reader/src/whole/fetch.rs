@@ -5,7 +5,6 @@
 //! and nothing from an archive that only dials.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Standing;
@@ -144,14 +143,17 @@ impl Fetcher {
     }
 
     fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {
-        let unlisted =
-            roll.claims.get(&producer)?.keys().filter_map(|run| self.logs.last_unlisted(producer, run));
-        let matters = |positions: &Range<u64>| {
+        let runs = roll.claims.get(&producer)?.keys();
+        let mut unlisted =
+            Vec::from_iter(runs.filter_map(|run| Some((run, self.logs.last_unlisted(producer, run)?))));
+        unlisted.retain(|(_, positions)| {
             why != Absence::Unfetched || roll.may_be_replicated(&*self.logs, producer, positions.end - 1)
-        };
-        let longest = unlisted.filter(matters).max_by_key(|positions| positions.end - positions.start);
+        });
+        let claimed = unlisted.iter().map(|(run, positions)| run.start..positions.end).collect();
+        let mut absent = Absent::new(&self.logs.roster(), producer, why).claimed_at(claimed);
+        absent.add(unlisted.into_iter().map(|(_, positions)| positions).max_by_key(|it| it.end - it.start)?);
         // They may be the other side of a fork, so where they lie says nothing of when they were written.
-        Absent::doubt(&self.logs.roster(), producer, why, longest, &[])
+        absent.located_in(&[]).into_doubt()
     }
 
     /// False if its sources do not hand all of it over.

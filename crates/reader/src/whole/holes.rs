@@ -16,7 +16,7 @@ use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
-use super::{Absence, Absent, Doubt, producers_under};
+use super::{Absence, Absent, Doubt, Doubts, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
 
 /// The store's file of the losses that this machine's operator knows of.
@@ -483,10 +483,13 @@ impl Losses {
         })
     }
 
-    pub fn holes(&self, producers: &BTreeSet<MachineId>, accounts: &Accounts) -> Vec<Doubt> {
+    /// `known` are the doubts so far. What archives have, and have not handed over, is no hole in a log.
+    pub fn holes(&self, producers: &BTreeSet<MachineId>, accounts: &Accounts, known: &Doubts) -> Vec<Doubt> {
         let (written_off, mut doubts) = (LazyCell::new(|| self.written_off()), Vec::new());
         for &producer in producers {
-            let (runs, holes) = self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
+            let (runs, mut holes) =
+                self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
+            holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
             let is_at_end = |hole: &Hole| {
                 let start = hole.positions.start;
                 runs.iter().all(|run| run.end <= start || run.start.saturating_sub(start) >= ONE_OUTBOX)

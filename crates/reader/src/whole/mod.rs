@@ -141,7 +141,7 @@ impl Checker {
         }
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        doubts.extend(self.losses.holes(&producers, accounts));
+        doubts.extend(self.losses.holes(&producers, accounts, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contest_over(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
