@@ -1,5 +1,6 @@
 //! The roster as the rest of the node sees it: a snapshot that needs no engine, and a copy in `identity/`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +113,23 @@ impl RosterCopy {
             let copy = self.clone();
             blocking(move || copy.save()).await;
         }
+    }
+
+    /// Says whether the copy in `identity/` was intact, and writes it again if not.
+    pub fn scrub(&self) -> bool {
+        let mut saved = self.saved.lock();
+        let records = Vec::from_iter(self.get().records().cloned());
+        let file = self.cx.folder.read_identity(IdentityFile::Roster).ok().flatten().unwrap_or_default();
+        // Parsing it would keep a second roster in memory.
+        let known = BTreeSet::from_iter(records.iter().map(|record| &record.bytes()[..]));
+        let intact = Roster::split_bytes(&file).filter(|record| known.contains(record)).count();
+        if intact >= *saved {
+            return true;
+        }
+        *saved = 0;
+        drop(saved);
+        self.save();
+        false
     }
 
     /// The store keeps the roster. This copy is for the day when the store is gone.

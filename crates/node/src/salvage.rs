@@ -17,14 +17,14 @@ use crate::{Alerts, Error, Fault, Folder, IdentityFile, Result};
 const SECTOR_BYTES: usize = 4096;
 /// How many bad inodes an alert names.
 const MOST_NAMED: usize = 4;
+const WITH_SPARES: [IdentityFile; 4] =
+    [IdentityFile::MachineKey, IdentityFile::OpeningKey, IdentityFile::Passphrase, IdentityFile::Profile];
 
 impl Folder {
     /// Brings the spares up to date, and says so if one is standing in. Each has its file's stored bytes, and so is under
     /// the same passphrase.
     pub(crate) fn keep_spares(&self, alerts: &Alerts) {
-        use IdentityFile::{MachineKey, OpeningKey, Passphrase, Profile};
-        let files = [MachineKey, OpeningKey, Passphrase, Profile].into_iter();
-        for file in files.filter(|&file| is_there(&self.identity_path(file))) {
+        for file in WITH_SPARES.into_iter().filter(|&file| is_there(&self.identity_path(file))) {
             let (read, spare) =
                 (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));
             if let Some(bytes) =
@@ -35,6 +35,19 @@ impl Folder {
                 tracing::debug!(%error, file = file.name(), "no spare could be made; the next start tries again");
             }
         }
+    }
+
+    /// Those that cannot be read, or differ from their spares. Nothing says which of the two has rotted.
+    pub(crate) fn unlike_their_spares(&self) -> impl Iterator<Item = IdentityFile> {
+        WITH_SPARES.into_iter().filter(|&file| {
+            match [self.identity_path(file), self.spare_path(file)].map(|it| fs::read(it).map(Zeroizing::new))
+            {
+                [Ok(bytes), Ok(spare)] => bytes != spare,
+                reads => {
+                    reads.iter().any(|it| it.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound))
+                }
+            }
+        })
     }
 
     /// Names each bad inode, since what stands in for one would hide that the disk is failing.

@@ -9,11 +9,13 @@ use blindmesh_platform::files::drop_cache;
 use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::admin::Authority;
 use crate::driver::Driver;
 use crate::local_store::LocalStore;
+use crate::roster_copy::RosterCopy;
 use crate::tasks::Tasks;
 use crate::walk::{OutboxWalk, if_intact};
+use crate::{IdentityFile, Result};
 
 /// Checked under one hold of the engine's lock, which takes about a millisecond.
 const STEP_BYTES: usize = 1 << 20;
@@ -99,6 +101,20 @@ fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
     drop_cache(&file)?;
     let mut start = [0; 64];
     file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
+}
+
+/// Checks the store's small files and those of `identity/`, and mends what can be. Returns how many had rotted. Blocks.
+pub(crate) fn small_files(store: &LocalStore, driver: &Arc<Driver>, roster: &RosterCopy) -> Result<u64> {
+    let folder = &driver.cx().folder;
+    // Whatever cannot be opened is left for the check itself to find.
+    drop_caches(&folder.identity_dir()).ok();
+    let mut identity = Vec::from_iter(folder.unlike_their_spares());
+    identity.extend((!roster.scrub()).then_some(IdentityFile::Roster));
+    identity.extend((!Authority::new(driver.clone()).scrub_envelopes()).then_some(IdentityFile::Envelopes));
+    let mut rotten = Vec::from_iter(identity.iter().map(|file| format!("identity/{}", file.name())));
+    rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| format!("data/files/{name}")));
+    rotten.iter().for_each(|file| tracing::warn!(file, "a small file has rotted"));
+    Ok(rotten.len() as u64)
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.

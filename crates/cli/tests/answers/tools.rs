@@ -62,3 +62,26 @@ fn an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses() ->
     assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
     Ok(())
 }
+
+#[test]
+fn verify_finds_rot_in_the_small_files_and_mends_what_it_can() -> Result<()> {
+    let mesh = mesh()?;
+    let laptop = &mesh["analyst-0"];
+    laptop.start()?;
+    laptop.sync()?;
+    let mut missed = Vec::new();
+    for file in ["data/files/roster", "identity/roster", "identity/envelopes"] {
+        for percent in [25, 75] {
+            let (path, intact) = (laptop.dir().join(file), fs::read(laptop.dir().join(file))?);
+            rot(&path, percent)?;
+            let codes = [exit_code(laptop, &["verify"])?, exit_code(laptop, &["verify"])?];
+            if codes != [UNHEALTHY, 0] || fs::metadata(&path)?.len() != intact.len() as u64 {
+                missed.push((file, percent, codes));
+            }
+        }
+    }
+    assert_eq!(missed, []);
+    rot(&laptop.dir().join("identity/machine.key"), 50)?;
+    assert_eq!(exit_code(laptop, &["verify"])?, UNHEALTHY);
+    Ok(())
+}

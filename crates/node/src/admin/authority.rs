@@ -119,16 +119,33 @@ impl Authority {
         Ok(envelopes)
     }
 
+    /// Says whether `identity/envelopes` was intact, and makes it again from the store's if not.
+    pub fn scrub_envelopes(&self) -> bool {
+        let (folder, mesh) = (&self.cx.folder, self.cx.signer.mesh());
+        let is_intact = folder.read_identity(IdentityFile::Envelopes).is_ok_and(|file| {
+            let file = file.unwrap_or_default();
+            let lines = file.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+            lines.count() == parse_envelopes(mesh, &file).len()
+        });
+        if !is_intact {
+            self.keep_stored_envelopes();
+        }
+        is_intact
+    }
+
+    fn keep_stored_envelopes(&self) {
+        let stored = self.driver.with_engine(|engine, _| engine.holdings().envelopes()).unwrap_or_default();
+        let kept = keep_envelopes(&self.cx.folder, &self.driver.roster(), self.cx.signer.id(), &stored);
+        self.cx.alerts.track_about(Fault::DiskErrors, "keeping envelopes", kept);
+    }
+
     /// Hands the store the envelopes in `identity/`, in case it is new or had not committed them.
     pub fn restore_envelopes(&self) {
         let roster = self.driver.roster();
         let (lines, is_whole) = self.cx.folder.salvage_identity(IdentityFile::Envelopes);
         if !is_whole {
             tracing::warn!("identity/envelopes cannot all be read, so it is made again from the store's");
-            let stored =
-                self.driver.with_engine(|engine, _| engine.holdings().envelopes()).unwrap_or_default();
-            let kept = keep_envelopes(&self.cx.folder, &roster, self.cx.signer.id(), &stored);
-            self.cx.alerts.track_about(Fault::DiskErrors, "keeping envelopes", kept);
+            self.keep_stored_envelopes();
         }
         let mut envelopes = parse_envelopes(self.cx.signer.mesh(), &lines);
         envelopes.retain(|envelope| roster.may_sign(envelope));

@@ -16,6 +16,7 @@ pub(crate) const FILES: &str = "files";
 pub(crate) const EARLIER: &str = "earlier";
 pub(crate) const MOST_NAMESAKES: usize = 16;
 const MAX_FILE_BYTES: usize = 256 << 20;
+const PIECE_BYTES: usize = 64 << 10;
 /// How much a file that has a reserve can grow on a full disk, both copies together.
 const RESERVED_GROWTH_BYTES: usize = 128 << 10;
 
@@ -211,15 +212,49 @@ pub fn has_contents(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> bool {
     parts.iter().copied().chain([&crc[..]]).all(is_next) && file.size().is_ok_and(|size| size / 2 == offset)
 }
 
-/// Whether its first copy is right. It takes little memory, however long that is.
+/// Reads both copies of each small file that is in use, and says which have rotted. A good copy is written over a bad one.
+pub fn scrub(disk: &dyn Disk) -> Result<Vec<String>> {
+    let listed = names(disk)?;
+    let is_in_use = |name: &&String| {
+        path(name.strip_suffix(".2").unwrap_or(name)).is_ok() && !listed.contains(&format!("{name}.2"))
+    };
+    let has_rotted = |name: &&String| match disk.open(&format!("{FILES}/{name}")).map_err(Error::from) {
+        Err(Error::Missing) => false,
+        file => !file.and_then(|file| mend(&*file)).unwrap_or(false),
+    };
+    Ok(listed.iter().filter(is_in_use).filter(has_rotted).cloned().collect())
+}
+
+/// Says whether it needed nothing. A save makes another file, so writing to this one in place can undo none.
+fn mend(file: &dyn File) -> Result<bool> {
+    let half = file.size()? / 2;
+    let (good, bad) = match [0, half].map(|start| is_copy_intact(file, start).unwrap_or(false)) {
+        [true, false] => (0, half),
+        [false, true] => (half, 0),
+        // One that was only touched is empty.
+        [are_intact, _] => return Ok(are_intact || half == 0),
+    };
+    for offset in (0..half).step_by(PIECE_BYTES) {
+        let len = (half - offset).min(PIECE_BYTES as u64) as usize;
+        file.write_at(bad + offset, &[&file.read_at(good + offset, len)?])?;
+    }
+    file.sync()?;
+    Ok(false)
+}
+
+/// Whether its first copy is right.
 fn is_intact(disk: &dyn Disk, path: &str) -> Result<bool> {
-    const PIECE_BYTES: usize = 64 << 10;
-    let (file, mut hasher) = (disk.open(path)?, crc32fast::Hasher::new());
+    is_copy_intact(&*disk.open(path)?, 0)
+}
+
+/// It takes little memory, however long the copy at `start` is.
+fn is_copy_intact(file: &dyn File, start: u64) -> Result<bool> {
+    let mut hasher = crc32fast::Hasher::new();
     let len = (file.size()? / 2).saturating_sub(4).min(MAX_FILE_BYTES as u64) as usize;
     for offset in (0..len).step_by(PIECE_BYTES) {
-        hasher.update(&file.read_at(offset as u64, PIECE_BYTES.min(len - offset))?);
+        hasher.update(&file.read_at(start + offset as u64, PIECE_BYTES.min(len - offset))?);
     }
-    Ok(file.read_at(len as u64, 4)? == hasher.finalize().to_le_bytes()[..])
+    Ok(file.read_at(start + len as u64, 4)? == hasher.finalize().to_le_bytes()[..])
 }
 
 fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
