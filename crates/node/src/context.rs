@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use blindmesh_seal::Signer;
+use blindmesh_seal::{Entropy, OsEntropy, Signer};
 
 use crate::tasks::Tasks;
 use crate::{Alerts, Error, Folder, FolderLock, Result, Role};
@@ -15,6 +15,8 @@ pub(crate) struct Context {
     pub signer: Signer,
     pub alerts: Alerts,
     pub tasks: Tasks,
+    /// Tells this start from any other.
+    pub start_id: u32,
     _lock: FolderLock,
 }
 
@@ -29,6 +31,17 @@ impl Context {
         let signer = Signer::new(folder.machine_key()?, mesh);
         folder.upgrade(&profile)?;
         let (alerts, tasks) = (Alerts::default(), Tasks::new(profile.role));
-        Ok(Self { folder, name: profile.name, role: profile.role, signer, alerts, tasks, _lock: lock })
+        let mut random = [0; 4];
+        OsEntropy.fill(&mut random);
+        Ok(Self {
+            start_id: u32::from_le_bytes(random),
+            folder,
+            name: profile.name,
+            role: profile.role,
+            signer,
+            alerts,
+            tasks,
+            _lock: lock,
+        })
     }
 }

@@ -198,6 +198,7 @@ macro_rules! with_every_call {
             monitor::TestNotify,
             pin::Pin,
             pin::Unpin,
+            put::HasSaved,
             put::Save,
             #[cfg(feature = "full")]
             s3_credentials::S3Credentials,

@@ -1,7 +1,11 @@
 //! What the operator's tools mean by exit 0: all of it.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::field::*;
 use crate::whole::rescue;
@@ -83,5 +87,48 @@ fn verify_finds_rot_in_the_small_files_and_mends_what_it_can() -> Result<()> {
     assert_eq!(missed, []);
     rot(&laptop.dir().join("identity/machine.key"), 50)?;
     assert_eq!(exit_code(laptop, &["verify"])?, UNHEALTHY);
+    Ok(())
+}
+
+/// Holds a `put --wait` still from when it has sent its object until its node has saved that, suffered, and started again.
+fn paused_put(gateway: &Node, mishap: impl FnOnce() -> Result<()>) -> Result<std::process::Output> {
+    gateway.start()?;
+    let mut command = gateway.command(["put", "--wait", "--name", "level", "-"]);
+    let mut put = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let (pid, mut input) = (Pid::from_child(&put), put.stdin.take().expect("it is piped"));
+    // Beside its first thread, it has one that sends until the input ends, and one that takes the answers.
+    let has_threads = |count| Ok(fs::read_dir(format!("/proc/{}/task", put.id()))?.count() == count);
+    wait_until("the command to begin", || has_threads(3))?;
+    gateway.pause();
+    input.write_all(b"1.42")?;
+    drop(input);
+    wait_until("the object to be sent", || has_threads(2))?;
+    kill_process(pid, Signal::STOP).expect("it is ours");
+    gateway.resume();
+    wait_until("the save", || Ok(!gateway.ls()?.is_empty()))?;
+    gateway.stop();
+    mishap()?;
+    gateway.start()?;
+    kill_process(pid, Signal::CONT).expect("it is ours");
+    Ok(put.wait_with_output()?)
+}
+
+#[test]
+fn a_paused_put_prints_its_line_after_a_mere_restart() -> Result<()> {
+    let put = paused_put(&mesh()?["gateway-0"], || Ok(()))?;
+    assert!(put.status.success() && !put.stdout.is_empty(), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn a_paused_put_prints_no_line_for_what_went_with_its_disk() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.set_flags(OFFLINE);
+    let put = paused_put(gateway, || {
+        gateway.set_flags([""; 0]);
+        gateway.wipe()
+    })?;
+    assert!(!put.status.success() && put.stdout.is_empty(), "{put:?}");
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, saturating_usize};
+use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectId, ObjectKey, OsEntropy, saturating_usize};
 use blindmesh_unseal::Decryptor;
 
 use super::Line;
@@ -27,16 +27,22 @@ pub struct Held {
     blocks: Vec<(ObjectKey, u64)>,
     /// The lines since, in JSON.
     recent: Vec<u8>,
+    last_id: Option<ObjectId>,
 }
 
 impl Held {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new() }
+        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), last_id: None }
     }
 
     pub fn push(&mut self, line: &Line) -> Result<()> {
+        self.last_id = Some(line.id);
         serde_json::to_writer(&mut self.recent, line)?;
         if self.recent.len() >= BLOCK_BYTES { self.spill() } else { Ok(()) }
+    }
+
+    pub fn last_id(&self) -> Option<ObjectId> {
+        self.last_id
     }
 
     /// All that is held so far, unless that is nothing.
@@ -83,7 +89,6 @@ fn read_block(file: &mut File, key: ObjectKey, size: u64) -> Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use blindmesh_platform::files::FileExt;
-    use blindmesh_seal::ObjectId;
 
     use super::*;
 

@@ -1,0 +1,11 @@
+# W124: a paused `put --wait` printed a line for an object that went with its disk
+
+**How it showed.** A tester of the operator's tools saw it in the code. The command was paused once its object was saved, and its node was wiped and started again. It then printed the line, and exited 0.
+
+**Cause.** The wait is a call of its own, and reaches whichever node runs then. An empty disk has nothing to wait for.
+
+**Fix.** The status has a `start_id`. If that has changed since before the save, the command asks whether the last object is in this node's log, and fails if it is not (`commands/put/mod.rs`).
+
+**Test.** `a_paused_put_prints_no_line_for_what_went_with_its_disk` got the line without the fix. `a_paused_put_prints_its_line_after_a_mere_restart` guards the other side.
+
+**Cost.** After a restart, or when a `run` takes over from the command's stand-in, the node goes through its list once.
