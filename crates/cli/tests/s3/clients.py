@@ -717,6 +717,19 @@ def rclone_copies_a_folder_in_and_out():
     assert {str(path.relative_to("out")): path.read_bytes() for path in Path("out").rglob("*.*")} == files
 
 
+def rclone_fetches_a_version_that_has_the_size_and_the_date_of_the_last():
+    def copy():
+        rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0", "out")
+        return Path("out/level").read_bytes(), Path("out/level").stat().st_ctime_ns
+
+    for reading in b"1.42", b"1.57", b"1.61":
+        Path("level").write_bytes(reading)
+        os.utime("level", (1_790_000_000,) * 2)
+        blindmesh("gateway-0", "put", "--wait", "level")
+        first, second = copy(), copy()
+        assert first[0] == reading and second == first, (first, second)
+
+
 def a_second_rclone_copy_or_aws_sync_moves_nothing():
     Path("in").mkdir()
     for name, size in [("level.csv", 5), ("camera.raw", 12 * MIB)]:

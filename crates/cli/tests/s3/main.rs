@@ -91,6 +91,7 @@ tests! {
     strangers_cannot_hold_every_connection: 1,
     a_slow_upload_is_not_turned_out_with_the_strangers: 1,
     rclone_copies_a_folder_in_and_out: 1,
+    rclone_fetches_a_version_that_has_the_size_and_the_date_of_the_last: 1,
     a_second_rclone_copy_or_aws_sync_moves_nothing: 1,
     metadata_and_checksums_come_back_and_no_disk_shows_them: 1,
     a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief: 1,

@@ -228,6 +228,9 @@ impl Opened {
             ("last-modified", httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_nanos(stat.time_ns))),
             ("accept-ranges", "bytes".to_owned()),
         ]);
+        if range.is_none() {
+            texts.extend(self.time_of_its_own().await?.map(|time| ("x-amz-meta-mtime", time)));
+        }
         let mut headers = self.headers(&asked.uri);
         for (name, text) in texts {
             headers.insert(name, HeaderValue::try_from(text).map_err(S3Error::internal_error)?);
@@ -236,6 +239,20 @@ impl Opened {
             .filter(|range| !range.is_empty())
             .map(|range| format!("bytes {}-{}/{}", range.start, range.end - 1, stat.size));
         Ok(Description { bytes, content_range, headers })
+    }
+
+    /// rclone keeps a copy that has the size and the time, which it takes from this header if there is one. So a version that
+    /// shares its second with another, as under a clock that is stuck, gets microseconds from its id. An upload has only the
+    /// metadata that it came with.
+    async fn time_of_its_own(&self) -> S3Result<Option<String>> {
+        let stat = self.file.stat();
+        let start_ns = stat.time_ns - stat.time_ns % SECOND_NS;
+        let second = start_ns..start_ns.saturating_add(SECOND_NS);
+        if stat.has_attributes || !self.reader.has_other_dated(stat, second).await.map_err(to_s3)? {
+            return Ok(None);
+        }
+        let [a, b, c, d, ..] = *stat.id.as_bytes();
+        Ok(Some(format!("{}.{:06}", start_ns / SECOND_NS, 1 + u32::from_le_bytes([a, b, c, d]) % 999_999)))
     }
 
     /// Those that were saved with the file, but for any that the URL replaces.
