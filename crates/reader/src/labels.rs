@@ -56,6 +56,15 @@ impl Reader {
         join_all(files.iter().map(|file| self.attributes(file))).await
     }
 
+    /// Whether an object's own bytes open as its lister's. Anyone can list another's ciphertext, but its header tells whose it is.
+    pub async fn opens_as_listed(&self, id: ObjectId) -> bool {
+        let opening = async {
+            let located = self.parts.indexer.locate(id).await?;
+            self.parts.opener.open(&located, self.demand()).await?.decryptor().await.map(drop)
+        };
+        opening.await.is_ok()
+    }
+
     /// Tries once. Why it failed is not told, since every caller has a safe answer without the label.
     pub(crate) async fn open_label(&self, id: ObjectId) -> Option<Opened> {
         let located = self.parts.indexer.locate(id).await.ok()?;

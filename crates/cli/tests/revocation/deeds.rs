@@ -31,6 +31,17 @@ fn a_stolen_admins_retraction_ends_with_its_removal_unless_it_is_kept() -> Resul
 }
 
 #[test]
+fn an_empty_object_is_retracted_by_its_own_id_which_earlier_builds_heed() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, other) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    let empty = mesh["gateway-0"].put_replicated("level", b"")?.id.to_string();
+    other.output(other.command(["retract", &empty]))?;
+    let plan = remove_the_laptop(admin, &[])?;
+    assert!(plan.contains(&format!("{empty}  gateway-0/level")), "{plan}");
+    Ok(())
+}
+
+#[test]
 fn a_restatement_carries_a_retraction_forward_only_if_it_is_kept() -> Result<()> {
     for (flags, expected) in [(&[][..], "flood"), (&["--keep-deeds"], "old")] {
         let mesh = Mesh::running(1, 3, 2)?;

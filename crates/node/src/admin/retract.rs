@@ -35,7 +35,7 @@ impl Admin {
     /// An object's own id hides it wherever it is listed, and a thief can list another station's ciphertext. So that id is
     /// named only if the bytes open as this producer's.
     async fn ids_to_retract(&self, target: &Target, file: &File) -> Result<Vec<ObjectId>> {
-        let Stat { id, name, size, file: None, .. } = file.stat() else {
+        let Stat { id, name, file: None, .. } = file.stat() else {
             return Ok(Vec::from_iter(file.stat().file));
         };
         let listers = self.reader.get()?.listers_of(*id, name).await?;
@@ -43,9 +43,7 @@ impl Admin {
         if !is_alone && matches!(target, Target::Id(_)) {
             return Err(AdminError::SharedId(*id).into());
         }
-        let opens =
-            async { matches!(file.read(0..(*size).min(1)).ok()?.next().await, Ok(Some(_))).then_some(()) };
-        if is_alone && opens.await.is_some() {
+        if is_alone && self.reader.get()?.demanding(Demand::AtHand).opens_as_listed(*id).await {
             return Ok(vec![*id]);
         }
         Ok(listers
