@@ -42,6 +42,17 @@ fn an_empty_object_is_retracted_by_its_own_id_which_earlier_builds_heed() -> Res
 }
 
 #[test]
+fn the_plan_says_that_a_retraction_with_no_name_may_be_a_settling() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, other) = (&mesh["analyst-0"], &mesh["analyst-1"]);
+    let version = mesh["gateway-0"].put_replicated("level", b"old")?.id.to_string();
+    other.output(other.command(["settle", &version]))?;
+    let plan = remove_the_laptop(admin, &[])?;
+    assert!(plan.contains("`settle`"), "{plan}");
+    Ok(())
+}
+
+#[test]
 fn a_restatement_carries_a_retraction_forward_only_if_it_is_kept() -> Result<()> {
     for (flags, expected) in [(&[][..], "flood"), (&["--keep-deeds"], "old")] {
         let mesh = Mesh::running(1, 3, 2)?;

@@ -105,6 +105,12 @@ fn show_objects(
     for NamedObject { id, name } in objects.iter().take(MAX_NAMES_SHOWN) {
         writeln!(out, "    {id}  {}", printable(name.as_deref().unwrap_or_default()))?;
     }
+    if objects.iter().take(MAX_NAMES_SHOWN).any(|object| object.name.is_none()) {
+        writeln!(
+            out,
+            "    An id with no name may stand for a whole file that grows, for one machine's listing of an object, or for a `settle`, which hid nothing and only ended a warning."
+        )?;
+    }
     if objects.len() > MAX_NAMES_SHOWN {
         writeln!(out, "    {SEE_ALL}")?;
     }
