@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role};
+use blindmesh_lab::harness::{Fleet, Id, Node, Result, Role, files_under};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use serde_json::Value;
 
@@ -441,5 +441,29 @@ fn receipts_that_were_signed_after_a_removal_count_though_the_laptop_exports_wit
     admin.stop();
     fleet["gateway-0"].put("level.csv", b"1.42")?;
     assert_eq!(round_trip(&fleet, "analyst-0")?.1["replicated"], 1);
+    Ok(())
+}
+
+#[test]
+fn an_archives_import_waits_for_its_own_disk() -> Result<()> {
+    let mut fleet = enrolled(1, 3)?;
+    start_all_but_gateways(&fleet)?;
+    fleet.enrol(Role::Analyst, 1)?;
+    let (laptop, gateway, archive) = (&fleet["analyst-0"], &fleet["gateway-0"], &fleet["archive-0"]);
+    gateway.put("first", b"1.42")?;
+    import(laptop, &export(&fleet, "gateway-0", &[])?)?;
+    laptop.remove("analyst-1", &[])?;
+    laptop.stop();
+    fs::remove_dir_all(laptop.data_dir().join("courier"))?;
+    import(gateway, &export(&fleet, "analyst-0", &[])?)?;
+    // Under a new cover, the first object is in a twin of a batch that the archive has to read.
+    let file = export(&fleet, "gateway-0", &[])?;
+    archive.stop();
+    archive.start()?;
+    archive.sync()?;
+    for segment in files_under(&archive.data_dir().join("segments")) {
+        blindmesh_platform::files::drop_cache(&fs::File::open(segment)?)?;
+    }
+    assert_eq!(problems(&import(archive, &file)?), []);
     Ok(())
 }

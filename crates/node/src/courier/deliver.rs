@@ -54,8 +54,17 @@ impl Deliverer {
         self.wait_until(|underway| underway.has_room).await
     }
 
-    pub fn deliver(&mut self, parcel: CheckedParcel) {
-        self.driver.with_engine(|engine, now| engine.deliver(now, parcel));
+    pub async fn deliver(&mut self, parcel: CheckedParcel) -> Result<()> {
+        let began = Instant::now();
+        while began.elapsed() <= self.stall_timeout {
+            let warmed = self.driver.warmed();
+            if self.driver.with_engine(|engine, now| engine.deliver(now, parcel.clone())) {
+                break;
+            }
+            // Either way, it is time to try again.
+            self.driver.cx().tasks.until_stopped(timeout(LOOK_EVERY, warmed)).await?.ok();
+        }
+        Ok(())
     }
 
     pub async fn finish(&mut self) -> Result<()> {

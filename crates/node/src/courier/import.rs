@@ -141,7 +141,7 @@ impl Import {
         let producer = self.courier.driver.name_of(batch.producer());
         match parcel.check(batch, self.finish_large().await?, &roster) {
             Ok(parcel) => {
-                self.deliverer.deliver(parcel);
+                self.deliverer.deliver(parcel).await?;
                 self.tally.for_archives += objects;
             }
             Err(rejection) => self.tally.refuse(&producer, objects, rejection),

@@ -23,6 +23,7 @@ pub struct Parcel {
 }
 
 /// A parcel that has been checked.
+#[derive(Clone)]
 pub struct CheckedParcel {
     pub(crate) batch: Batch,
     pub(crate) capsule: Capsule,

@@ -2,7 +2,7 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, BatchId, Capsule, RecordId};
-use blindmesh_store::{Bodies, Cut, CutBodies, OutboxCursor};
+use blindmesh_store::{Bodies, Cut, CutBodies, Error, OutboxCursor};
 
 use super::{Engine, Side};
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
@@ -117,19 +117,32 @@ impl Engine {
     }
 
     /// Begins a delivery. Wait for [`Underway::has_room`] first. One that is refused just yields no proof.
-    pub fn deliver(&mut self, now: Now, parcel: CheckedParcel) {
+    ///
+    /// False if the store has to read something first. It is then to be begun again.
+    pub fn deliver(&mut self, now: Now, parcel: CheckedParcel) -> bool {
         self.begin_activity(now);
         let (batch, size) = (parcel.batch.reference(), parcel.batch.body_bytes());
         if !self.deliveries.begin(&parcel.batch) {
-            return;
+            return true;
         }
         if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
             publisher.take_carried(cx!(self), parcel);
-        } else if self.store_carried(parcel).is_some() {
+            return true;
+        }
+        let stored = self.store_carried(parcel);
+        if matches!(stored, Ok(true)) {
             self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, size));
         } else {
             self.deliveries.on_ended(cx!(self), batch.id, &[]);
         }
+        match stored {
+            Err(Error::Cold | Error::Index) => return false,
+            Err(error) => {
+                tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")
+            }
+            Ok(_) => {}
+        }
+        true
     }
 
     /// Says how the deliveries stand. [`Event::Delivered`](crate::Event::Delivered) is a reason to ask again.
@@ -152,22 +165,22 @@ impl Engine {
         }
     }
 
-    /// `None` if it is not stored. The delivery then yields no proof, and the producer keeps its objects.
+    /// False if it is refused. The delivery then yields no proof, and the producer keeps its objects.
     fn store_carried(
         &mut self,
         CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
-    ) -> Option<()> {
-        let cost = self.admit(&batch)?;
-        for capsule in std::iter::once(&capsule).chain(&cover) {
-            self.take_capsule(capsule, Vec::new(), true).ok()?;
+    ) -> Result<bool, Error> {
+        let Some(cost) = self.admit(&batch) else { return Ok(false) };
+        if std::iter::once(&capsule).chain(&cover).any(|it| self.take_capsule(it, Vec::new(), true).is_err())
+        {
+            return Ok(false);
         }
         let bodies = match bodies {
-            CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).ok()?),
+            CutBodies::Small(bytes) => Bodies::Small(batch.check_bodies(bytes).or(Err(Error::Damaged))?),
             CutBodies::Large(file) => Bodies::Large(file.into_verified()),
         };
-        let stored = self.store.put_afresh(&batch, &bodies);
-        stored.inspect_err(|error| tracing::warn!(%error, "data from a courier's file could not be stored on this disk; make room, and import the file again")).ok()?;
+        self.store.put_afresh(&batch, &bodies)?;
         self.follower.pay(batch.producer(), cost);
-        has_sure_keys(cx!(self), &batch).ok()?.then_some(())
+        has_sure_keys(cx!(self), &batch)
     }
 }
