@@ -632,6 +632,82 @@ fn a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position(
 }
 
 #[test]
+fn what_an_image_loses_may_be_later_than_all_that_its_original_saved() -> Result<()> {
+    for is_by_courier in [false, true] {
+        let mesh = mesh()?;
+        let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        gateway.put_replicated("first", b"1.21")?;
+        let image = Image::of(gateway)?;
+        gateway.put_replicated("other", b"")?;
+        gateway.put_replicated("rating", b"older")?;
+
+        image.restore(gateway)?;
+        save_and_rot(gateway, "rating")?;
+        if is_by_courier {
+            let stick = mesh.root().join("stick").to_string_lossy().into_owned();
+            exit_code(gateway, &["export", &stick])?;
+            answer(analyst, &["import", &stick])?;
+        } else {
+            assert_eq!(exit_code(gateway, &["sync"])?, 1);
+        }
+        wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/first"])? == UNHEALTHY))?;
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+        answer(gateway, &["write-off"])?;
+        gateway.put_replicated("later", b"1.57")?;
+        assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+    }
+    Ok(())
+}
+
+/// While the first file is there, the catalog cannot be written. A write that fails makes the second, and then reads fail too.
+const FAILING_CATALOG: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int fd) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/catalog/") && !access(getenv("FAIL_WHILE"), F_OK);
+}
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    return fails(fd) && !access(getenv("HAS_FAILED"), F_OK) ? (errno = EIO, -1) : syscall(SYS_pread64, fd, to, length, at);
+}
+ssize_t pwrite64(int fd, const void *from, size_t length, off64_t at) {
+    return fails(fd) ? (close(creat(getenv("HAS_FAILED"), 0600)), errno = EIO, -1) : syscall(SYS_pwrite64, fd, from, length, at);
+}
+"#;
+
+#[test]
+fn a_version_whose_commit_to_the_catalog_failed_is_read_once_the_disk_is_well() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let [fail, failed] = ["fail", "failed"].map(|name| mesh.root().join(name));
+    analyst.stop();
+    preload(analyst, FAILING_CATALOG)?;
+    analyst.set_env("FAIL_WHILE", &fail.to_string_lossy());
+    analyst.set_env("HAS_FAILED", &failed.to_string_lossy());
+    analyst.start()?;
+    gateway.put_replicated("rating", b"older")?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "older");
+
+    std::fs::write(&fail, [])?;
+    gateway.put_replicated("rating", b"newer")?;
+    wait_until("a write to fail", || Ok(failed.exists()))?;
+    wait_for_alert(analyst, "catalog_behind")?;
+    std::fs::remove_file(&fail)?;
+    analyst.sync()?;
+    assert_eq!(sure(analyst, "gateway-0/rating")?, "newer");
+    Ok(())
+}
+
+#[test]
 fn a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -677,6 +753,17 @@ pub fn rescue(mesh: &Fleet, flags: &[&str]) -> Result<(i32, BTreeMap<String, Str
     };
     let files = files_under(out.path()).into_iter().map(read).collect();
     Ok((output.status.code().unwrap(), files, String::from_utf8_lossy(&output.stderr).into()))
+}
+
+#[test]
+fn recover_read_does_not_succeed_on_a_folder_whose_data_is_gone() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["archive-0"].stop();
+    fs::remove_dir_all(mesh["archive-0"].data_dir())?;
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("has no data"), "{code}: {said}");
+    Ok(())
 }
 
 #[test]
@@ -839,6 +926,44 @@ fn a_batch_that_nothing_opens_stops_no_read_once_its_objects_have_come_in_anothe
     gateway.sync()?;
     assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "tuesday");
     assert_eq!(exit_code(analyst, &["ls"])?, 0);
+    Ok(())
+}
+
+#[test]
+fn what_its_last_holder_has_lost_is_not_said_never_to_have_existed() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, holder) = (&mesh["analyst-0"], &mesh["archive-0"]);
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    let (segments, aside) = (holder.data_dir().join("segments"), mesh.root().join("segments"));
+    fs::rename(&segments, &aside)?;
+    ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive")?;
+
+    wait_until("the archive's operator to accept the loss", || {
+        attempt(holder, &["write-off"])?;
+        Ok(exit_code(analyst, &["get", "gateway-0/level"])? == 1)
+    })
+}
+
+#[test]
+fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 6, 1)?;
+    let (emptied, holders) = (&mesh["archive-0"], [&mesh["archive-1"], &mesh["archive-2"]]);
+    let absent = [&mesh["archive-3"], &mesh["archive-4"], &mesh["archive-5"]];
+    mesh.converge()?;
+    absent.iter().for_each(|archive| _ = archive.stop());
+    mesh["gateway-0"].put_replicated("photo", &noise_bytes(1, 2 * MIB))?;
+    mesh["gateway-0"].stop();
+    answer(&mesh["analyst-0"], &["allow", "100kB", "gateway-0"])?;
+    holders.iter().chain([&emptied]).for_each(|archive| _ = archive.stop());
+    fs::remove_dir_all(emptied.data_dir())?;
+    absent.iter().chain([&emptied]).try_for_each(|archive| archive.start())?;
+    wait_until("it to hear the three", || Ok(emptied.status()?.holders.live == 4))?;
+    holders.iter().try_for_each(|archive| archive.start())?;
+    assert_eq!(emptied.sync()?.objects.held, 1);
     Ok(())
 }
 
