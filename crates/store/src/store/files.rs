@@ -235,7 +235,7 @@ fn mend(file: &dyn File) -> Result<bool> {
         [are_intact, _] => return Ok(are_intact || half == 0),
     };
     for offset in (0..half).step_by(PIECE_BYTES) {
-        let len = (half - offset).min(PIECE_BYTES as u64) as usize;
+        let len = blindmesh_seal::saturating_usize(half - offset).min(PIECE_BYTES);
         file.write_at(bad + offset, &[&file.read_at(good + offset, len)?])?;
     }
     file.sync()?;
