@@ -7,6 +7,7 @@ A laptop with the other five counted two dark. It gave the older version and "no
 
 **Fix.** An archive signs nothing until it is *established*: three established archives have its admission, or all that were admitted before it do (`holder/newcomers.rs`, which has the proof). So newcomers cannot
 establish each other. Archives remember who is established and tell each other, so an empty disk or a dark elder costs nothing later. An archive that has data and no such file signed under an earlier build, and goes on.
+A file that had rotted once passed for none, as a reviewer found by reading. Such an archive now waits to be told again (`a_newcomer_whose_file_has_rotted_does_not_pass_for_one_that_signed_under_an_earlier_build`, which failed before).
 
 **Test.** `a_new_archive_signs_nothing_while_a_reader_could_vouch_without_having_heard_of_it` saw the write replicated without the fix. `new_archives_do_not_establish_each_other`,
 `an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark` and `an_archive_that_signed_under_an_earlier_build_goes_on_and_one_that_has_only_fetched_does_not` came with the rule.
@@ -48,4 +49,10 @@ A mesh that is upgraded before it holds any data counts as new, so it waits for 
 **Cost.** Availability after a theft. Archives that come back wait for three that stayed, or for all of those. So if fewer than three of those answer, one that is dead, or a thief's that the restatement did not leave out, holds up replication
 until it is removed. `holders_dark` names it, and says so. Both were played, and replication went on at once after the removal. If all archives come back together, they sign at once.
 
-**Not played.** By the code, an archive still signs at once if its admitter knew of no archive that is still a member. So does one whose removal is voided by a restatement that had not seen it.
+## An admin that knew no archive
+
+**This part is open.** An archive still signs at once if its admitter knew of no archive that is still a member. A script in `testing/known` shows the old wrong answer: such an admin's courier brings the admission to the small side of a split.
+In the roster, that archive and the mesh's first are alike: each admission saw no archive, and they are concurrent. To have both wait would let a stolen admin stop a mesh's first archives with one backdated admission.
+Remembering that the first were established would tell them apart, but not on an empty disk. That was worked through, and not built.
+
+By the code, an archive whose removal is voided by a restatement that had not seen it also signs at once. A script that played that on six archives got no wrong answer.
