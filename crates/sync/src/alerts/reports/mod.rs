@@ -114,6 +114,8 @@ pub(crate) struct Reports {
     next_relay: Now,
     /// When the alerts or losses first differed from those in the file.
     unsaved_since: Option<Now>,
+    /// Whether a signed loss is among that. A rescue of this folder would miss it, so it is not gathered.
+    has_unsaved_loss: bool,
 }
 
 /// A gateway's latest visit of each kind. A silent one has no figures, so it must not take the place of one that had.
@@ -277,7 +279,7 @@ impl Reports {
             let visit = if is_ours { visit.vouched_for(cx.signer) } else { visit };
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
-        (self.unrelayed, self.unsaved_since) = Default::default();
+        (self.unrelayed, self.unsaved_since, self.has_unsaved_loss) = Default::default();
         self.on_roster_changed(cx);
     }
 
@@ -422,7 +424,7 @@ impl Reports {
     }
 
     /// A laptop may pass on only what a gateway has signed.
-    pub fn on_relayed(&mut self, cx: &Cx, from: MachineId, relayed: Vec<RelayedReport>) {
+    pub fn on_relayed(&mut self, cx: &mut Cx, from: MachineId, relayed: Vec<RelayedReport>) {
         let is_from_archive = is_archive(cx.roster, from);
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
@@ -453,6 +455,9 @@ impl Reports {
                     self.take_relayed(cx, from, visit, is_cure);
                 }
             }
+        }
+        if self.has_unsaved_loss {
+            self.save(cx);
         }
     }
 
@@ -508,6 +513,7 @@ impl Reports {
     fn take_loss(&mut self, heard: Heard, is_latest: bool) {
         if self.gateways.entry(heard.visit.gateway).or_default().note_loss(heard, is_latest) {
             self.unsaved_since.get_or_insert(heard.learned_at);
+            self.has_unsaved_loss = true;
             self.unrelayed.insert(heard.visit.gateway);
         }
     }
@@ -537,7 +543,7 @@ impl Reports {
         let is_news = is_producer(cx.roster, gateway)
             && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
         if is_news {
-            self.next_relay = cx.now;
+            (self.next_relay, self.has_unsaved_loss) = (cx.now, true);
             self.unsaved_since.get_or_insert(cx.now);
             self.unrelayed.insert(gateway);
         }
@@ -567,6 +573,7 @@ impl Reports {
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
+        self.has_unsaved_loss = false;
         if self.unsaved_since.take().is_some() {
             let mut visits: Vec<_> =
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();

@@ -46,7 +46,7 @@ impl Node {
     }
 
     fn hear(&mut self, relayed: Vec<RelayedReport>) {
-        self.reports.on_relayed(&self.kit.cx(), id(ARCHIVES[4]), relayed);
+        self.reports.on_relayed(&mut self.kit.cx(), id(ARCHIVES[4]), relayed);
     }
 
     fn restart(&mut self) {
@@ -207,13 +207,13 @@ fn trouble_that_an_archive_made_up_ends_with_its_removal_whether_or_not_it_signe
         let [mut misled, mut further] = [ARCHIVES[0], ARCHIVES[1]].map(Node::new);
         misled.hear(vec![lie]);
         let passed_on = misled.news();
-        further.reports.on_relayed(&further.kit.cx(), id(ARCHIVES[0]), passed_on.clone());
+        further.reports.on_relayed(&mut further.kit.cx(), id(ARCHIVES[0]), passed_on.clone());
         assert!(misled.is_ailing() && !misled.reports.is_signed(id(GATEWAYS[0])));
         for node in [&mut misled, &mut further] {
             node.restart();
             remove(node, liar);
             // From one that has yet to hear of the removal.
-            node.reports.on_relayed(&node.kit.cx(), id(ARCHIVES[3]), passed_on.clone());
+            node.reports.on_relayed(&mut node.kit.cx(), id(ARCHIVES[3]), passed_on.clone());
             assert_eq!((node.is_ailing(), node.reports.done_before(id(GATEWAYS[0]))), (false, None));
         }
     }
@@ -229,7 +229,7 @@ fn a_loss_that_its_gateway_signed_outlasts_the_archive_that_heard_of_it_and_cann
     assert!(analyst.reports.is_signed(id(GATEWAYS[0])));
 
     let altered = lie(Report { done_before: Some(9), ..loss });
-    analyst.reports.on_relayed(&analyst.kit.cx(), id(ARCHIVES[0]), altered);
+    analyst.reports.on_relayed(&mut analyst.kit.cx(), id(ARCHIVES[0]), altered);
     assert!(!analyst.reports.is_signed(id(GATEWAYS[0])));
 }
 
@@ -237,7 +237,7 @@ fn a_loss_that_its_gateway_signed_outlasts_the_archive_that_heard_of_it_and_cann
 fn a_laptop_can_pass_on_only_what_a_gateway_signed() {
     for (report, is_taken) in [(ailing(), false), (ailing().signed(&signer(GATEWAYS[0])), true)] {
         let mut archive = Node::new(ARCHIVES[0]);
-        archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), lie(report));
+        archive.reports.on_relayed(&mut archive.kit.cx(), id(ADMIN), lie(report));
         assert_eq!(archive.is_ailing(), is_taken);
     }
 }
@@ -249,7 +249,7 @@ fn a_carried_loss_outranks_a_report_whose_stamp_the_laptop_never_heard() {
     archive.visit(Some(Report::default()));
     laptop.reports.on_carried(&mut laptop.kit.cx(), gateway, after_a_loss().signed(&signer(GATEWAYS[0])), 0);
     laptop.hear(archive.all());
-    archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+    archive.reports.on_relayed(&mut archive.kit.cx(), id(ADMIN), laptop.all());
     laptop.hear(archive.news());
     assert_eq!([&archive, &laptop].map(|node| node.reports.done_before(gateway)), [Some(7); 2]);
 
@@ -354,7 +354,7 @@ fn a_carried_report_with_a_later_number_ends_an_alert_though_its_disk_was_put_ba
         let cure = |serial| carried(serial, Faults::default(), done_before);
         for (report, stands) in [(carried(5, lost, Some(9)), true), (cure(4), true), (cure(6), false)] {
             laptop.reports.on_carried(&mut laptop.kit.cx(), gateway, report, 0);
-            archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+            archive.reports.on_relayed(&mut archive.kit.cx(), id(ADMIN), laptop.all());
             laptop.hear(archive.news());
             for node in [&laptop, &archive] {
                 assert_eq!(node.reports.with_fault(Fault::SavedLost).next().is_some(), stands);
@@ -385,7 +385,7 @@ fn a_couriers_file_that_comes_late_brings_back_no_alert_that_has_ended() {
     archive.visit(Some(carried(6, Report::default())));
     laptop.reports.on_carried(&mut laptop.kit.cx(), id(GATEWAYS[0]), carried(5, held_up()), 8);
     assert!(says_lost(&laptop));
-    archive.reports.on_relayed(&archive.kit.cx(), id(ADMIN), laptop.all());
+    archive.reports.on_relayed(&mut archive.kit.cx(), id(ADMIN), laptop.all());
     laptop.hear(archive.all());
     archive.restart();
     assert!(!says_lost(&laptop) && !says_lost(&archive));
@@ -398,4 +398,14 @@ fn a_couriers_file_ends_the_alert_for_what_was_held_up_though_nothing_has_been_s
         laptop.reports.on_carried(&mut laptop.kit.cx(), id(GATEWAYS[0]), report, 9);
         assert_eq!(says_lost(&laptop), stands);
     }
+}
+
+#[test]
+fn a_loss_that_another_archive_tells_of_is_saved_at_once() {
+    let [mut first, mut second] = [ARCHIVES[0], ARCHIVES[1]].map(Node::new);
+    first.visit(Some(carried(5, held_up())));
+    second.hear(first.all());
+    second.reports = Reports::default();
+    second.reports.start(&mut second.kit.cx());
+    assert!(says_lost(&second));
 }
