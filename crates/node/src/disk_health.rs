@@ -88,7 +88,7 @@ impl Watch {
                 self.is_gone.store(true, Relaxed);
                 self.alerts.raise(Fault::FolderGone, error);
             }
-            Err(error) if self.is_fault(error) => {
+            Err(error) if self.is_fault(error, path) => {
                 self.has_erred.store(true, Relaxed);
                 self.alerts.track_about::<()>(Fault::DiskErrors, &subject(), Err(error));
             }
@@ -98,11 +98,13 @@ impl Watch {
         outcome
     }
 
-    /// Missing files, rot and a full disk have alerts of their own. A quota, or a lack of inodes, has not.
-    fn is_fault(&self, error: &io::Error) -> bool {
+    /// Missing files, rot and a full disk have alerts of their own. A quota, or a lack of inodes, has not, and nor has
+    /// rot in what is yet to be stored.
+    fn is_fault(&self, error: &io::Error, path: &str) -> bool {
         let reserve_bytes = blindmesh_store::Options::default().reserve_bytes;
         match error.kind() {
-            ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::WouldBlock => false,
+            ErrorKind::NotFound | ErrorKind::WouldBlock => false,
+            ErrorKind::InvalidData => path.starts_with(blindmesh_store::SPOOL),
             ErrorKind::StorageFull => self.disk.free_bytes().is_ok_and(|free| free >= reserve_bytes),
             _ => true,
         }

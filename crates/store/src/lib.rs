@@ -63,6 +63,6 @@ pub use store::files;
 #[doc(hidden)]
 pub use store::fuzz;
 pub use store::{
-    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Options, Scrub,
+    Bodies, CapsuleSummary, Commit, Committed, Cursor, Durable, Holdings, LargeRead, Options, SPOOL, Scrub,
     ScrubStep, Spool, SpoolSummary, Store, WriteNumber,
 };

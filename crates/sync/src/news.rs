@@ -92,6 +92,11 @@ pub(crate) enum News {
         conn: ConnId,
         batch: BatchRef,
     },
+    /// A large object was fetched, and then this disk failed to keep it. Its answer may have ended.
+    Unkept {
+        source: MachineId,
+        producer: MachineId,
+    },
     // From the follower.
     /// A heartbeat took this long.
     RoundTrip {

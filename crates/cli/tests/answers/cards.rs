@@ -719,6 +719,65 @@ fn with_bad_log(node: &Node, log: &Path, args: &[&str]) -> std::io::Result<std::
     strace.args([BINARY, "--dir"]).arg(node.dir()).args(args).output()
 }
 
+/// While a file is there, each read fails of the files that have a word in their paths.
+const FAILING_READS: &str = r#"
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    int fails = readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("FAIL_IN")) && !access(getenv("FAIL_WHILE"), F_OK);
+    return fails ? (errno = EIO, -1) : syscall(SYS_pread64, fd, to, length, at);
+}
+"#;
+
+/// Has a node's later processes fail to read in one of its folders, until the file that this returns is deleted.
+fn fail_reads_in(node: &Node, folder: &str) -> Result<std::path::PathBuf> {
+    let fail = node.dir().with_extension("fail");
+    fs::write(&fail, [])?;
+    preload(node, FAILING_READS)?;
+    node.set_env("FAIL_IN", folder);
+    node.set_env("FAIL_WHILE", &fail.to_string_lossy());
+    Ok(fail)
+}
+
+#[test]
+fn an_archive_that_cannot_read_back_a_large_object_says_so_and_takes_it_once_it_can() -> Result<()> {
+    let mut fleet = mesh()?;
+    let archive = fleet.enrol(Role::Archive, 1)?.remove(0);
+    fleet["analyst-0"].sync()?;
+    fleet["gateway-0"].put_replicated("survey", &noise_bytes(0, 2 * MIB))?;
+    let fail = fail_reads_in(&archive, "/data/spool/")?;
+    archive.start()?;
+    assert!(wait_for_alert(&archive, "disk_errors")?.contains("spool"));
+    fs::remove_file(fail)?;
+    archive.wait_for("the object", |status| status.objects.held == 1)?;
+    wait_for_no_alert(&archive, "disk_errors")
+}
+
+#[test]
+fn what_was_saved_before_a_start_that_read_nothing_is_no_conflict_once_it_is_saved_again() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    gateway.put_replicated("first", b"1.21")?;
+    gateway.put("rating", b"older")?;
+    let fail = fail_reads_in(gateway, "/data/outbox/")?;
+    gateway.put("first", b"newer")?;
+    fs::remove_file(fail)?;
+    gateway.sync()?;
+    gateway.put_replicated("rating", b"newer")?;
+    for name in ["gateway-0/first", "gateway-0/rating"] {
+        let read = attempt(analyst, &["get", name])?;
+        assert_eq!((&read.stdout[..], &*String::from_utf8_lossy(&read.stderr)), (&b"newer"[..], ""));
+    }
+    Ok(())
+}
+
 #[test]
 fn what_a_card_could_not_read_is_missed_while_an_image_has_its_position_and_until_it_comes() -> Result<()> {
     for is_newest in [true, false] {

@@ -175,6 +175,21 @@ fn what_a_card_that_boots_from_an_image_sends_at_two_positions_does_not_come_bac
 }
 
 #[test]
+fn a_gateway_that_could_neither_read_nor_replace_its_file_of_eras_raises_no_conflict() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("other", b"")?;
+    gateway.put("config", b"first")?;
+    let (file, kept) = (gateway.data_dir().join("files/eras"), gateway.dir().with_extension("eras"));
+    std::fs::rename(&file, &kept)?;
+    gateway.sync()?;
+    std::fs::rename(&kept, &file)?;
+    gateway.put_replicated("config", b"second")?;
+    assert_eq!(station.read("config")?, Read::plainly("second"));
+    Ok(())
+}
+
+#[test]
 fn rot_in_the_note_of_what_was_saved_raises_no_conflict() -> Result<()> {
     let station = Station::new()?;
     let gateway = station.gateway();

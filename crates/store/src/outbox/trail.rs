@@ -54,6 +54,11 @@ impl Trail {
         self.dots.iter().any(|dot| !dot.is_heard && dot.life == objects.life && dot.end >= objects.end)
     }
 
+    /// Whether it lacks a life of this disk that is not yet replicated, though it has had room for all.
+    pub fn has_forgotten(&self, life: Life) -> bool {
+        self.dots.len() < MAX_DOTS && self.dots.iter().all(|dot| dot.life != life)
+    }
+
     /// What this disk has saved in its latest life.
     pub(super) fn last_own(&self) -> Option<Dot> {
         self.dots.iter().rfind(|dot| !dot.is_heard).copied()

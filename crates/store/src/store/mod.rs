@@ -44,7 +44,7 @@ pub use keys::CapsuleSummary;
 pub use put::Bodies;
 pub use read::LargeRead;
 pub use scrub::{Scrub, ScrubStep};
-pub use spool::{Spool, SpoolSummary};
+pub use spool::{SPOOL, Spool, SpoolSummary};
 
 /// How a store is kept.
 #[derive(Clone, Debug)]

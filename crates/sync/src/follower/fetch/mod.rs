@@ -234,6 +234,13 @@ impl Fetcher {
         self.sources.entry(conn).or_default().declined = Some(producer);
     }
 
+    /// A disk that keeps nothing must not fill the line with one object.
+    pub fn on_unkept(&mut self, now: Now, source: MachineId, producer: MachineId) {
+        if let Some(pending) = self.pending.get_mut(&producer) {
+            pending.fruitless.insert(source, now + PENALTY);
+        }
+    }
+
     /// We turned down a large object, since another copy is arriving. An answer ends with such an object, so what
     /// follows it has to be asked for apart.
     pub fn on_coming(&mut self, now: Now, conn: ConnId, batch: BatchRef) {

@@ -1,0 +1,14 @@
+# H88: after a start that could read nothing of its outbox, a conflict never ended
+
+**How it showed.** A tester of the core found it, with the program of [H87](bug-H87-old-file-of-eras.md). Every read of a gateway's outbox failed as it started. Later versions of the names that it had saved before then warned of another disk.
+For what it had yet to send, saving the name again did not help.
+
+**Cause.** That start forgot its trail, so its lives named nothing before them. No archive shows a disk its own run, so it never heard of those objects again.
+
+**Fix.** A disk hears of each of its own batches whose life its trail has forgotten: the last that it has a copy of, at a start, and the others as they are replicated (`note_landed`).
+
+**Test.** `what_was_saved_before_a_start_that_read_nothing_is_no_conflict_once_it_is_saved_again` warned without the fix.
+
+**Cost.** One more capsule, after such a start.
+
+**What is left.** What such a start saves cannot name what was unsent and unreadable just then. A name that is among both warns, until it is saved again after a sync. The tester's own history ends so.
