@@ -10,3 +10,6 @@
 **Test.** `a_version_whose_commit_to_the_catalog_failed_is_read_once_the_disk_is_well` got the older version without the fix. The pins' case has not been shown, and has no test.
 
 **Cost.** None.
+
+**Attacked.** A developer who had not written it played 94 random histories on real processes: 24 of the tester's own, 30 that failed only the catalog's calls, and 40 that failed those of the pins' database, and read offline after each `sync` that succeeded.
+None gave an older version, or lacked a pinned one. By reading, the pins kept a connection whose second try had failed, after a mending. That is now dropped too. It has not been shown, and has no test.

@@ -52,16 +52,17 @@ impl Locker {
     /// left. Blocks.
     pub(super) fn with<R>(&self, work: impl Fn(Shelves<'_>) -> Result<R>) -> Result<R> {
         let mut slot = self.db.lock();
-        match self.transact(&mut slot, &work) {
+        let result = match self.transact(&mut slot, &work) {
             Err(Error::CatalogDamaged) => {
                 *slot = None;
                 self.mends.fetch_add(1, SeqCst);
                 self.folder.mend()?;
                 self.transact(&mut slot, &work)
             }
-            // If a rollback could not read, SQLite goes on believing the pages that it failed to commit.
-            result => result.inspect_err(|_| *slot = self.folder.connect().ok()),
-        }
+            result => result,
+        };
+        // If a rollback could not read, SQLite goes on believing the pages that it failed to commit.
+        result.inspect_err(|_| *slot = self.folder.connect().ok())
     }
 
     fn transact<R>(
