@@ -1,12 +1,24 @@
 # W116: a loss on a card that was put back gave the older version in silence
 
 **How it showed.** A tester of the operator's tools found it. A gateway's card was put back from an image, and saved a name. That rotted, and was reported. `get` gave the version that the original card had saved after the image was taken, with no warning.
+In a second form, another image was put back after the loss. It sent an older save of that name, at a later position, and that was given.
 
-**Cause.** It is [W47](bug-W47-image-fills-a-loss-at-the-end.md) the other way round. The loss had a position that the original had used too, so all that the original saved further on passed for later.
-Readers could not tell which of the two cards had lost it, since an archive took the lost object out of the report that it came in.
+**Cause.** Positions and eras were taken as proof that a version was later than a loss, across lives that do not follow each other.
 
-**Fix.** The report now keeps it. If the present card names a loss, and another has used later positions, positions prove nothing (`branch_after`). Only what the card itself has published since is later, by its lives.
+**The first fix** placed a loss on the present card, if its report named it, and another card had used later positions.
 
-**Test.** `what_an_image_loses_may_be_later_than_all_that_its_original_saved` got the older version without the fix. It goes by radio, and then by courier.
+**Attacked.** A developer who had not written it ran the tester's script, which passed, and then the tester's random histories on real processes. The second form broke it, since the card that had the loss is then no longer the present one.
+No rule of positions or eras can do better. A card that saved before the loss and was put back after it sends just what one does that saved after it.
 
-**Cost.** About 90 bytes more in each report that archives pass on, for a gateway that has ever lost an object.
+**Fix.** A version is later than an object that its gateway has named as lost only if lives prove it (`follows`, in `resolve.rs`). Either they put both on one disk, and then positions count. Or the version's disk had heard of the loss:
+an archive shows it at a visit, a courier's file has it too, and the next life names a dot for it. That took the place of the first fix, and of two other rules that placed such a loss by eras.
+An object whose capsule has rotted with it is now put in its life by the object after it.
+
+**Test.** `what_an_image_loses_may_be_later_than_all_that_its_original_saved` and `what_an_image_had_not_sent_may_be_earlier_than_what_another_has_lost` got the older version without the fix. Each goes by radio, and then by courier.
+`the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card` had expected silence for what a new card saved before its first visit, which nobody can know to be later. It now expects exit 3 for that, and silence for the next save.
+FUZZ
+
+**Cost.** What a new or restored card saves before it has synced or imported is in doubt as the station's older files are, until it is saved again. For a card that never imports, or that runs an earlier build, that is all that it saves,
+unless it has heard a batch that followed the loss. A card is sent about 130 bytes for each such loss, once and whenever its other runs change, and then begins a new capsule.
+
+**What is left.** Archives keep eight such losses for a gateway, and beyond that take one further on in the same outbox to stand for an earlier one. A build that names no lost object is still judged by positions.

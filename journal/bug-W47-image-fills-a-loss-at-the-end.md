@@ -13,7 +13,7 @@
 **The rest of it.** A report did not say where its losses were, or which disk made it. So an earlier hole passed for this loss, and a courier's report from the image passed for an old one.
 
 The outbox now notes its last lost object: the position, the life, and the least link that it can have had (`outbox/last_loss.rs`). Each report carries that under a signature of its own, so earlier builds still find the rest signed.
-It stays true, so no later report overrules it, and up to eight are kept for each gateway. If other objects have that position, and none is that one, it is lost (`add_replaced_losses`). `recover read` goes by the same.
+It stays true, so no later report overrules it, and up to eight are kept for each gateway. If other objects have that position, and none is that one, it is lost (`named_loss`). `recover read` goes by the same.
 An image that sends the object itself now ends the loss. The first fix stays for the reports of earlier builds.
 
 `a_second_loss_stays_lost_when_an_image_that_has_the_first_fills_its_position` and `a_loss_that_came_by_courier_is_ended_only_by_an_image_that_has_the_object` both got the older version, with no word, without it.

@@ -10,6 +10,7 @@
 
 **Cost.** A loss that is written off before its gateway has found all of it takes a second `write-off`.
 
-**Attacked.** A write-off on a laptop covered the loss of the next card's first object, which is part of [W87](bug-W87-loss-of-a-cards-first-objects.md). It still covers a loss that an image has at the very same position. That read exits 0, and warns that the version may be old.
+**Attacked.** A write-off on a laptop covered the loss of the next card's first object, which is part of [W87](bug-W87-loss-of-a-cards-first-objects.md). It also covered a loss that an image had at the very same position. That read exited 0, and warned that the version may be old.
 
-**Still open.** That case has a script in `testing/known`. A write-off would have to name the lost object, and not only its position. That has not been tried.
+**The rest of it.** A write-off now also notes the objects that their gateway has named, each with its life (`data/files/named-losses-written-off`). A hole that had one of those, and now has another, is not written off.
+`a_write_off_does_not_cover_what_an_image_loses_at_the_same_position` never saw exit 3 for the second loss without that. A write-off by an earlier build, or of a loss that nothing names, still goes by positions.

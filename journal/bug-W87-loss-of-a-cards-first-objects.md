@@ -7,8 +7,8 @@ A tester who attacked [W47](bug-W47-image-fills-a-loss-at-the-end.md) and [W58](
 **Cause.** Nothing says where an outbox began, so no batch shows such a loss. Nor does a report say that the log is done, while anything waits. Only the alert told. That ends with a write-off, and any other loss passed for its cause.
 The hole that stood for it lay at the end of the log, so it also stopped reads of what was saved later.
 
-**Fix.** A report already names the last lost object, under a signature of its own. That is now a hole wherever the log has nothing at its position, and no other hole has it (`unshown_loss`).
-A card that has sent nothing is placed among the others by the era in its report, so what a later card saves is not in doubt.
+**Fix.** A report already names the last lost object, under a signature of its own. That is now a hole wherever the log has nothing at its position, and no other hole has it (`named_loss`).
+A card that has sent nothing is placed among the others by the era in its report, so what a later card saves is not in doubt. Since [W116](bug-W116-loss-on-a-card-that-was-put-back.md), that card must have heard of the loss.
 
 **Test.** The last three tests of `answers/reported.rs` each got exit 0 without it. The tester also played 96 random histories of saves, rot, syncs, couriers, write-offs, new cards and images on real processes.
 None gave an older version in silence. Two of the first 72 had done so without the fix.

@@ -98,7 +98,7 @@ impl Reader {
     async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
         let rotten = self.parts.indexer.rotten_under(name);
         let Resolved::Found(answer) = found else {
-            let mut doubts = known.about(name, None);
+            let mut doubts = known.about(name);
             doubts.extend(rotten);
             return Err(match (found, which) {
                 (Resolved::Hidden, _) => {

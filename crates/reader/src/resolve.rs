@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Dot, ObjectId};
+use blindmesh_seal::{Dot, ONE_OUTBOX, ObjectId};
+use blindmesh_sync::wire::LostObject;
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
@@ -188,9 +189,13 @@ impl<'a> Choice<'a> {
             return Ok(known.only(Doubt::is_cut_off));
         }
         let (last, mut doubts) = (&self.parts.last, Doubts::default());
-        for doubt in known.about(&last.key.name, Some((last.producer(), last.position()))) {
+        for doubt in known.about(&last.key.name) {
             let is_ruled_out = match &doubt {
-                Doubt::Absent(absent) => self.is_proved_later_than(absent)?,
+                Doubt::Absent(absent) => {
+                    (absent.precedes((last.producer(), last.position()))
+                        || self.is_proved_later_than(absent)?)
+                        && self.follows(absent.named_by(last.producer()))?
+                }
                 _ => false,
             };
             if !is_ruled_out {
@@ -198,6 +203,26 @@ impl<'a> Choice<'a> {
             }
         }
         Ok(doubts)
+    }
+
+    /// Whether it was saved after each of these objects. Any copy of the disk may have lost one, at any time, so positions
+    /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first.
+    fn follows(&self, lost: &[LostObject]) -> Result<bool> {
+        if lost.is_empty() {
+            return Ok(true);
+        }
+        let Parts { last, snapshot, .. } = &self.parts;
+        let history = snapshot.history(last.producer())?;
+        let dots = Vec::from_iter(last.dot.iter().chain(last.details.unsent_dots.iter().flatten()).copied());
+        let past = history.past_of(dots.iter().copied(), Follow::All);
+        let reaches = |dot: Dot| history.reaches(&past, dot) || dots.iter().any(|it| it.includes(dot));
+        Ok(lost.iter().all(|lost| {
+            let is_behind = lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX);
+            // A disk that cannot tell which life had saved the object names a later one.
+            let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);
+            let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
+            reaches(lost.news()) || !is_behind && (reaches(itself) || last.dot.is_some_and(leads_to_it))
+        }))
     }
 
     /// Positions say nothing across forks and disks, but lives do. What a hole held was saved before the batch that
@@ -261,7 +286,7 @@ impl Resolved<Choice<'_>> {
         Ok(match self {
             Self::Found(choice) => {
                 let bearing = choice.among(known)?;
-                if !known.about(name, None).is_empty() {
+                if !known.about(name).is_empty() {
                     // A listing tells of no loss that is written off, so it must find the gaps that those have left.
                     choice.parts.layout()?;
                 }

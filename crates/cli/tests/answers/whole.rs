@@ -661,6 +661,65 @@ fn what_an_image_loses_may_be_later_than_all_that_its_original_saved() -> Result
     Ok(())
 }
 
+#[test]
+fn a_write_off_does_not_cover_what_an_image_loses_at_the_same_position() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("rating", b"older")?;
+    let image = Image::of(gateway)?;
+    for _ in 0..2 {
+        image.restore(gateway)?;
+        save_and_rot(gateway, "rating")?;
+        assert_eq!(exit_code(gateway, &["sync"])?, 1);
+        wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/rating"])? == UNHEALTHY))?;
+        answer(analyst, &["write-off"])?;
+        assert_eq!(exit_code(analyst, &["get", "gateway-0/rating"])?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn what_an_image_had_not_sent_may_be_earlier_than_what_another_has_lost() -> Result<()> {
+    for is_by_courier in [false, true] {
+        let mesh = mesh()?;
+        let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        let stick = mesh.root().join("stick").to_string_lossy().into_owned();
+        let carry = |from: &Node, to: &Node| {
+            std::fs::remove_file(&stick).ok();
+            exit_code(from, &["export", &stick])?;
+            answer(to, &["import", &stick]).map(drop)
+        };
+        let exchange = || match is_by_courier {
+            true => carry(gateway, analyst).and_then(|()| carry(analyst, gateway)),
+            false => gateway.sync().map(drop),
+        };
+        gateway.put_replicated("first", b"1.21")?;
+        let early = Image::of(gateway)?;
+        gateway.put("other", b"")?;
+        gateway.put("rating", b"older")?;
+        let late = Image::of(gateway)?;
+
+        early.restore(gateway)?;
+        save_and_rot(gateway, "rating")?;
+        assert_eq!(exit_code(gateway, &["sync"])?, 1);
+        wait_until("the report", || Ok(exit_code(analyst, &["get", "gateway-0/first"])? == UNHEALTHY))?;
+        for archive in ["archive-0", "archive-1", "archive-2"] {
+            wait_for_alert(&mesh[archive], "gateway_saved_lost")?;
+        }
+
+        late.restore(gateway)?;
+        exchange()?;
+        assert_not_whole(analyst, &["get", "gateway-0/rating"], "lost")?;
+
+        // It has now heard of the loss.
+        exchange()?;
+        gateway.put("rating", b"saved again")?;
+        exchange()?;
+        assert_eq!(sure(analyst, "gateway-0/rating")?, "saved again");
+    }
+    Ok(())
+}
+
 /// While the first file is there, the catalog cannot be written. A write that fails makes the second, and then reads fail too.
 const FAILING_CATALOG: &str = r#"
 #define _GNU_SOURCE

@@ -7,6 +7,7 @@ use blindmesh_roster::{Roster, StationName};
 use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::wire::LostObject;
 
 use crate::{Conflict, Flaw};
 
@@ -63,6 +64,8 @@ pub struct Absent {
     is_located: bool,
     /// If they are holes in a log, the position that follows each.
     hole_ends: Vec<u64>,
+    /// Those of them that their producer has named. Only lives can show that anything is later than these.
+    named: Vec<LostObject>,
     /// If they could not be listed here, the positions that archives have all the same.
     claimed: Vec<Range<u64>>,
 }
@@ -196,8 +199,19 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        let (spans, hole_ends, claimed) = Default::default();
-        Self { folder, objects: 0, why, producer, successors, spans, is_located: true, hole_ends, claimed }
+        let (spans, hole_ends, named, claimed) = Default::default();
+        Self {
+            folder,
+            objects: 0,
+            why,
+            producer,
+            successors,
+            spans,
+            is_located: true,
+            hole_ends,
+            named,
+            claimed,
+        }
     }
 
     /// The doubt about these positions, if there are any. `runs` are as for [`located_in`](Self::located_in).
@@ -236,15 +250,17 @@ impl Absent {
         self.add_before(positions, next_outbox);
     }
 
-    pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
-        Self { claimed, ..self }
+    pub(super) fn add_named(&mut self, named: &[LostObject]) {
+        self.named.extend(named);
     }
 
-    /// Adds a hole of which positions say nothing, but that a batch at `goes_on_at` would be later.
-    pub(super) fn add_hole_on_a_branch(&mut self, positions: Range<u64>, goes_on_at: u64) {
-        self.hole_ends.push(goes_on_at);
-        self.is_located = false;
-        self.add(positions);
+    /// Those that this machine has named.
+    pub(crate) fn named_by(&self, producer: MachineId) -> &[LostObject] {
+        if producer == self.producer { &self.named } else { &[] }
+    }
+
+    pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
+        Self { claimed, ..self }
     }
 
     /// The position that follows each hole, if all that is absent is holes in this producer's log.
@@ -262,8 +278,8 @@ impl Absent {
         (self.objects > 0).then_some(Doubt::Absent(self))
     }
 
-    /// Whether all were written before the object at this place, so that none can be a later version of it.
-    fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
+    /// Whether their places show that all were written before the object at this one, but for those that are named.
+    pub(crate) fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
         let is_before = |Span { positions, next_outbox }: &Span| {
             self.is_located && positions.end <= position && position - positions.start < ONE_OUTBOX
                 || next_outbox.is_some_and(|start| (start..start + ONE_OUTBOX).contains(&position))
@@ -333,13 +349,10 @@ impl Doubts {
         self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder)))
     }
 
-    /// Those that bear on one name, whose latest known object is at this place in its producer's log.
-    pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
+    /// Those that bear on one name.
+    pub(crate) fn about(&self, name: &str) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
-        let bears = |absent: &Absent| {
-            absent.folder.as_str() == folder && !place.is_some_and(|at| absent.precedes(at))
-        };
-        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !bears(absent)))
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.folder.as_str() != folder))
     }
 }
 

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, MachineId, ONE_OUTBOX};
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId, ONE_OUTBOX};
 use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
@@ -21,7 +21,9 @@ use crate::{KeyStore, Logs, Result, Store};
 
 /// The store's file of the losses that this machine's operator knows of.
 const WRITTEN_OFF_FILE: &str = "losses-written-off";
-/// The same, as earlier builds kept it.
+/// The objects among those that their producers had named.
+const NAMED_FILE: &str = "named-losses-written-off";
+/// The first, as earlier builds kept it.
 const EARLIER_FILE: &str = "holes-written-off";
 
 /// Positions of one outbox that no run covers, though a later one does.
@@ -33,13 +35,25 @@ pub(crate) struct Hole {
     next_outbox: Option<u64>,
     /// If only a report tells of it: how far that says that it may reach.
     reported_end: Option<u64>,
-    /// If another copy of its disk has used the positions after it: where its own goes on, or else where the log ends.
-    goes_on_at: Option<u64>,
+    /// The objects in it that their producer has named. They may be of another copy of its disk than the batches around it.
+    named: Vec<LostObject>,
+    /// Whether it stands for nothing but those.
+    is_only_named: bool,
 }
 
 impl Hole {
     fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
-        Self { positions, fate, next_outbox, reported_end: None, goes_on_at: None }
+        Self { positions, fate, next_outbox, reported_end: None, named: Vec::new(), is_only_named: false }
+    }
+
+    fn lost_for_good(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, u64, Life)> {
+        self.named.iter().filter(|it| !it.is_kept).map(move |it| (producer, it.position, it.after.life))
+    }
+
+    fn has(&self, lost: &LostObject) -> bool {
+        let start = self.positions.start;
+        self.positions.contains(&lost.position)
+            || (start..self.end()).contains(&lost.position) && lost.position - start < ONE_OUTBOX
     }
 
     fn end(&self) -> u64 {
@@ -77,17 +91,25 @@ pub(crate) trait Log {
 /// What each producer has said of its holes.
 pub(super) type Accounts = BTreeMap<MachineId, Account>;
 
-/// Each loss, by its producer, its first position and its end. Earlier builds noted no end.
-struct WrittenOff(BTreeSet<(MachineId, u64, Option<u64>)>);
+struct WrittenOff {
+    /// Each loss, by its producer, its first position and its end. Earlier builds noted no end.
+    holes: BTreeSet<(MachineId, u64, Option<u64>)>,
+    /// The objects that were named in them, by producer, position and life.
+    named: BTreeSet<(MachineId, u64, Life)>,
+}
 
 impl WrittenOff {
-    /// A hole that has grown since has a loss in it that nobody has accepted.
+    /// A hole that has grown since has a loss in it that nobody has accepted. So has one in which another copy of the disk
+    /// has named another object.
     fn has(&self, producer: MachineId, hole: &Hole) -> bool {
         let (start, end) = (hole.positions.start, hole.end());
         let reaches =
             |known: u64| end == start + 1 || known.checked_sub(end).is_some_and(|it| it < ONE_OUTBOX);
-        let mut known = self.0.range((producer, start, None)..=(producer, start, Some(u64::MAX)));
+        let mut known = self.holes.range((producer, start, None)..=(producer, start, Some(u64::MAX)));
+        let has_named =
+            self.named.range((producer, start, 0)..(producer, end.max(start), 0)).next().is_some();
         known.any(|&(.., end)| end.is_none_or(reaches))
+            && (!has_named || hole.lost_for_good(producer).all(|it| self.named.contains(&it)))
     }
 }
 
@@ -147,15 +169,17 @@ fn with_reports(
     let takeover = earlier.takeover.filter(|_| latest.takeover.is_some());
     takeover.into_iter().for_each(|takeover| take_over(log, &mut holes, takeover));
     holes.iter_mut().for_each(|hole| hole.fate = fate_by_word(hole, earlier, latest));
-    add_replaced_losses(log, runs, &mut holes, latest);
-    // Nothing says where an outbox began, so no batch shows the loss of its first objects.
-    for lost in latest
-        .lost
-        .iter()
-        .flatten()
-        .filter(|lost| end_short_of(runs, lost.position.saturating_add(1)).is_none())
-    {
-        holes.extend(unshown_loss(log, runs, &holes, latest, lost));
+    let is_missing = |lost: &LostObject| {
+        let in_its_place = log.batches_at(lost.position);
+        !is_covered(runs, lost) || !in_its_place.is_empty() && !in_its_place.iter().any(|it| lost.is_in(it))
+    };
+    let named = Vec::from_iter(latest.lost.into_iter().flatten().filter(is_missing));
+    // Those past the log's end may be part of a longer hole there.
+    let is_within = |lost: &&LostObject| {
+        is_covered(runs, lost) || end_short_of(runs, lost.position.saturating_add(1)).is_none()
+    };
+    for lost in named.iter().filter(is_within) {
+        holes.extend(named_loss(log, runs, &holes, latest, lost));
     }
     holes.extend(hole_at_the_end(runs, &holes, earlier, latest));
     for loss in earlier.overruled.into_iter().flatten() {
@@ -163,13 +187,9 @@ fn with_reports(
     }
     holes.extend(hole_that_was_filled(log, runs, &holes, latest));
     // While anything waits, a report does not say that the log is done as far as its last loss.
-    for lost in latest.lost.iter().flatten() {
-        holes.extend(unshown_loss(log, runs, &holes, latest, lost));
-    }
-    for lost in latest.last_lost.iter().flatten().filter(|it| latest.lost.contains(&Some(**it))) {
-        let goes_on_at = branch_after(log, runs, latest, lost);
-        let holes = holes.iter_mut().filter(|hole| hole.positions.contains(&lost.position));
-        holes.for_each(|hole| hole.goes_on_at = goes_on_at.or(hole.goes_on_at));
+    for lost in &named {
+        holes.extend(named_loss(log, runs, &holes, latest, lost));
+        holes.iter_mut().filter(|hole| hole.has(lost)).for_each(|hole| hole.named.push(*lost));
     }
     holes
 }
@@ -332,54 +352,12 @@ fn add_overruled_loss(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, loss:
     holes.push(hole);
 }
 
-/// Adds the objects that their producer has lost or could not read, and whose positions another copy of its disk has given to others.
-fn add_replaced_losses(log: &impl Log, runs: &[Run], holes: &mut Vec<Hole>, account: Account) {
-    for lost in account.lost.into_iter().flatten() {
-        let in_its_place = log.batches_at(lost.position);
-        let is_told = holes.iter().any(|hole| hole.positions.contains(&lost.position));
-        let is_covered = runs.iter().any(|run| run.positions().contains(&lost.position));
-        if is_told || !is_covered || in_its_place.is_empty() || in_its_place.iter().any(|it| lost.is_in(it)) {
-            continue;
-        }
-        let end = lost.position + 1;
-        let present = present_outbox(runs, |run| log.last_era(run));
-        let later_outbox = present.filter(|it| !it.contains(&lost.position)).map(|it| it.start);
-        // With no batch that begins after it, no life could ever be proved later.
-        let is_followed = log.batches_at(end).iter().any(|batch| batch.first() == end);
-        let next_outbox = later_outbox.or((!is_followed).then_some(end));
-        let fate = if lost.is_kept { Fate::Abandoned } else { Fate::Lost };
-        holes.push(Hole::new(lost.position..end, fate, next_outbox));
-    }
+fn is_covered(runs: &[Run], lost: &LostObject) -> bool {
+    runs.iter().any(|run| run.positions().contains(&lost.position))
 }
 
-/// If the present disk lost this object, and an earlier copy of it had used later positions: where the present one goes on.
-fn branch_after(log: &impl Log, runs: &[Run], account: Account, lost: &LostObject) -> Option<u64> {
-    let in_its_place = log.batches_at(lost.position);
-    let is_shown = |era| runs.iter().any(|run| log.last_era(run) >= Some(era));
-    let is_unshown = account.takeover.is_some_and(|it| !is_shown(it.era));
-    if in_its_place.iter().any(|it| lost.is_in(it)) || in_its_place.is_empty() && !is_unshown {
-        return None;
-    }
-    let (life, their_era) = (lost.after.life, in_its_place.iter().filter_map(era_of).max());
-    let is_own = |batch: &Batch| {
-        era_of(batch) > their_era
-            || batch.dot().life == life
-            || log.capsule(batch.capsule()).is_some_and(|it| it.after().iter().any(|dot| dot.life == life))
-    };
-    let goes_on = |run: &&Run| {
-        let is_first = |batch: &Batch| batch.first() == run.start && batch.prev() == run.base;
-        !is_unshown
-            && run.start > lost.position
-            && log.batches_at(run.start).iter().filter(|it| is_first(it)).any(is_own)
-    };
-    let later = runs.iter().filter(|run| (2..ONE_OUTBOX).contains(&run.end.saturating_sub(lost.position)));
-    let (own, others): (Vec<&Run>, Vec<&Run>) = later.partition(goes_on);
-    let end = others.iter().map(|run| run.end).max()?;
-    Some(own.first().map_or(end, |run| run.start))
-}
-
-/// An object that its producer has lost or could not read, if the log has nothing at its position and no hole has it yet.
-fn unshown_loss(
+/// A hole for an object that its producer has lost or could not read, and that no batch has, unless one has it already.
+fn named_loss(
     log: &impl Log,
     runs: &[Run],
     holes: &[Hole],
@@ -388,31 +366,25 @@ fn unshown_loss(
 ) -> Option<Hole> {
     let positions = lost.position..lost.position.checked_add(1)?;
     let is_same_disk = |position: u64| position.abs_diff(lost.position) < ONE_OUTBOX;
-    let has_it = |hole: &Hole| {
-        hole.positions.contains(&lost.position)
-            || is_same_disk(hole.positions.start)
-                && (hole.positions.start..hole.end()).contains(&lost.position)
-    };
-    if holes.iter().any(has_it) || runs.iter().any(|run| run.positions().contains(&lost.position)) {
-        return None;
-    }
-    // A disk that has sent nothing is placed among the others by the era in its report.
-    let is_later = |outbox: &Range<u64>| {
-        let last = runs.iter().rfind(|run| run.end == outbox.end).and_then(|run| log.last_era(run));
-        let is_past = |era: EraId| last.is_some_and(|last| last.number >= era.number);
+    let is_disk_gone = || {
+        let last = runs.iter().max_by_key(|run| log.last_era(run));
+        // A disk that has sent nothing is placed among the others by the era in its report.
+        let is_past =
+            |era: EraId| last.and_then(|run| log.last_era(run)).is_some_and(|it| it.number >= era.number);
         let mut reports = account.overruled.iter().flatten().filter(|it| is_same_disk(it.done_before));
-        runs.iter().any(|run| is_same_disk(run.start)) || reports.any(|it| it.unshown_era.is_none_or(is_past))
+        last.is_some_and(|run| !is_same_disk(run.end))
+            && (runs.iter().any(|run| is_same_disk(run.start))
+                || reports.any(|it| it.unshown_era.is_none_or(is_past)))
     };
-    let present = present_outbox(runs, |run| log.last_era(run));
-    let present = present.or_else(|| Some(runs.first()?.start..runs.last()?.end));
-    let next_outbox = present.filter(|it| !is_same_disk(it.start) && is_later(it)).map(|it| it.start);
-    let fate = match account.kept.filter(|kept| kept.overlaps(&positions)) {
+    let is_replaced = is_covered(runs, lost);
+    let fate = match account.kept.filter(|kept| !is_replaced && kept.overlaps(&positions)) {
         Some(_) => Fate::HeldUp,
-        // Unless its disk is gone, it has been read since, and is backlog.
-        None if lost.is_kept => next_outbox.map(|_| Fate::Abandoned)?,
+        // Otherwise it has been read since, and is backlog.
+        None if lost.is_kept => (is_replaced || is_disk_gone()).then_some(Fate::Abandoned)?,
         None => Fate::Lost,
     };
-    Some(Hole::new(positions, fate, next_outbox))
+    let hole = Hole { is_only_named: true, ..Hole::new(positions, fate, None) };
+    (!holes.iter().any(|it| it.has(lost))).then_some(hole)
 }
 
 /// A loss that an earlier disk has signed for, and that no hole shows any more. An image of that disk has filled its positions.
@@ -601,15 +573,18 @@ impl Losses {
             for hole in holes.into_iter().filter(|hole| hole.fate != Fate::Backlog) {
                 let Range { start, end } = hole.positions;
                 if !known.has(producer, &hole) {
-                    known.0.insert((producer, start, Some(hole.end())));
+                    known.holes.insert((producer, start, Some(hole.end())));
                     objects += end - start;
                 }
+                known.named.extend(hole.lost_for_good(producer));
                 // An image that saves into these positions leaves only the last to stand for them.
-                known.0.extend((hole.fate == Fate::Abandoned).then_some((producer, end - 1, Some(end))));
+                known.holes.extend((hole.fate == Fate::Abandoned).then_some((producer, end - 1, Some(end))));
             }
         }
         if objects > 0 {
-            let known = minicbor::to_vec(known.0).expect("a Vec takes any write");
+            let named = minicbor::to_vec(known.named).expect("a Vec takes any write");
+            files::save(&*self.store.disk(), NAMED_FILE, &named)?;
+            let known = minicbor::to_vec(known.holes).expect("a Vec takes any write");
             files::save(&*self.store.disk(), WRITTEN_OFF_FILE, &known)?;
         }
         Ok(objects)
@@ -618,9 +593,12 @@ impl Losses {
     /// A file that cannot be read only makes the losses stop reads again.
     fn written_off(&self) -> WrittenOff {
         let load = |file| files::load(&*self.store.disk(), file).ok().flatten().unwrap_or_default();
-        let mut known = WrittenOff(minicbor::decode(&load(WRITTEN_OFF_FILE)).unwrap_or_default());
+        let mut known = WrittenOff {
+            holes: minicbor::decode(&load(WRITTEN_OFF_FILE)).unwrap_or_default(),
+            named: minicbor::decode(&load(NAMED_FILE)).unwrap_or_default(),
+        };
         let earlier: Vec<(MachineId, u64)> = minicbor::decode(&load(EARLIER_FILE)).unwrap_or_default();
-        known.0.extend(earlier.into_iter().map(|(producer, start)| (producer, start, None)));
+        known.holes.extend(earlier.into_iter().map(|(producer, start)| (producer, start, None)));
         known
     }
 }
@@ -636,9 +614,11 @@ pub(crate) fn doubts_about(
     let mut absent = BTreeMap::new();
     for hole in holes {
         let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        match hole.goes_on_at {
-            Some(position) => entry.add_hole_on_a_branch(hole.positions.clone(), position),
-            None => entry.add_hole(hole.positions.clone(), hole.next_outbox),
+        entry.add_named(&hole.named);
+        if hole.is_only_named {
+            entry.objects += 1;
+        } else {
+            entry.add_hole(hole.positions.clone(), hole.next_outbox);
         }
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()

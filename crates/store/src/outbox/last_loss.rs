@@ -17,11 +17,18 @@ impl Outbox {
     pub(super) fn note_last_loss(&self) {
         let noted = self.last_loss().map(|(position, _)| position);
         let Some(position) = self.view.lock().last_lost().filter(|&it| Some(it) > noted) else { return };
-        let newest = self.with_trail(|trail| trail.last_own());
-        // Any life of this disk tells it from an image's. The wrong one only keeps the loss once the object has come.
-        let before = match newest {
-            Some(dot) if position + 1 == self.end() => Some(Dot { end: dot.end.saturating_sub(1), ..dot }),
-            _ => self.saved_before(position).or(newest.map(|dot| Dot { end: 0, ..dot })),
+        let (newest, last) = (self.with_trail(|trail| trail.last_own()), self.saved_through(position));
+        // If its capsule has rotted too, the one before that is of a life that an image may share.
+        let found = self.saved_before(position).filter(|it| last.is_none_or(|last| last.life == it.life));
+        let before = match (last, found) {
+            (Some(last), _) if position + 1 == self.end() => {
+                Some(Dot { end: last.end.saturating_sub(1), ..last })
+            }
+            (Some(last), Some(found)) => {
+                Some(Dot { end: found.end.min(last.end.saturating_sub(1)), ..found })
+            }
+            // Any life of this disk tells it from an image's. The wrong one only keeps the loss once the object has come.
+            _ => found.or(last.or(newest).map(|dot| Dot { end: 0, ..dot })),
         };
         if let Some(before) = before {
             self.notes.set_last_loss(position, before).ok();
@@ -50,13 +57,28 @@ impl Outbox {
         if position + 1 == self.end() {
             return self.with_trail(|trail| trail.last_own());
         }
-        let next = Scan::starting_at(position + 1).next_if(self, |next, _| next.position == position + 1);
-        let (next, capsule) = next.ok()??;
+        let (next, capsule) = self.next_to(position)?;
         match next.link {
             0 => capsule.after().iter().rfind(|dot| !dot.is_heard).copied(),
             // A save that failed may have used up the links before it.
             _ => self.saved_before(position).filter(|dot| dot.life == life_of(capsule.id())),
         }
+    }
+
+    /// What the disk's next save knew of the life that had saved this object, or will know.
+    fn saved_through(&self, position: u64) -> Option<Dot> {
+        if position + 1 == self.end() {
+            return self.with_trail(|trail| trail.last_own());
+        }
+        let (next, capsule) = self.next_to(position)?;
+        match next.link {
+            0 => capsule.after().iter().rfind(|dot| !dot.is_heard).copied(),
+            link => Some(Dot::own(capsule.id(), link)),
+        }
+    }
+
+    fn next_to(&self, position: u64) -> Option<(Entry, Capsule)> {
+        Scan::starting_at(position + 1).next_if(self, |next, _| next.position == position + 1).ok()?
     }
 
     /// An object is under the last capsule before it in its log.

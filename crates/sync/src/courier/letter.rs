@@ -11,7 +11,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use super::Rejection;
-use crate::wire::{Report, blob};
+use crate::wire::{RelayedReport, Report, blob};
 
 /// What a courier's file begins with.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -36,6 +36,9 @@ pub struct Letter {
     /// How its author is. That has a signature of its own, so that it can be passed on.
     #[n(7)]
     pub(crate) report: Option<Box<Report>>,
+    /// The objects that others have signed that they lost, for their other disks to hear of.
+    #[n(8)]
+    pub(crate) losses: Option<Box<[RelayedReport]>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -69,6 +72,7 @@ impl Letter {
             time,
             enclosure: None,
             report: None,
+            losses: None,
         }
     }
 

@@ -22,6 +22,7 @@ impl Engine {
         let faults = self.faults_to_report().unwrap_or_default();
         letter.report =
             self.side.with_publisher(|it| Some(Box::new(it.report_for_courier(cx!(self), faults))));
+        letter.losses = Some(self.reports.named_losses(None).into_boxed_slice()).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -52,9 +53,11 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes what a letter says of its author's losses.
+    /// Takes what a letter says of its author's losses, and of this machine's.
     pub fn take_report(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
+        self.side
+            .with_publisher(|it| it.hear_losses(cx!(self), letter.losses.as_deref().unwrap_or_default()));
         let Some(&report) = letter.report.as_deref().filter(|_| letter.is_signed()) else { return };
         if let Side::Gateway { publisher } = &mut self.side {
             publisher.carry_report(cx!(self), letter.author, report);

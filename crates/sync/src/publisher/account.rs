@@ -1,6 +1,7 @@
 //! What a producer says of the holes in its log. Only it can know whether one is on its way, held up, or lost.
 
 use blindmesh_seal::MachineId;
+use blindmesh_store::outbox::MAX_NEWS;
 
 use super::Publisher;
 use crate::cx::Cx;
@@ -41,11 +42,21 @@ impl Publisher {
 
     /// An archive has what this machine once signed of its alerts. If that is outdated, another visit puts it right.
     pub fn on_reports(&mut self, cx: &mut Cx, conn: ConnId, reports: &[RelayedReport]) {
+        self.hear_losses(cx, reports);
         let standing = reports.iter().find_map(|it| it.alarm.filter(|_| it.gateway == cx.me()));
         if let Some(standing) = standing.filter(|it| it.faults != self.faults_to_tell(&self.word_on_holes()))
         {
             self.alarm.on_shown(cx, conn, standing);
             self.stir(cx);
+        }
+    }
+
+    /// Any of this machine's disks may have signed these. What it saves from now on is to be proved later.
+    pub fn hear_losses(&self, cx: &mut Cx, reports: &[RelayedReport]) {
+        let (mesh, me) = (cx.roster.mesh(), cx.me());
+        let own = reports.iter().filter(|it| it.gateway == me).filter_map(|it| it.lost);
+        for lost in own.take(MAX_NEWS).filter(|lost| lost.is_signed_by(mesh, me)) {
+            self.flights.lineage().hear_loss(cx, &lost);
         }
     }
 

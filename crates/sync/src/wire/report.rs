@@ -97,6 +97,11 @@ impl LostObject {
         self.signature.verify(mesh, author, Domain::Loss, &bytes).is_ok()
     }
 
+    /// What a life names if its disk had heard of this.
+    pub fn news(&self) -> Dot {
+        Dot::of_loss(self.after.life, self.position)
+    }
+
     /// Whether this batch has the object itself, and not what another copy of the disk saved in its place.
     pub fn is_in(&self, batch: &Batch) -> bool {
         (batch.first()..batch.end()).contains(&self.position)

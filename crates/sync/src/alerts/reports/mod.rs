@@ -79,8 +79,6 @@ pub struct Account {
     pub overruled: [Option<SignedLoss>; DISKS],
     /// Objects that it has signed that it lost, whenever that was.
     pub lost: LostObjects,
-    /// Those of them that its present disk names: the last that it lost, and the last that it could not read.
-    pub last_lost: [Option<LostObject>; 2],
 }
 
 /// One disk's last word on what it had lost.
@@ -102,8 +100,7 @@ impl Account {
         // A gap that nothing follows is no loss at the log's end.
         let last_gap = unused.into_iter().flatten().find(|gap| Some(gap.end) == done_before);
         let done_before = last_gap.map(|gap| gap.start).or(done_before);
-        let last_lost = [report.lost, report.unread];
-        Self { done_before, has_alert, is_signed, kept, takeover, unused, last_lost, ..Self::default() }
+        Self { done_before, has_alert, is_signed, kept, takeover, unused, ..Self::default() }
     }
 }
 
@@ -403,7 +400,8 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // That is passed on by itself, but here it dates the faults.
+            // These are passed on by themselves, but here an alarm dates the faults.
+            (report.lost, report.unread) = (None, None);
             report.alarm.take_if(|alarm| alarm.faults.is_empty());
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
@@ -580,6 +578,12 @@ impl Reports {
             visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
         }
+    }
+
+    /// The objects that a producer has named as lost, or that any has. Its other disks are to hear of them.
+    pub fn named_losses(&self, producer: Option<MachineId>) -> Vec<RelayedReport> {
+        let producers = producer.map_or(self.gateways.range(..), |it| self.gateways.range(it..=it));
+        producers.flat_map(|(_, visits)| visits.lost.relayed()).collect()
     }
 
     /// The gateways that have reported a fault, and not yet its end.
