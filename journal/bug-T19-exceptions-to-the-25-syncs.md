@@ -40,3 +40,4 @@ show the admission of his laptop, which lay between the two. A restatement would
 
 An archive that is shunned for spending a gateway's budget (A09), and has spent its share for records too (T27), cannot show it a removal of more than 40 KiB in a call. T24 and T28 closed the easy ways in which a thief could bring that about.
 A frame cannot be checked before its end, so the cure would let a hostile archive spend half a megabyte on each call.
+That case was found by reading, and has no script. The others that are still open each have one in `testing/known/bugs`.
