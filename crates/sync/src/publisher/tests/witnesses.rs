@@ -362,9 +362,12 @@ fn a_round_that_outlasts_several_intervals_leaves_their_turns_to_the_next() {
     let (heads, first) = (kit.roster.heads().clone(), witnesses.take_unasked(&kit.cx(), false).unwrap());
     witnesses.listen_to(&mut kit.cx(), conn);
     first.iter().for_each(|&archive| witnesses.on_answer(&kit.cx(), archive, &heads));
-    for _ in 0..2 {
-        witnesses.tick(&mut kit.cx(), false);
-        kit.store.commit().unwrap();
+    // The next round is due, so a tick after the end would begin it.
+    for _ in 0..3 {
+        if !witnesses.is_done() {
+            witnesses.tick(&mut kit.cx(), false);
+            kit.store.commit().unwrap();
+        }
     }
     assert!(witnesses.is_done());
     kit.advance(SECOND);
