@@ -67,8 +67,17 @@ impl Deliverer {
         Ok(false)
     }
 
-    pub fn deliver(&mut self, parcel: CheckedParcel) {
-        self.driver.with_engine(|engine, now| engine.deliver(now, parcel));
+    pub async fn deliver(&mut self, parcel: CheckedParcel) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let warmed = self.driver.warmed();
+            let is_begun = self.driver.with_engine(|engine, now| engine.deliver(now, parcel.clone()));
+            if is_begun || began.elapsed() > self.stall_timeout {
+                return Ok(());
+            }
+            // Either way, it is time to try again.
+            self.driver.cx().tasks.until_stopped(timeout(LOOK_EVERY, warmed)).await?.ok();
+        }
     }
 
     pub async fn finish(&mut self) -> Result<()> {

@@ -16,7 +16,7 @@ use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
-use super::{Absence, Absent, Doubt, producers_under};
+use super::{Absence, Absent, Doubt, Doubts, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
 
 /// The store's file of the losses that this machine's operator knows of.
@@ -522,10 +522,13 @@ impl Losses {
         })
     }
 
-    pub fn holes(&self, producers: &BTreeSet<MachineId>, accounts: &Accounts) -> Vec<Doubt> {
+    /// `known` are the doubts so far. What archives have, and have not handed over, is no hole in a log.
+    pub fn holes(&self, producers: &BTreeSet<MachineId>, accounts: &Accounts, known: &Doubts) -> Vec<Doubt> {
         let (written_off, mut doubts) = (LazyCell::new(|| self.written_off()), Vec::new());
         for &producer in producers {
-            let (runs, holes) = self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
+            let (runs, mut holes) =
+                self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
+            holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
             let is_at_end = |hole: &Hole| {
                 let start = hole.positions.start;
                 runs.iter().all(|run| run.end <= start || run.start.saturating_sub(start) >= ONE_OUTBOX)
@@ -572,15 +575,22 @@ impl Losses {
     }
 
     /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
-    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[Range<u64>]) -> Option<Doubt> {
+    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Range<u64>)]) -> Option<Doubt> {
         let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
         let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
         known.extend(written_off.into_iter().chain(runs.iter().map(Run::positions)));
         let mut unknown = known.clone();
         unknown.clear();
-        unknown.extend(lacking.iter().flat_map(|positions| known.gaps(positions)));
-        let unknown = unknown.into_iter().filter(|lost| may_be_missed(&roster, producer, lost));
-        Absent::doubt(&roster, producer, Absence::KnownElsewhere, unknown, &runs)
+        // They are named, since one may have made it up, and then only its removal ends this.
+        let mut tellers = BTreeSet::new();
+        for (archive, positions) in lacking {
+            for gap in known.gaps(positions).filter(|lost| may_be_missed(&roster, producer, lost)) {
+                tellers.insert(*archive);
+                unknown.insert(gap);
+            }
+        }
+        let tellers = tellers.into_iter().map(|id| roster.name_of(id).to_string()).collect();
+        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, &runs)
     }
 
     /// Returns how many objects were not written off before.
