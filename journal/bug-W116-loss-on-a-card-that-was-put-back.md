@@ -16,7 +16,7 @@ An object whose capsule has rotted with it is now put in its life by the object 
 
 **Test.** `what_an_image_loses_may_be_later_than_all_that_its_original_saved` and `what_an_image_had_not_sent_may_be_earlier_than_what_another_has_lost` got the older version without the fix. Each goes by radio, and then by courier.
 `the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card` had expected silence for what a new card saved before its first visit, which nobody can know to be later. It now expects exit 3 for that, and silence for the next save.
-Of 280 random histories on real processes, one gave an older version in silence. An importing gateway had dropped the report that named the loss, which [H73](bug-H73-courier-only-image-keeps-its-alert.md)'s last fix has since mended.
+Of 340 random histories on real processes, one gave an older version in silence. An importing gateway had dropped the report that named the loss, which [H73](bug-H73-courier-only-image-keeps-its-alert.md)'s last fix has since mended.
 Seed 960363 of `testing/together`, in which `recover read` called a clone's later file lost, fails without the fix and passes with it.
 
 **Cost.** What a new or restored card saves before it has synced or imported is in doubt as the station's older files are, until it is saved again. For a card that never imports, or that runs an earlier build, that is all that it saves,
