@@ -13,6 +13,7 @@ damage. Neither needs a further fsync.
 
 **Cost.** None.
 
-A cut that tears the overwriting of one record counts once as damage. The bytes on the disk are then those that rot would leave, and the record is being erased in any case.
+**Still open.** A cut that tears the overwriting of one record counts once as damage, as a script in `testing/known` shows. The bytes on the disk are then those that rot could leave, and the record is being erased in any case.
+To tell the two apart, each erasure would first have to be noted durably. That has not been tried.
 
 **Attacked.** A wiped archive had its power cut six times in a row, each just after it had signed for an object. `verify` passed each time.

@@ -14,4 +14,5 @@ that a backlog which returns after every laptop was lost may need `recover keys`
 **Cost.** None.
 
 **Attacked.** A gateway that was off while all its archives were replaced was cut off, and a courier's file from a laptop brought it back.
-No other fix is possible: a gateway only dials, and every address that it knows is dead. KNOWN-LIMITS.md says what to do.
+
+**Still open.** That takes help, and so breaks P6. A script in `testing/known` shows it. No other fix is possible: a gateway only dials, and every address that it knows is dead.

@@ -27,5 +27,5 @@ archive that does not know two others to have them sends them to the gateway beh
 The test is `a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generation`; the same steps as a script failed without it.
 It costs two messages, and 1.3 kB for each analyst to any gateway that hears of a generation that early.
 
-**What is left.** A gateway of an earlier version relays nothing, and that program cannot be changed. And the one archive can be lost in the
+**Still open.** A gateway of an earlier version relays nothing, and that program cannot be changed. A script in `testing/known` shows that with the first release. And the one archive can be lost in the
 moment between sending the record and the envelopes. The other order would put them ahead of a removal on a slow radio.

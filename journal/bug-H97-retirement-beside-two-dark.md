@@ -1,0 +1,14 @@
+# H97: retiring an archive while two others are dark stops S3
+
+**This bug is open.**
+
+**How it showed.** A developer who went through the handbook's exceptions showed it, on real processes. Two of seven archives were dead, and a healthy third was removed, without `--force`. The other four had everything, but S3 gave 503,
+and `get` called all six dark. P34 says that two dark archives cost no answer.
+
+**Cause.** The fix of [W40](bug-W40-removed-archive-and-two-dark-ones.md). A removed archive may have shared a write with just the two dark ones, and the removal does not say that it had handed everything on.
+
+**Why it is not fixed.** The leaving archive would have to stop signing, and then prove to the others that they have all that it signed for. It is refused from the moment of its removal, so that takes a step before the removal, and a new message. That has not been tried.
+
+**Meanwhile** `cannot_vouch` names the dark archives. Bring them back, or remove them.
+
+**Test.** Its script in `testing/known`.
