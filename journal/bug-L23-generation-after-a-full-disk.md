@@ -25,3 +25,6 @@ With a generation that an earlier build had left with no envelopes, `recover key
 **A test that failed now and then.** A tester saw `a_generation_that_the_store_had_no_room_for_opens_to_every_laptop` wait in vain for `keys_stuck`, on a busy machine. The test was wrong to take its disk to stay full.
 A save of the roster cuts its reserve to length, and only then sets room aside again. If the store tried again in between, it took the envelopes, and the alert rightly ended. With `fallocate` delayed by 1.5 s, the test failed in that way.
 It now keeps `data/files` on another disk, so that only the store is full, and passes with that delay. Its checks and limits are the same.
+
+It still failed about once in thirty runs, and that was the program's fault. A store that had last measured its room while the disk was filling queued the envelopes, and they waited there with no `keys_stuck`. They spread all the same.
+The alert now also stands while envelopes are not durable and the disk takes no write.

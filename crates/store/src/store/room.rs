@@ -22,6 +22,11 @@ impl Store {
         !self.has_room(0)
     }
 
+    /// Whether no write at all is taken, so that those which are queued wait for room.
+    pub fn is_out_of_room(&self) -> bool {
+        self.owners_disk.free_bytes().is_ok_and(|free| free == 0)
+    }
+
     /// Whether a large object of this size could be taken.
     pub fn has_room_for(&self, object_bytes: u64) -> bool {
         self.has_room(file_bytes(object_bytes))

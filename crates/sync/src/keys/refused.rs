@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_seal::Note;
-use blindmesh_store::Error;
+use blindmesh_store::{Error, Store};
 
 use super::{Keys, Slot, slot};
 use crate::cx::Cx;
@@ -56,9 +56,9 @@ impl Keys {
         envelopes
     }
 
-    /// Whether envelopes wait for a disk that will not take them.
-    pub fn are_stuck(&self) -> bool {
-        self.refused.is_stuck
+    /// Whether envelopes wait for a disk that will not take them. The store queues them if it has yet to learn that it is full.
+    pub fn are_stuck(&self, store: &Store) -> bool {
+        self.refused.is_stuck || !self.are_durable() && store.is_out_of_room()
     }
 
     pub(super) fn store_refused(&mut self, cx: &mut Cx) {
