@@ -7,6 +7,7 @@ use blindmesh_roster::{Roster, StationName};
 use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::wire::LostObject;
 
 use crate::{Conflict, Flaw};
 
@@ -63,6 +64,10 @@ pub struct Absent {
     is_located: bool,
     /// If they are holes in a log, the position that follows each.
     hole_ends: Vec<u64>,
+    /// Those of them that their producer has named. Only lives can show that anything is later than these.
+    named: Vec<LostObject>,
+    /// If they could not be listed here, the positions that archives have all the same.
+    claimed: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,8 +97,8 @@ pub enum Absence {
     Rumoured,
     /// Three archives had them, and none has now.
     Vanished,
-    /// An archive says that it once held them, or has declined them, and none in reach has handed them over.
-    KnownElsewhere,
+    /// These archives say that they once held them, or have declined them, and none in reach has handed them over.
+    KnownElsewhere(Vec<String>),
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
     /// Archives claim them, and none of those has handed them over.
@@ -139,7 +144,7 @@ impl Doubt {
                     why: Absence::OnTheirWay
                         | Absence::Abandoned
                         | Absence::Rumoured
-                        | Absence::KnownElsewhere
+                        | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
                         | Absence::NoCopy,
                     ..
@@ -150,7 +155,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         self.is_lack()
-            || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere, .. }))
+            || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }))
             || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
@@ -180,7 +185,7 @@ impl Doubt {
                 | Absence::Rumoured
                 | Absence::Vanished
                 | Absence::WrittenOff => "lost",
-                Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere => "behind",
+                Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::NotInFolder => "damaged",
             },
@@ -194,8 +199,19 @@ impl Absent {
         let station = roster.station_of(producer);
         let later = roster.station_mates(producer).into_iter().skip(station.place as usize + 1);
         let (folder, successors) = (station.name, later.map(|machine| machine.id).collect());
-        let (spans, hole_ends) = Default::default();
-        Self { folder, objects: 0, why, producer, successors, spans, is_located: true, hole_ends }
+        let (spans, hole_ends, named, claimed) = Default::default();
+        Self {
+            folder,
+            objects: 0,
+            why,
+            producer,
+            successors,
+            spans,
+            is_located: true,
+            hole_ends,
+            named,
+            claimed,
+        }
     }
 
     /// The doubt about these positions, if there are any. `runs` are as for [`located_in`](Self::located_in).
@@ -234,11 +250,17 @@ impl Absent {
         self.add_before(positions, next_outbox);
     }
 
-    /// Adds a hole of which positions say nothing, but that a batch at `goes_on_at` would be later.
-    pub(super) fn add_hole_on_a_branch(&mut self, positions: Range<u64>, goes_on_at: u64) {
-        self.hole_ends.push(goes_on_at);
-        self.is_located = false;
-        self.add(positions);
+    pub(super) fn add_named(&mut self, named: &[LostObject]) {
+        self.named.extend(named);
+    }
+
+    /// Those that this machine has named.
+    pub(crate) fn named_by(&self, producer: MachineId) -> &[LostObject] {
+        if producer == self.producer { &self.named } else { &[] }
+    }
+
+    pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
+        Self { claimed, ..self }
     }
 
     /// The position that follows each hole, if all that is absent is holes in this producer's log.
@@ -256,8 +278,8 @@ impl Absent {
         (self.objects > 0).then_some(Doubt::Absent(self))
     }
 
-    /// Whether all were written before the object at this place, so that none can be a later version of it.
-    fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
+    /// Whether their places show that all were written before the object at this one, but for those that are named.
+    pub(crate) fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
         let is_before = |Span { positions, next_outbox }: &Span| {
             self.is_located && positions.end <= position && position - positions.start < ONE_OUTBOX
                 || next_outbox.is_some_and(|start| (start..start + ONE_OUTBOX).contains(&position))
@@ -285,6 +307,14 @@ impl Doubts {
     /// Whether no archive was heard at all.
     pub fn is_cut_off(&self) -> bool {
         self.iter().any(Doubt::is_cut_off)
+    }
+
+    /// Whether they tell already that this node lacks these positions, which archives have.
+    pub(super) fn are_of_unlisted(&self, producer: MachineId, positions: &Range<u64>) -> bool {
+        let has_all = |claimed: &Range<u64>| claimed.start <= positions.start && positions.end <= claimed.end;
+        self.iter().any(|doubt| {
+            matches!(doubt, Doubt::Absent(it) if it.producer == producer && it.claimed.iter().any(has_all))
+        })
     }
 
     /// Those that pass a test.
@@ -319,13 +349,10 @@ impl Doubts {
         self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder)))
     }
 
-    /// Those that bear on one name, whose latest known object is at this place in its producer's log.
-    pub(crate) fn about(&self, name: &str, place: Option<(MachineId, u64)>) -> Self {
+    /// Those that bear on one name.
+    pub(crate) fn about(&self, name: &str) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
-        let bears = |absent: &Absent| {
-            absent.folder.as_str() == folder && !place.is_some_and(|at| absent.precedes(at))
-        };
-        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !bears(absent)))
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.folder.as_str() != folder))
     }
 }
 
@@ -431,9 +458,13 @@ impl Display for Absent {
                 "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \
                  an old version. See `blindmesh status` on that machine."
             }
-            Absence::KnownElsewhere => {
-                "known to an archive, which cannot read them or has not taken them, and no other in reach has them. Files \
-                 may be missing or out of date. See `blindmesh status` on the archives."
+            Absence::KnownElsewhere(archives) => {
+                return write!(
+                    f,
+                    "known to an archive ({}), which cannot read them or has not taken them, and no other in reach has \
+                     them. Files may be missing or out of date. See `blindmesh status` there.",
+                    spell_out(archives, ", ")
+                );
             }
             Absence::Vanished => {
                 "lost: three archives had them, and no archive in reach has them now. Its files may be short, or an \

@@ -1,0 +1,134 @@
+//! What the operator's tools mean by exit 0: all of it.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::field::*;
+use crate::whole::rescue;
+
+/// Inverts a byte that lies this many percent into a file.
+fn rot(path: &Path, percent: u64) -> Result<()> {
+    spoil(path, fs::metadata(path)?.len() * percent / 100, 1)
+}
+
+#[test]
+fn a_rescue_does_not_succeed_with_part_of_a_roster() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    archive.stop();
+    let (stored, copy) = (archive.data_dir().join("files/roster"), archive.dir().join("identity/roster"));
+    let whole = fs::read(&copy)?;
+    // The last record admitted the gateway.
+    fs::write(&copy, &whole[..whole.len() - 1])?;
+    assert_eq!(rescue(&mesh, &[])?.0, 0);
+    rot(&stored, 25).and_then(|()| rot(&stored, 75))?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    fs::remove_file(stored)?;
+    let (code, files, said) = rescue(&mesh, &["--suspect"])?;
+    assert!(code == UNHEALTHY && files["level"] == "1.42", "{code}: {said}");
+    Ok(())
+}
+
+/// Every archive has heard that the gateway lost the newest version of a name.
+fn after_a_loss() -> Result<Fleet> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("rating.txt", b"older")?;
+    crate::reported::lose(&mesh["gateway-0"], "rating.txt")?;
+    assert_eq!(exit_code(&mesh["gateway-0"], &["sync"])?, 1);
+    mesh.of(Role::Archive).try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    Ok(mesh)
+}
+
+#[test]
+fn a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted() -> Result<()> {
+    let mesh = after_a_loss()?;
+    mesh["archive-0"].stop();
+    let reports = mesh["archive-0"].data_dir().join("files/gateway-reports");
+    rot(&reports, 25).and_then(|()| rot(&reports, 75))?;
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses() -> Result<()> {
+    let mesh = after_a_loss()?;
+    let archive = &mesh["archive-0"];
+    archive.wipe()?;
+    archive.start()?;
+    archive.sync()?;
+    archive.kill();
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
+fn verify_finds_rot_in_the_small_files_and_mends_what_it_can() -> Result<()> {
+    let mesh = mesh()?;
+    let laptop = &mesh["analyst-0"];
+    laptop.start()?;
+    laptop.sync()?;
+    let mut missed = Vec::new();
+    for file in ["data/files/roster", "identity/roster", "identity/envelopes"] {
+        for percent in [25, 75] {
+            let (path, intact) = (laptop.dir().join(file), fs::read(laptop.dir().join(file))?);
+            rot(&path, percent)?;
+            let codes = [exit_code(laptop, &["verify"])?, exit_code(laptop, &["verify"])?];
+            if codes != [UNHEALTHY, 0] || fs::metadata(&path)?.len() != intact.len() as u64 {
+                missed.push((file, percent, codes));
+            }
+        }
+    }
+    assert_eq!(missed, []);
+    rot(&laptop.dir().join("identity/machine.key"), 50)?;
+    assert_eq!(exit_code(laptop, &["verify"])?, UNHEALTHY);
+    Ok(())
+}
+
+/// Holds a `put --wait` still from when it has sent its object until its node has saved that, suffered, and started again.
+fn paused_put(gateway: &Node, mishap: impl FnOnce() -> Result<()>) -> Result<std::process::Output> {
+    gateway.start()?;
+    let mut command = gateway.command(["put", "--wait", "--name", "level", "-"]);
+    let mut put = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let (pid, mut input) = (Pid::from_child(&put), put.stdin.take().expect("it is piped"));
+    // Beside its first thread, it has one that sends until the input ends, and one that takes the answers.
+    let has_threads = |count| Ok(fs::read_dir(format!("/proc/{}/task", put.id()))?.count() == count);
+    wait_until("the command to begin", || has_threads(3))?;
+    gateway.pause();
+    input.write_all(b"1.42")?;
+    drop(input);
+    wait_until("the object to be sent", || has_threads(2))?;
+    kill_process(pid, Signal::STOP).expect("it is ours");
+    gateway.resume();
+    wait_until("the save", || Ok(!gateway.ls()?.is_empty()))?;
+    gateway.stop();
+    mishap()?;
+    gateway.start()?;
+    kill_process(pid, Signal::CONT).expect("it is ours");
+    Ok(put.wait_with_output()?)
+}
+
+#[test]
+fn a_paused_put_prints_its_line_after_a_mere_restart() -> Result<()> {
+    let put = paused_put(&mesh()?["gateway-0"], || Ok(()))?;
+    assert!(put.status.success() && !put.stdout.is_empty(), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn a_paused_put_prints_no_line_for_what_went_with_its_disk() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.set_flags(OFFLINE);
+    let put = paused_put(gateway, || {
+        gateway.set_flags([""; 0]);
+        gateway.wipe()
+    })?;
+    assert!(!put.status.success() && put.stdout.is_empty(), "{put:?}");
+    Ok(())
+}
