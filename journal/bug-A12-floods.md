@@ -28,16 +28,14 @@ saved 10 at most. So that would have made storms queue sooner, and still not kep
 
 With later changes the script peaked at 246 MiB, so its liars now send lists twice as long. The archive then took 259 MiB. The script ends as soon as the bound is passed, and the peak depends on timing, so it counts as a race.
 
-**One bound for the archives.** All that other archives make an archive hold is now added up: queues, half frames, queries and notes that wait, relayed lists, and what their own lists have beyond ours (`engine/squeeze.rs`).
-They get 12 MiB, and half of what uploads leave. Beyond that, whichever holds the most is dropped, with its list if that is long. Hearsay goes before what a dark archive told us itself.
-The script took 266 MiB before, and 225 to 231 MiB after. With the liars first it took 238 to 245 MiB, and 257 while they got all that uploads leave.
-`hostile_archives_get_only_the_memory_that_a_storms_uploads_leave` wants fewer than eight lists kept. The archive kept ten without the fix, and three with it.
+**One bound for the archives, tried and undone.** All that other archives make an archive hold was added up: queues, half frames, queries and notes that wait, relayed lists, and what their own lists have beyond ours.
+They got 12 MiB, and half of what uploads leave. Beyond that, whichever held the most was dropped, with its list if that was long. The script took 266 MiB before, and 225 to 231 MiB after.
+With 1,800 connections that upload at once, which alone took 227 MiB, the attack still took an archive to between 256 and 269 MiB. A budget of 96 MiB for uploads left the 227 MiB as they were.
 
-**Cost.** An archive that refills an empty disk during a storm, in a mesh of well over a thousand producers, may hang up on honest archives until it has more of its own.
+A tester who attacked it found that it dropped honest archives. With 420 producers, three archives that had addresses and 27 that had none, 1,680 slow uploads made one hang up 13 times in 17 s.
+With such uploads at all three it hung up 41 times in 11 s. That run then stalled for minutes, on an overloaded machine, and was not traced.
+In such a mesh an honest archive has 26 lists relayed to it, and one with an empty disk hears 29 that are all longer than its own. Each is a megabyte or two, which is more than a 29th of what a storm leaves. So no share is both safe for them and small enough.
+Dropping honest archives takes no attacker, and comes just when they are needed. The old bug takes two dozen hostile ones, so it is the lesser, and the bound was taken out.
+`a_storms_uploads_cost_an_empty_archive_none_of_the_long_lists_of_the_others` failed with it.
 
-**Still open.** With 1,800 connections that upload at once, which alone took 227 MiB, the attack took an archive to between 256 and 269 MiB. The script now plays that. A budget of 96 MiB for uploads was tried, and left the 227 MiB as they were,
-so it was not kept. What takes that memory was not traced.
-
-**Attacked.** While 1,600 slow uploads filled one of 20 archives, it spread 47 MB to the others over 200 Mbit/s, and lost no connection to them. But the lists that it relays count too.
-With 420 producers, three archives that had addresses and 27 that had none, 1,680 slow uploads made one hang up on honest archives 13 times in 17 s, and then no more. They dialled again, and the four nodes that were watched raised no alert.
-With such uploads at all three it hung up 41 times in 11 s. That run then stalled for minutes, on an overloaded machine, and was not repeated. No storm of the fleet's own size was played.
+**Still open.** The bounds add up, as above, and the script plays that.

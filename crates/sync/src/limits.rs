@@ -106,8 +106,6 @@ pub const PENALTY: Duration = millis(10_000);
 /// Once gateways' connections hold this much between them, no further upload is read until one ends.
 /// The process then takes about 100 MiB more, most of it holes in the heap.
 pub const INTAKE_BYTES: usize = 128 * MIB;
-/// What all other archives together may make us hold, beyond half of what uploads leave of that.
-pub const SQUEEZED_BYTES: usize = 12 * MIB;
 /// Memory for small parcels that are still arriving. Beyond it we hang up, so [`INTAKE_BYTES`] comes first.
 pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.
@@ -154,8 +152,6 @@ pub const RUNS_PER_LIST: usize = 65_536;
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
 /// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own.
 pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
-/// The part of that which does not count against [`SQUEEZED_BYTES`]. It is enough for an empty disk to hear of a few hundred producers.
-pub const SQUEEZED_CLAIMS: usize = ORDINARY_CLAIMS / 4;
 /// What all archives together may have beyond that. Then the one with the most is dropped, and its list with it.
 pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
 /// Runs of one producer that are passed on, or taken as hearsay, for one dark archive.

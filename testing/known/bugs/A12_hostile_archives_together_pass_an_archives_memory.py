@@ -1,13 +1,11 @@
-"""27 hostile archives each take all the room that an archive gives them. Then come 1,800 uploads at once, which alone take it to about
-225 MiB. The archives are squeezed out, but what they keep, and the holes that they leave in the heap, add up to too much.
+"""Uploads have filled an archive's budget for them, as in the largest storm. Meanwhile 27 hostile archives each take all the
+room that it gives them, and stay just within every bound. The bounds add up.
 
 Right: the archive stays within 256 MiB. (--control: the uploads alone.)
 """
 
 import os
 import re
-import resource
-import time
 from pathlib import Path
 
 from ..links import in_background
@@ -15,7 +13,7 @@ from ..mesh import Mesh
 from ..outcome import FAULT, verdict, within
 from ..wire import dial
 
-ROOM_KIB, PARCEL_BYTES = 256 << 10, 96 << 10
+ROOM_KIB, PARCEL_BYTES = 256 << 10, 256 << 10
 
 
 def peak_kib(node):
@@ -23,8 +21,9 @@ def peak_kib(node):
 
 
 def upload(line):
-    line.say("Offer", 0, [0, [0, PARCEL_BYTES]], 0)
-    line.data(0, bytes(PARCEL_BYTES - 1))
+    for lane in range(4):
+        line.say("Offer", lane, [0, [0, PARCEL_BYTES]], 0)
+        line.data(lane, bytes(PARCEL_BYTES - 1))
 
 
 def take_room(line):
@@ -38,17 +37,15 @@ def take_room(line):
     line.say("Padding", bytes(1_000_000))
 
 
-resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
 with Mesh() as mesh:
-    gateways = mesh.usual(gateways=[f"gauge-{n}" for n in range(450)])
+    gateways = mesh.usual(gateways=[f"gauge-{n}" for n in range(40)])
     victim, liars = mesh.archives[0], mesh.enrol("archive", [f"liar-{n}" for n in range(27)])
     mesh.settle()
     uploads = [dial(gateway, victim) for gateway in gateways * 4]
     lies = [dial(liar, victim) for liar in liars if FAULT]
-    for line in lies:
-        in_background(take_room, line)
-    time.sleep(2.5)
     for line in uploads:
         in_background(upload, line)
+    for line in lies:
+        in_background(take_room, line)
     within(30, lambda: peak_kib(victim) > ROOM_KIB)
     verdict(peak_kib(victim) <= ROOM_KIB, f"it took {peak_kib(victim) >> 10} MiB", is_race=FAULT)

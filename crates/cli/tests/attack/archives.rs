@@ -275,12 +275,12 @@ fn the_lists_of_many_hostile_archives_share_one_bound_on_memory() {
 }
 
 #[test]
-fn hostile_archives_get_only_the_memory_that_a_storms_uploads_leave() {
+fn a_storms_uploads_cost_an_empty_archive_none_of_the_long_lists_of_the_others() {
     const SIZE: usize = 256 << 10;
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
     let (admin, victim) = (&fleet["analyst-0"], &fleet["archive-1"]);
-    let (liars, gateways, mut roster) = (keys(27), keys(120), roster_of(admin));
-    let mut all = requests(Kind::Archive, &liars);
+    let (others, gateways, mut roster) = (keys(27), keys(120), roster_of(admin));
+    let mut all = requests(Kind::Archive, &others);
     all.extend(requests(Kind::Gateway, &gateways));
     let admissions = roster.admit(&signer_of(admin), &all, false).unwrap();
     let mut line = Intruder::dial(&key_of(admin), victim).unwrap();
@@ -298,16 +298,17 @@ fn hostile_archives_get_only_the_memory_that_a_storms_uploads_leave() {
         line
     };
     let _uploads = Vec::from_iter(gateways.iter().map(|key| send(key, &upload)));
-    let of = |n| ProducerRuns { producer: MachineId::from_bytes(id_bytes(n)), runs: vec![made_up(0, 1, 0)] };
-    let list = Vec::from_iter((0..14_000).map(of));
+    // A fleet of 420, each of whose logs has a few dozen holes.
+    let runs = Vec::from_iter((0..24).map(|n| made_up(2 * n, 2 * n + 1, 0)));
+    let of = |n| ProducerRuns { producer: MachineId::from_bytes(id_bytes(n)), runs: runs.clone() };
+    let list = Vec::from_iter((0..420).map(of));
     let have = |lot: &[ProducerRuns]| Message::Have { changes: lot.to_vec(), fresh: false, of: None };
-    let lie = frames(list.chunks(2_000).map(have));
-    let _lies = Vec::from_iter(liars.iter().map(|key| send(key, &lie)));
+    let list = frames(list.chunks(100).map(have));
+    let _lists = Vec::from_iter(others.iter().map(|key| send(key, &list)));
 
     let status = victim.json::<serde_json::Value>(&["status"]).unwrap();
     let claimed = status["archives"].as_array().unwrap().iter().map(|it| it["held"].as_u64().unwrap());
-    let claimed = claimed.sum::<u64>();
-    assert!(claimed < 14_000 * 8, "it has kept {claimed} made-up runs");
+    assert_eq!(claimed.filter(|&objects| objects == 420 * 24).count(), others.len());
     assert_within_bounds(&fleet);
 }
 

@@ -159,9 +159,6 @@ impl Engine {
         if let Some(open) = self.conns.get_mut(conn) {
             open.unframed_bytes += bytes as u64;
             open.received_bytes += bytes as u64;
-            if open.is_archive() && bytes > 0 {
-                self.squeeze_after(bytes);
-            }
         }
     }
 

@@ -87,11 +87,6 @@ impl Claimant {
         is_news
     }
 
-    /// The runs and producers in all that we keep of its list.
-    pub fn entries(&self) -> usize {
-        self.list.entries() + self.first_list.entries() + self.placed.entries()
-    }
-
     /// It has spoken for itself.
     fn end_hearsay(&mut self) {
         (self.before_hearsay, self.hearsay) = Default::default();
@@ -231,18 +226,6 @@ impl Claims {
         }
     }
 
-    /// Forgets the word of whoever has told the most of an archive, so that no lie costs us what that told us itself. False if
-    /// nobody has told of it.
-    pub fn shed_hearsay_about(&mut self, cx: &Cx, archive: MachineId) -> bool {
-        let mut told = BTreeMap::<MachineId, usize>::new();
-        for (word, _, runs) in self.get(archive).into_iter().flat_map(Claimant::hearsay) {
-            *told.entry(word.sender).or_default() += runs.len();
-        }
-        let Some((greediest, _)) = told.into_iter().max_by_key(|&(_, runs)| runs) else { return false };
-        self.retain_hearsay(cx, |word| word.sender != greediest);
-        true
-    }
-
     fn retain_hearsay(&mut self, cx: &Cx, stands: impl Fn(&Word) -> bool) {
         for (&archive, holder) in &mut self.holders {
             if holder.hearsay.keys().all(|(_, word)| stands(word)) || cx.conns.to_archive(archive).is_some() {
@@ -262,21 +245,19 @@ impl Claims {
     /// If lists that are much longer than ours take too much memory between them, forgets the longest, and says whose
     /// it was. None is cut short, since it would then pass for all that its archive has.
     pub fn shed_longest(&mut self, me: MachineId, our_entries: usize) -> Option<MachineId> {
-        let extra = |it: &Claimant| it.entries().saturating_sub(ORDINARY_CLAIMS + 3 * our_entries);
+        let extra = |it: &Claimant| {
+            let entries = it.list.entries() + it.first_list.entries() + it.placed.entries();
+            entries.saturating_sub(ORDINARY_CLAIMS + 3 * our_entries)
+        };
         let others = || self.iter().filter(|&(id, _)| id != me).map(|(id, it)| (extra(it), id));
         let is_too_much = others().map(|(extra, _)| extra).sum::<usize>() > EXTRA_CLAIMS;
         let (_, archive) = others().max().filter(|_| is_too_much)?;
-        self.shed_list(archive);
-        Some(archive)
-    }
-
-    /// Forgets all of an archive's list. It is not live until it has sent that again.
-    pub fn shed_list(&mut self, archive: MachineId) {
-        let Some(holder) = self.holders.get_mut(&archive) else { return };
+        let holder = self.holders.get_mut(&archive)?;
         (holder.list, holder.first_list, holder.placed) = Default::default();
         holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
         self.version += 1;
+        Some(archive)
     }
 
     /// Remembers each live archive's runs of a producer, if they `are_placed` on our own.

@@ -104,11 +104,6 @@ impl Inbox {
 }
 
 impl Keys {
-    /// The size of a connection's notes that wait to be checked.
-    pub fn waiting_bytes(&self, conn: ConnId) -> usize {
-        self.inbox.queues.get(&conn).map_or(0, |queue| queue.bytes)
-    }
-
     pub(super) fn queue_notes(
         &mut self,
         cx: &mut Cx,

@@ -243,11 +243,6 @@ impl Transfer {
         bytes.sum()
     }
 
-    /// The memory of all small parcels together.
-    pub fn all_staged_bytes(&self) -> usize {
-        self.staging.reserved.load(Relaxed)
-    }
-
     /// Tells a peer where to resume large objects: one producer's, or anyone's.
     pub fn hint_spools(&self, cx: &mut Cx, conn: ConnId, producer: Option<MachineId>) {
         let is_archive = cx.conns.get(conn).is_some_and(|open| open.is_archive());
