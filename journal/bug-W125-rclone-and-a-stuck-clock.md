@@ -9,6 +9,8 @@ its id (`s3/read.rs`). What came through S3 has only the metadata that it came w
 
 **Test.** `rclone_fetches_a_version_that_has_the_size_and_the_date_of_the_last` kept the first reading without the fix.
 
+At first every client got that header. `testing/together` rightly failed on it, as metadata that nobody had saved. So now only a client that calls itself rclone does.
+
 **Not changed.** `aws s3 sync` kept the old copy even when the new one was dated 100 s later. That is its rule for files of one size, whatever the server, and it looks at no ETag.
 Only a false date could move it. `rclone copy --checksum` has no MD5 to compare, and falls back on the size. S3.md and KNOWN-LIMITS.md say so.
 

@@ -6,6 +6,7 @@ use blindmesh_node::{Contents, Doubts, File, ReadError, Reader, Stat, Target, Wa
 use futures_util::{StreamExt, stream};
 use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
+    USER_AGENT,
 };
 use hyper::{HeaderMap, StatusCode, Uri};
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ struct Asked {
     range: Option<Range>,
     part: Option<PartNumber>,
     wants_checksum: bool,
+    is_rclone: bool,
     uri: Uri,
 }
 
@@ -51,6 +53,10 @@ macro_rules! asked {
             range: $request.input.range,
             part: $request.input.part_number,
             wants_checksum: $request.input.checksum_mode.is_some(),
+            is_rclone: $request
+                .headers
+                .get(USER_AGENT)
+                .is_some_and(|it| it.as_bytes().starts_with(b"rclone/")),
             uri: $request.uri,
         }
     };
@@ -228,7 +234,7 @@ impl Opened {
             ("last-modified", httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_nanos(stat.time_ns))),
             ("accept-ranges", "bytes".to_owned()),
         ]);
-        if range.is_none() {
+        if range.is_none() && asked.is_rclone {
             texts.extend(self.time_of_its_own().await?.map(|time| ("x-amz-meta-mtime", time)));
         }
         let mut headers = self.headers(&asked.uri);
