@@ -11,3 +11,5 @@ A reader would still have warned that only a later card had sent them. It no lon
 **Test.** `rows_that_were_held_when_a_card_was_copied_are_no_later_than_what_the_other_card_saved_next` fails without the fix. Without the wait for the welcome it failed in 2 runs of 12.
 
 **Cost.** Those rows take more radio, once. Gathering begins a round trip later. A copy that gathers before it has heard, as for an export, is still a disk that saved the name unaware of the other, and a read warns.
+
+**Attacked.** A tester put back an image with held rows on real processes, and the Python reader agreed with `get`. A neighbour is [W132](bug-W132-write-with-no-row-is-gathered.md).

@@ -11,4 +11,9 @@ A rotation moves each file onto an older one, so one that is made during a stop 
 
 **Cost.** The warning lasts until an admin settles it. A logger whose clock stands still warns of its oldest file after each rotation that the gateway did not see.
 
-**What is left.** This goes by the logger's times. If its clock also went back between the two files, the card looks like one that was rotated.
+**Attacked.** A tester found it still silent if the lost rows were under 4 kB and had been saved in one part, or if the logger's clock had gone back between the two files.
+Now any log that takes a later file's name unseen is a takeover, and a file that has been rotated counts as older than one that has not, whatever their times.
+`a_card_from_before_a_rotation_has_lost_rows_though_they_came_in_one_go_or_the_clock_went_back` fails without that. If the gateway's own card goes back too, that is [W131](bug-W131-gateways-card-from-before-a-rotation.md).
+Six rotations by renaming and six by copying, half of them during a stop or after a kill, raised no warning. One that the gateway did not see can now warn if it drops a file that the gateway first met under its last name.
+
+**What is left.** A longer file that is renamed back while the gateway watches is taken for the logger's own doing.

@@ -30,3 +30,8 @@ A read or a listing makes a few lookups for each takeover of its name. S3 refuse
 **What cannot be told.** A short file that was written in one go, deleted, and then overwritten leaves the same whether it had a logger's state or a few rows. S3 must not refuse a file of state for good, so that warns only for one more content, as before.
 So does a file of any length that the logger has been seen to overwrite, and never to add to.
 If the gateway's card destroys every part of a takeover before it is sent, and the file is replaced before it is saved again, there is only the alert `saved_lost`.
+
+**Attacked.** A tester tried overwritten logs, rotations to dated names and onto deleted ones, and files of state, on real processes, also with folders of two earlier builds that were upgraded in use. No deleted log dropped out in silence,
+and the Python reader agreed with `get`, as `tools/reader/tests/test_watched.py` now checks. A file of state warns until it is settled once, if it is over 4 kB, or the gateway has no cursor for it: on a new card,
+after an upgrade from `313f794` that found it deleted, or after a restart between the logger's removing it and writing it. A laptop with an earlier build passes over a takeover with no warning.
+The tester also read the tests that changed. The four of the tracker now ask for the kind of takeover too. The histories allow such a warning only if the taker is not known to follow a later version, and an empty part only the mark with which the deleted files ended.

@@ -9,3 +9,5 @@ The warning of a power cut could be lost in the same way.
 **Fix.** A file that goes before it has told of its doubt leaves that to the next of its name (`hides_rows`, in `watch/matching.rs`). [W92](bug-W92-deleted-rows-that-are-still-silent.md) has the rest, and the cost.
 
 **Test.** `a_file_that_is_rotated_or_replaced_before_it_is_saved_leaves_its_warning_to_the_next` fails without the fix.
+
+**Attacked.** A tester read the fix, and played 4,000 histories with `--deleting --many-cursors=1`. No deleted log dropped out in silence. See also [W92](bug-W92-deleted-rows-that-are-still-silent.md).

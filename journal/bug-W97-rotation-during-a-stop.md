@@ -9,3 +9,5 @@ A build from before W90 does the same.
 **Fix.** A renamed file keeps its number, and says in its label that it has taken the name over. [W92](bug-W92-deleted-rows-that-are-still-silent.md) has that, and the cost.
 
 **Test.** `a_log_that_is_rotated_onto_deleted_rows_during_a_stop_has_lost_none_of_its_own` fails without the fix.
+
+**Attacked.** A tester rotated three times onto a deleted `level.csv.1` during a stop, also across an upgrade. Only that name warned, and `level.csv` never did.

@@ -1,4 +1,4 @@
-# W99: a log that is begun again each day was joined to the last in silence
+# W99: a log that is begun again each day was joined to the last in silence (partly open)
 
 **How it showed.** A tester found it with no fault at all. A logger emptied `today.csv` each morning, wrote a header, and added rows that were numbered from 0. `--watch-delete` deleted it overnight.
 After three days `get` gave all three files as one, with no warning, and S3 served that.
@@ -14,3 +14,6 @@ A time that does not begin with its year falls at each midnight or month's end, 
 
 **What cannot be told.** If the rows go on in time, or have none, a logger that begins its file again leaves the same bytes as one that appends, and writes a header when it finds no file.
 The second must read whole, so both are joined. The first is found out when it next replaces the file that was kept.
+
+**Attacked.** A tester ran four days of such a logger on real processes, also with an upgrade after the first. Rows that are numbered from 0 warn. Rows with dates, and rows whose first number counts in steps of 15, are joined in silence
+on the second day, and read as themselves from the third. That breaks P59 and P60, so it is among the known issues.

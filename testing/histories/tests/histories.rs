@@ -31,6 +31,13 @@ fn no_deleted_log_drops_out_of_the_reads_in_silence() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+#[test]
+fn a_write_that_adds_no_row_is_not_gathered_into_rows_that_another_disk_has_gone_on_from() {
+    let flags = ["--deleting", "--many-cursors=1", "--from=3680", "--seeds=1"];
+    let played = Command::new(HISTORIES).args(flags).output().unwrap();
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
 /// Each of these once failed, with no clocks. It is played with them too.
 fn assert_pass(seeds: &[u32]) {
     for (seed, clocks) in seeds.iter().flat_map(|seed| [(seed, Some("--without-clocks")), (seed, None)]) {

@@ -88,6 +88,16 @@ class History:
         is_later = old and _is_dated_later(old, latest)
         return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
 
+    def last_of_other_disks(self, latest, versions):
+        """The last of `versions` from each disk that the latest's own did not go on from."""
+        dots = [latest.dot]
+        own = self._past(dots, False)
+        for other in sorted(versions, key=lambda it: it.lateness(), reverse=True):
+            if latest.dot and other.dot and other is not latest and not self._is_in(own, other):
+                dots.append(other.dot)
+                own = self._past(dots, False)
+                yield other
+
     def is_proved_later(self, one, other):
         if not (one.dot and other.dot):
             return False

@@ -182,7 +182,7 @@ class Dataset:
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, withdrawn, settled, begins_with)
-        lost = [*self._cut_off(latest), *self._taken_over(latest)]
+        lost = [*self._cut_off(latest), *self._taken_over(latest), *self._begun_since_its_image(latest)]
         cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
         return [other for other in found if not self._is_settled(other)]
@@ -192,8 +192,7 @@ class Dataset:
         while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
             for rotated in self._parts.get((last.producer, last.label.part.file - 1), [])[:1]:
                 yield from self._cut_off(rotated)
-            parts = self._parts[last.producer, last.label.part.file]
-            start = min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
+            start = self._start_of(last)
             heir, last = last, start and self._displaced_by(start, last.label.part.file >> 39 & 1)
             if not last:
                 return
@@ -207,6 +206,30 @@ class Dataset:
                 yield last, max(self._parts[part.producer, part.label.part.file], key=Object.end)
                 yield from self._cut_off(last)
 
+    def _begun_since_its_image(self, latest):
+        """The same, for each file that another disk began after this one."""
+        ours = latest.label.part and self._start_of(latest)
+        versions = self._versions[latest.producer, latest.label.name] if ours else []
+        for other in self._histories[latest.producer].last_of_other_disks(latest, versions):
+            theirs = other.label.part and self._start_of(other)
+            is_younger = theirs and self._lateness(theirs) > self._lateness(ours)
+            if is_younger and self._has_dropped_out(other, not self._had_grown(latest)):
+                yield other, latest
+
+    def _start_of(self, part):
+        parts = self._parts[part.producer, part.label.part.file]
+        return min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
+
+    def _had_grown(self, last):
+        return any(0 < o.label.part.offset < o.end() <= last.end() for o in self._parts[last.producer, last.label.part.file])
+
+    def _has_dropped_out(self, last, needs_growth):
+        is_renamed = any(
+            o.label.name != last.label.name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness()
+            for o in self._parts[last.producer, last.label.part.file]
+        )
+        return not is_renamed and (not needs_growth or self._had_grown(last))
+
     def _displaced_by(self, part, needs_growth):
         """The version of its name before this part, if that is of another file, which has not gone on elsewhere."""
         name = part.label.name
@@ -214,13 +237,8 @@ class Dataset:
         last = max((o for o in versions if self._lateness(o) < self._lateness(part)), key=self._lateness, default=None)
         if not last or not last.label.part or last.hidden:
             return None
-        parts = self._parts[last.producer, last.label.part.file]
-        has_grown = any(0 < o.label.part.offset < o.end() <= last.end() for o in parts)
-        is_renamed = any(
-            o.label.name != name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness() for o in parts
-        )
         is_own = (last.producer, last.label.part.file) == (part.producer, part.label.part.file)
-        return None if is_own or is_renamed or needs_growth and not has_grown else last
+        return last if not is_own and self._has_dropped_out(last, needs_growth) else None
 
     def _of_other_gateways(self, latest):
         ours, history = self.roster.machines[latest.producer], self._histories[latest.producer]

@@ -102,6 +102,7 @@ class Mesh:
         process = subprocess.Popen(self.command(machine, "run", *flags), stdout=log, stderr=log)
         self.stack.enter_context(process)
         self.stack.callback(process.terminate)
+        return process
 
     def wait_until_saved(self, count):
         deadline = time.monotonic() + PATIENCE_S

@@ -416,6 +416,66 @@ fn a_card_that_goes_back_to_before_a_rotation_has_lost_rows_and_a_rotation_in_a_
     Ok(())
 }
 
+#[test]
+fn a_card_from_before_a_rotation_has_lost_rows_though_they_came_in_one_go_or_the_clock_went_back()
+-> Result<()> {
+    for is_clock_back in [false, true] {
+        let station = Station::new()?;
+        let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+        station.watch(&[])?;
+        ["1,1\n", "1,2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+        station.gateway().stop();
+        fs::rename(&log, &rotated)?;
+        fs::write(&log, "2,1\n")?;
+        if is_clock_back {
+            fs::File::open(&log)?.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1_000_000_000))?;
+        }
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", "2,1\n")?, Read::plainly("2,1\n"));
+        station.wait_to_read("level.csv.1", "1,1\n1,2\n")?;
+
+        station.sync_and_kill()?;
+        fs::rename(&rotated, &log)?;
+        station.watch(&[])?;
+        let read = station.wait_to_read("level.csv", "1,1\n1,2\n")?;
+        assert_eq!(read, Read::against("1,1\n1,2\n", &["2,1\n"]), "{is_clock_back}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_gateways_own_card_from_before_a_rotation_has_lost_rows_only_if_the_loggers_folder_is_on_it() -> Result<()>
+{
+    for is_on_it in [true, false] {
+        let station = Station::new()?;
+        let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+        station.watch(&[])?;
+        ["1,1\n", "1,2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+        station.sync_and_kill()?;
+        let image = Image::of(station.gateway())?;
+        fs::rename(&log, &rotated)?;
+        fs::write(&log, "2,1\n")?;
+        station.watch(&[])?;
+        station.wait_to_read("level.csv", "2,1\n")?;
+        station.wait_to_read("level.csv.1", "1,1\n1,2\n")?;
+        station.sync_and_kill()?;
+
+        image.restore(station.gateway())?;
+        station.gateway().set_flags([""; 0]);
+        station.gateway().sync()?;
+        station.gateway().stop();
+        let (rows, lost) = if is_on_it { ("1,1\n1,2\n3\n", &["2,1\n"][..]) } else { ("2,1\n3\n", &[][..]) };
+        if is_on_it {
+            fs::rename(&rotated, &log)?;
+        }
+        fs::write(&log, rows)?;
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", rows)?, Read::against(rows, lost));
+        assert_eq!(station.read("level.csv.1")?, Read::plainly("1,1\n1,2\n"));
+    }
+    Ok(())
+}
+
 const DELETING: [&str; 3] = ["--watch-delete", "--watch-finished-after", "1s"];
 
 /// A station whose watcher has saved these rows one by one, and then deleted their file.

@@ -7,10 +7,14 @@
 //! A watcher that deletes says so whenever it does not know better. A reader is then silent if it finds the rows elsewhere.
 //! Any watcher says so of a file that a card may have taken back to an earlier name, since its number can cast no doubt.
 
+use std::fs::File;
+use std::io;
+
 use blindmesh_seal::Takeover;
 
 use super::continuing::{Habit, Pauses, UNGUESSABLE_BYTES};
 use super::cursors::Cursor;
+use super::files::Stamp;
 use super::joins::Join;
 
 impl Cursor {
@@ -38,6 +42,22 @@ impl Cursor {
     /// Until a part has told of it, its name still reads as what was there before.
     pub fn untold_takeover(&self) -> Option<Takeover> {
         self.takeover.filter(|_| self.takeover_at.is_none())
+    }
+
+    /// Whether a card that went back, and not the logger, may have given its name to the file of the `moved` cursor.
+    pub fn may_be_put_back_to(
+        &self,
+        moved: &Self,
+        file: &File,
+        stamp: Stamp,
+        was_seen_to_go: bool,
+    ) -> io::Result<bool> {
+        // A rotation moves a file onto an older one, and one that has been rotated onto another that has.
+        let is_backwards =
+            self.stamp.written_ns() >= moved.stamp.written_ns() || moved.is_renamed && !self.is_renamed;
+        // The file that follows a log may not have been seen to grow yet.
+        let is_unseen_log = !was_seen_to_go && moved.habit == Habit::Appends;
+        Ok(is_backwards && (is_unseen_log || self.may_be_cut_to(file, stamp, was_seen_to_go)?))
     }
 
     /// Whether all that is known of it fits a file that its logger overwrites with its state. S3 must not refuse such a

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
 use blindmesh_platform::files::{BAD_SECTOR, Lease};
-use blindmesh_seal::Part;
+use blindmesh_seal::{Part, Takeover};
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
@@ -124,9 +124,13 @@ impl Logger {
         self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.is_unvouched()
     }
 
-    /// Whether a reader would go on looking for them, whatever follows.
+    /// Whether a reader would go on looking for them, whatever follows, and even if they came in one go.
     fn has_taken_over(&self, name: &str) -> bool {
-        self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.takeover.is_some()
+        self.takeover_of(name).inspect(|&kind| assert_eq!(kind, Takeover::OfRows, "{name}")).is_some()
+    }
+
+    fn takeover_of(&self, name: &str) -> Option<Takeover> {
+        self.saved.iter().rfind(|saved| saved.0 == name).unwrap().1.takeover
     }
 
     /// Whether a reader would say that this name is joined from files that may not be meant as one.
@@ -548,7 +552,7 @@ fn a_file_that_is_rotated_or_replaced_before_it_is_saved_leaves_its_warning_to_t
         logger.round();
         logger.round();
         assert_eq!((&*logger.read("gps.nmea"), logger.is_unvouched("gps.nmea")), ("d;e;", true));
-        assert_eq!(logger.has_taken_over("gps.nmea"), is_deleted);
+        assert_eq!(logger.takeover_of("gps.nmea").is_some(), is_deleted);
     }
 }
 

@@ -157,6 +157,8 @@ impl Tracker {
             && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             && pieces.iter().all(|piece| files::has_lines(&piece.name))
+            // A write that adds no row would be gathered into the rows before it, and pass for a copy of those.
+            && !with_cursors.clone().any(|(piece, it)| piece.size() == 0 && it.held_among(&held).is_some())
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
             && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
     }

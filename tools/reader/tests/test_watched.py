@@ -1,0 +1,135 @@
+"""The reader warns of a watched file's rows just where `get` does."""
+
+import contextlib
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from .test_folders import PATIENCE_S, Mesh, read
+
+DELETING = ["--watch-delete", "--watch-finished-after", "1s"]
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline, "it never came about"
+        time.sleep(0.05)
+
+
+class Watched(unittest.TestCase):
+    def setUp(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.mesh = Mesh(self.root, self.enterContext(contextlib.ExitStack()))
+        self.log = self.root / "logger/level.csv"
+        self.log.parent.mkdir()
+
+    def start(self, machine, *flags):
+        process = self.mesh.start(machine, *flags)
+        wait_until(lambda: b"running" in (self.root / f"{machine}.log").read_bytes())
+        return process
+
+    def start_archives(self):
+        for archive in self.mesh.archives:
+            self.start(archive)
+
+    @contextlib.contextmanager
+    def watching(self, *flags):
+        quick = ["--watch-interval", "50ms", "--watch-gather-for", "0s"]
+        process = self.start("gauge", "--watch", self.log.parent, *quick, *flags)
+        yield
+        process.terminate()
+        process.wait()
+
+    def get(self):
+        command = [word for word in self.mesh.command("ada", "get", "gauge/level.csv") if word != "--json"]
+        return subprocess.run(command, capture_output=True, timeout=PATIENCE_S)
+
+    def write(self, rows, mode="ab"):
+        with open(self.log, mode) as file:
+            file.write(rows)
+        wait_until(lambda: self.get().stdout.endswith(rows))
+
+    def take_image(self):
+        shutil.copytree(self.root / "gauge", self.root / "image", ignore=shutil.ignore_patterns("*sock*"))
+
+    def put_image_back(self):
+        shutil.rmtree(self.root / "gauge")
+        shutil.copytree(self.root / "image", self.root / "gauge")
+
+    def assert_both_read(self, rows, lost=None):
+        """Each gives these rows, and warns only of the version that has the `lost` ones. Gives that version's id."""
+        for machine in ["gauge", "ada", *self.mesh.archives]:
+            self.mesh.run(machine, "sync")
+        got = self.get()
+        code, complaints, files = read(self.mesh.phrase, *(self.root / archive for archive in self.mesh.archives))
+        self.assertEqual((got.returncode, got.stdout, code, files["gauge/level.csv"]), (0, rows, 0, rows))
+        named = set(re.findall("[0-9a-f]{64}", got.stderr.decode()))
+        self.assertEqual(set(re.findall("[0-9a-f]{64}", complaints)), named)
+        self.assertEqual((len(named), bool(complaints), bool(got.stderr)), (int(bool(lost)), bool(lost), bool(lost)))
+        for version in named:
+            command = self.mesh.command("ada", "get", "gauge/level.csv", "--version", version, "-o", self.root / "lost")
+            subprocess.run(command, capture_output=True, check=True)
+            self.assertEqual((self.root / "lost").read_bytes(), lost)
+            return version
+
+    def test_deleted_rows_are_named_behind_later_files_until_that_is_settled(self):
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.write(b"2\n")
+        with self.watching(*DELETING):
+            wait_until(lambda: not self.log.exists())
+        with self.watching("--watch-delete"):
+            self.write(b"3\n")
+            self.write(b"4\n")
+            for rows in [b"a\n", b"b\n", b"c\n"]:
+                self.write(rows, "wb")
+        version = self.assert_both_read(b"c\n", lost=b"1\n2\n3\n4\n")
+        self.mesh.run("ada", "settle", version)
+        self.assert_both_read(b"c\n")
+
+    def rotate_and_go_back(self, is_the_gateways_card):
+        rotated = self.log.with_name("level.csv.1")
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.write(b"2\n")
+            self.mesh.run("gauge", "sync")
+        self.take_image()
+        self.log.rename(rotated)
+        with self.watching():
+            self.write(b"a\n")
+        self.assert_both_read(b"a\n")
+        rotated.rename(self.log)
+        if is_the_gateways_card:
+            self.put_image_back()
+            self.mesh.run("gauge", "sync")
+        with self.watching():
+            self.write(b"3\n")
+        self.assert_both_read(b"1\n2\n3\n", lost=b"a\n")
+
+    def test_so_are_rows_that_a_loggers_card_from_before_a_rotation_lacks(self):
+        self.rotate_and_go_back(is_the_gateways_card=False)
+
+    def test_and_a_gateways(self):
+        self.rotate_and_go_back(is_the_gateways_card=True)
+
+    def test_rows_that_one_card_gathered_and_its_copy_sent_later_are_no_conflict(self):
+        with self.watching():
+            for count in range(1, 4):
+                with open(self.log, "ab") as file:
+                    file.write(b"%d\n" % count)
+                self.mesh.wait_until_saved(count)
+        self.take_image()
+        self.start_archives()
+        with self.watching():
+            wait_until(lambda: self.get().stdout == b"1\n2\n3\n")
+            self.write(b"begun again\n", "wb")
+            self.mesh.run("gauge", "sync")
+        self.put_image_back()
+        self.assert_both_read(b"begun again\n")
