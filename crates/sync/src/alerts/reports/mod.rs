@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, Now};
+use crate::{ConnId, Now, REPORTS_FILE};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -35,7 +35,6 @@ const CLOCK_LIMIT_MS: u64 = 1 << 43;
 const DISKS: usize = 8;
 /// An alarm with a greater serial has it from a clock.
 const COUNTED_SERIALS: u64 = 1 << 24;
-const REPORTS_FILE: &str = "gateway-reports";
 
 /// What a gateway last said of itself. Sizes are in bytes, to the nearest thousand above.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,8 +79,6 @@ pub struct Account {
     pub overruled: [Option<SignedLoss>; DISKS],
     /// Objects that it has signed that it lost, whenever that was.
     pub lost: LostObjects,
-    /// Those of them that its present disk names: the last that it lost, and the last that it could not read.
-    pub last_lost: [Option<LostObject>; 2],
 }
 
 /// One disk's last word on what it had lost.
@@ -103,8 +100,7 @@ impl Account {
         // A gap that nothing follows is no loss at the log's end.
         let last_gap = unused.into_iter().flatten().find(|gap| Some(gap.end) == done_before);
         let done_before = last_gap.map(|gap| gap.start).or(done_before);
-        let last_lost = [report.lost, report.unread];
-        Self { done_before, has_alert, is_signed, kept, takeover, unused, last_lost, ..Self::default() }
+        Self { done_before, has_alert, is_signed, kept, takeover, unused, ..Self::default() }
     }
 }
 
@@ -115,6 +111,8 @@ pub(crate) struct Reports {
     next_relay: Now,
     /// When the alerts or losses first differed from those in the file.
     unsaved_since: Option<Now>,
+    /// Whether a signed loss is among that. A rescue of this folder would miss it, so it is not gathered.
+    has_unsaved_loss: bool,
 }
 
 /// A gateway's latest visit of each kind. A silent one has no figures, so it must not take the place of one that had.
@@ -278,7 +276,7 @@ impl Reports {
             let visit = if is_ours { visit.vouched_for(cx.signer) } else { visit };
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
-        (self.unrelayed, self.unsaved_since) = Default::default();
+        (self.unrelayed, self.unsaved_since, self.has_unsaved_loss) = Default::default();
         self.on_roster_changed(cx);
     }
 
@@ -402,7 +400,8 @@ impl Reports {
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
         let known = self.gateways.get(&gateway).cloned().unwrap_or_default();
         if let Some(report) = &mut report {
-            // That is passed on by itself, but here it dates the faults.
+            // These are passed on by themselves, but here an alarm dates the faults.
+            (report.lost, report.unread) = (None, None);
             report.alarm.take_if(|alarm| alarm.faults.is_empty());
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
@@ -423,7 +422,7 @@ impl Reports {
     }
 
     /// A laptop may pass on only what a gateway has signed.
-    pub fn on_relayed(&mut self, cx: &Cx, from: MachineId, relayed: Vec<RelayedReport>) {
+    pub fn on_relayed(&mut self, cx: &mut Cx, from: MachineId, relayed: Vec<RelayedReport>) {
         let is_from_archive = is_archive(cx.roster, from);
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
@@ -454,6 +453,9 @@ impl Reports {
                     self.take_relayed(cx, from, visit, is_cure);
                 }
             }
+        }
+        if self.has_unsaved_loss {
+            self.save(cx);
         }
     }
 
@@ -509,6 +511,7 @@ impl Reports {
     fn take_loss(&mut self, heard: Heard, is_latest: bool) {
         if self.gateways.entry(heard.visit.gateway).or_default().note_loss(heard, is_latest) {
             self.unsaved_since.get_or_insert(heard.learned_at);
+            self.has_unsaved_loss = true;
             self.unrelayed.insert(heard.visit.gateway);
         }
     }
@@ -538,7 +541,7 @@ impl Reports {
         let is_news = is_producer(cx.roster, gateway)
             && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
         if is_news {
-            self.next_relay = cx.now;
+            (self.next_relay, self.has_unsaved_loss) = (cx.now, true);
             self.unsaved_since.get_or_insert(cx.now);
             self.unrelayed.insert(gateway);
         }
@@ -568,12 +571,19 @@ impl Reports {
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
+        self.has_unsaved_loss = false;
         if self.unsaved_since.take().is_some() {
             let mut visits: Vec<_> =
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
             visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
         }
+    }
+
+    /// The objects that a producer has named as lost, or that any has. Its other disks are to hear of them.
+    pub fn named_losses(&self, producer: Option<MachineId>) -> Vec<RelayedReport> {
+        let producers = producer.map_or(self.gateways.range(..), |it| self.gateways.range(it..=it));
+        producers.flat_map(|(_, visits)| visits.lost.relayed()).collect()
     }
 
     /// The gateways that have reported a fault, and not yet its end.
