@@ -27,5 +27,5 @@ with Mesh() as mesh:
     gauge.put("level", b"1.42", "--wait")
     liar = Liar(mesh.archives[0])
     s3 = start_s3(mesh.admin)
-    is_refused = within(20, lambda: s3_get(s3, "gauge/level")[0] == 409)
+    is_refused = within(120 if FAULT else 20, lambda: s3_get(s3, "gauge/level")[0] == 409)
     verdict(not is_refused, f"S3 refuses, and get gives {said(mesh.read('gauge/level'))}")

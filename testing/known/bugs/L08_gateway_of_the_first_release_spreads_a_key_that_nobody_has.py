@@ -7,7 +7,7 @@ Right: another laptop reads it, as it does if the gateway has been upgraded (--c
 import os
 import signal
 
-from ..mesh import PROGRAM, Mesh, out, syncs_until
+from ..mesh import PROGRAM, Mesh, syncs_until
 from ..outcome import FAULT, said, skip_unless, verdict, within
 
 skip_unless(os.environ.get("BLINDMESH_OLD"), "BLINDMESH_OLD is not set")
@@ -25,8 +25,9 @@ with Mesh(os.environ["BLINDMESH_OLD"]) as mesh:
     for archive in others:
         archive.stop()
     mesh.admin.call("remove", stolen.name, "--yes", "--sync-timeout", "5s")
-    syncs_until(mesh.admin, lambda: out(first), "the archive does not hear of the removal")
-    syncs_until(gauge, lambda: out(gauge), "the gateway does not hear of the removal")
+    has_heard = lambda node: node.status()["roster"]["digest"] == mesh.admin.status()["roster"]["digest"]
+    syncs_until(mesh.admin, lambda: has_heard(first), "the archive does not hear of the generation")
+    syncs_until(gauge, lambda: has_heard(gauge), "the gateway does not hear of the generation")
     first.stop(signal.SIGKILL)
     for archive in others:
         archive.start()
