@@ -15,8 +15,10 @@ None gave an older version in silence. Two of the first 72 had done so without t
 
 **Cost.** No format changes. Such a loss from before now stops reads, until a laptop writes it off.
 
-**What is left.** An earlier build does not name its lost object, so only its alert tells. A card that never heard of another has no era in its report. If it sent nothing, then once another card has visited,
-the newest card in the log is taken to be the later one. That is wrong for a replacement that only ever exported, until its own replacement has published. This was not played.
+**A card that only exported.** Such a card never heard of another, and has no era in its report. Once the next card had visited, the newest card in the log was taken to be the later one, and a read gave its older version in silence.
+A developer who went through these pages showed that on real processes. The fix of W116 ends it. `the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next` failed in five runs of seven without that, and in none of 30 with it.
+
+**What is left.** An earlier build does not name its lost object, so only its alert tells. See also [W111](bug-W111-unsigned-loss-goes-with-its-archive.md).
 
 **Attacked.** Another tester read the change, and played 24 more random histories of saves, rot, write-offs, new cards and images on real processes. None gave an older version in silence.
 

@@ -9,6 +9,7 @@ Every part arrived, but `get` gave 99 of 5,599 bytes, with a lasting warning. A 
 
 **Test.** `deleted_rows_stay_in_their_name_if_the_outbox_has_shrunk_to_no_less_than_them` failed without the fix, and so did the tester's script.
 
-**Cost.** A cursor gains a field. One from an earlier build lacks it, and parts its file as before. So does a file whose deleted rows were themselves among the held ones.
+**Cost.** A cursor gains a field. One from an earlier build lacks it, and parts its file as before. So would a file whose deleted rows were themselves among the held ones, but held rows are gathered or let go before any deletion (`watch/round.rs`).
+A developer tried that on real processes, with no link: ten stops and kills after a deletion, with the rows gathered and not. Each file read whole, with no warning.
 
 **Attacked.** A tester read the change, and reran the script that showed the bug, which passes. No other moment of a gathering was tried.

@@ -277,3 +277,24 @@ fn a_couriers_file_tells_of_a_second_loss_behind_the_objects_that_it_carries() -
     assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
     Ok(())
 }
+
+#[test]
+fn the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.wipe()?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+    attempt(analyst, &["import", stick.to_str().unwrap()])?;
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+
+    gateway.wipe()?;
+    gateway.sync()?;
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))?;
+    analyst.sync()?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+    Ok(())
+}
