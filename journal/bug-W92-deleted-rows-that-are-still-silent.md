@@ -24,7 +24,7 @@ The histories now end by checking that each deleted log is read under some name,
 **Tests that changed.** Four tests of the tracker asked for an unvouched number on a renamed file, and now ask for a takeover. One of them also asks that the file's own deleted rows go with it, where it had asked for a warning of them.
 The histories allow a warning of lost rows where another process than the one that saved them has taken the name over. They no longer ask an empty part to be free of the doubt of an earlier join.
 
-**Cost.** Two flags in the label, which take no bytes. A laptop with an earlier build cannot open a label that has them, so laptops must be upgraded first. Catalogs are made again once.
+**Cost.** About 12 bytes in the label of each such part. A laptop with an earlier build ignores them ([W136](bug-W136-takeover-and-earlier-laptops.md)). Catalogs are made again once.
 A read or a listing makes a few lookups for each takeover of its name. S3 refuses the name until an admin settles the warning, and under `--watch-delete` that now holds after a new card too.
 
 **What cannot be told.** A short file that was written in one go, deleted, and then overwritten leaves the same whether it had a logger's state or a few rows. S3 must not refuse a file of state for good, so that warns only for one more content, as before.
@@ -33,5 +33,5 @@ If the gateway's card destroys every part of a takeover before it is sent, and t
 
 **Attacked.** A tester tried overwritten logs, rotations to dated names and onto deleted ones, and files of state, on real processes, also with folders of two earlier builds that were upgraded in use. No deleted log dropped out in silence,
 and the Python reader agreed with `get`, as `tools/reader/tests/test_watched.py` now checks. A file of state warns until it is settled once, if it is over 4 kB, or the gateway has no cursor for it: on a new card,
-after an upgrade from `313f794` that found it deleted, or after a restart between the logger's removing it and writing it. A laptop with an earlier build passes over a takeover with no warning.
+after an upgrade from `313f794` that found it deleted, or after a restart between the logger's removing it and writing it. A laptop with an earlier build passed over a takeover with no warning, which is W136.
 The tester also read the tests that changed. The four of the tracker now ask for the kind of takeover too. The histories allow such a warning only if the taker is not known to follow a later version, and an empty part only the mark with which the deleted files ended.

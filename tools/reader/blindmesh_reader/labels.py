@@ -10,6 +10,7 @@ from .conventions import Fields, Refused, chacha20, keyed, require
 
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
+_TAKEOVERS = {(("takes", "rows"),): "of rows", (("takes", "grown"),): "if it grew"}
 _CHECKSUM_BYTES = {1: 4, 2: 4, 3: 8, 4: 20, 5: 32}
 
 
@@ -47,9 +48,8 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 4096 and (flags & 2 or not flags & (16 | 128 | 256 | 1024)), "malformed")
-    require(flags & 1024 or not flags & 2048, "malformed")
-    return Label(
+    require(flags < 1024 and (flags & 2 or not flags & (16 | 128 | 256)), "malformed")
+    label = Label(
         time_ns=_time(fields),
         written_ns=_time(fields) if flags & 512 else None,
         media_type=_media_type(fields.take(fields.varint())) if flags & 1 else None,
@@ -61,6 +61,8 @@ def _version_2(bound, object_id, sealed):
         headers=_headers(fields) if flags & 64 else (),
         name=_name(fields.rest()),
     )
+    takeover = label.part and _TAKEOVERS.get(label.headers)
+    return label._replace(part=label.part._replace(takeover=takeover), headers=()) if takeover else label
 
 
 def _version_1(bound, object_id, sealed):
@@ -96,8 +98,7 @@ def _media_type(text):
 def _marked_part(fields, flags):
     file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
     before, after = fields.uint(64) if offset else 0, fields.uint(64)
-    takeover = "if it grew" if flags & 2048 else "of rows" if flags & 1024 else None
-    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), takeover)
+    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128))
 
 
 def _checksum(fields):

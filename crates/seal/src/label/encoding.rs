@@ -14,9 +14,11 @@ const HAS_HEADERS: u64 = 64;
 const MORE_FOLLOWS: u64 = 128;
 const HAS_DIGEST: u64 = 256;
 const HAS_WRITTEN: u64 = 512;
-const TAKES_OVER: u64 = 1024;
-const IF_IT_GREW: u64 = 2048;
-const ALL_FLAGS: u64 = 4095;
+const ALL_FLAGS: u64 = 1023;
+
+/// A takeover is written as a part's only header. Earlier builds ignore that, and would refuse a label with a new flag.
+const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
+    [(Takeover::OfRows, ("takes", "rows")), (Takeover::IfItGrew, ("takes", "grown"))];
 
 const TIME_BYTES: usize = 6;
 const NS_PER_MS: u64 = 1_000_000;
@@ -26,7 +28,8 @@ impl Label {
     pub(crate) fn to_bytes(&self) -> Result<Vec<u8>, Error> {
         self.validate()?;
         let mut out = Vec::with_capacity(48 + self.name.len());
-        put_varint(&mut out, self.flags());
+        let headers = self.written_headers()?;
+        put_varint(&mut out, self.flags() | flag(HAS_HEADERS, !headers.is_empty()));
         put_time(&mut out, self.time_ns);
         if let Some(written_ns) = self.written_ns {
             put_time(&mut out, written_ns);
@@ -45,18 +48,36 @@ impl Label {
         if let Some(checksum) = &self.checksum {
             checksum.put(&mut out);
         }
-        if !self.headers.is_empty() {
-            put_varint(&mut out, self.headers.len() as u64);
-            let texts = self.headers.iter().flat_map(|(name, value)| [name, value]);
+        if !headers.is_empty() {
+            put_varint(&mut out, headers.len() as u64);
+            let texts = headers.into_iter().flat_map(|(name, value)| [name, value]);
             texts.for_each(|text| put_text(&mut out, text));
         }
         out.extend_from_slice(self.name.as_bytes());
         Ok(out)
     }
 
+    fn written_headers(&self) -> Result<Vec<(&str, &str)>, Error> {
+        let takeover = self.part.and_then(|part| part.takeover);
+        match TAKEOVERS.iter().find(|(kind, _)| Some(*kind) == takeover) {
+            None => Ok(self.headers.iter().map(|(name, value)| (&name[..], &value[..])).collect()),
+            Some(&(_, header)) if self.headers.is_empty() => Ok(vec![header]),
+            Some(_) => Err(Error::Malformed("header")),
+        }
+    }
+
+    fn with_takeover_read(mut self) -> Self {
+        if let (Some(part), [(name, value)]) = (&mut self.part, &self.headers[..])
+            && let Some(&(kind, _)) = TAKEOVERS.iter().find(|(_, header)| *header == (name, value))
+        {
+            part.takeover = Some(kind);
+            self.headers.clear();
+        }
+        self
+    }
+
     fn flags(&self) -> u64 {
         let marks = self.part.and_then(|part| part.marks);
-        let takeover = self.part.and_then(|part| part.takeover);
         flag(HAS_MEDIA_TYPE, self.media_type.is_some())
             | flag(HAS_PART, self.part.is_some())
             | flag(HAS_DIGEST, self.digest.is_some())
@@ -64,18 +85,15 @@ impl Label {
             | flag(HAS_MD5, self.md5.is_some())
             | flag(IS_PACKED, self.packed.is_some())
             | flag(HAS_CHECKSUM, self.checksum.is_some())
-            | flag(HAS_HEADERS, !self.headers.is_empty())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
             | flag(MORE_FOLLOWS, self.part.is_some_and(|part| part.more_follows))
-            | flag(TAKES_OVER, takeover.is_some())
-            | flag(IF_IT_GREW, takeover == Some(Takeover::IfItGrew))
     }
 
     /// Reads a label's plaintext. Its producer may have been stolen, so it is checked like any input.
     pub fn parse(version: LabelVersion, bytes: &[u8]) -> Result<Self, Error> {
         let label = match version {
             LabelVersion::One => read_first_version(&mut Fields(bytes))?,
-            LabelVersion::Two => read(&mut Fields(bytes))?,
+            LabelVersion::Two => read(&mut Fields(bytes))?.with_takeover_read(),
         };
         label.validate()?;
         Ok(label)
@@ -85,8 +103,8 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST | TAKES_OVER);
-    if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) || has(IF_IT_GREW) && !has(TAKES_OVER) {
+    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST);
+    if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
     Ok(Label {
@@ -155,9 +173,7 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
     let (file, offset) = (fields.u64()?, fields.varint()?);
     let before = fields.optional(offset > 0, Fields::u64)?.unwrap_or(0);
     let marks = Marks { before, after: fields.u64()?, follows_unmarked: flags & FOLLOWS_UNMARKED != 0 };
-    let kind = if flags & IF_IT_GREW == 0 { Takeover::OfRows } else { Takeover::IfItGrew };
-    let takeover = (flags & TAKES_OVER != 0).then_some(kind);
-    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0, takeover })
+    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0, takeover: None })
 }
 
 fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {
@@ -223,6 +239,23 @@ impl Checksum {
             4 => fields.array().map(Self::Sha1),
             5 => fields.array().map(Self::Sha256),
             _ => Err(Error::Malformed("checksum")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_takeover_needs_no_flag_that_earlier_builds_refuse() {
+        for (kind, _) in TAKEOVERS {
+            let marks = Some(Marks { before: 0, after: 2, follows_unmarked: false });
+            let part = Part { file: 1, offset: 0, marks, more_follows: false, takeover: Some(kind) };
+            let label = Label { name: "a.csv".into(), part: Some(part), ..Label::default() };
+            let bytes = label.to_bytes().unwrap();
+            assert!(Fields(&bytes).varint().unwrap() < 1024);
+            assert!(Label::parse(LabelVersion::Two, &bytes).unwrap() == label);
         }
     }
 }

@@ -75,9 +75,13 @@ pub(super) fn labels() -> Cases {
         cases.refuse(reason, name, plain(flags, fields));
     }
     let first_part = [&[1; 8][..], &[0], &[2; 8]].concat();
-    cases.accept("a part that takes a name from rows", plain(2 | 1024, &first_part));
-    cases.accept("a part that takes a name from a file, if that grew", plain(2 | 1024 | 2048, &first_part));
-    cases.refuse("malformed", "takes a name over, and is no part", plain(1024, b""));
-    cases.refuse("malformed", "if it grew, and takes no name over", plain(2 | 2048, &first_part));
+    for (name, headers) in [
+        ("a part that takes a name from rows", &b"\x01\x05takes\x04rows"[..]),
+        ("a part that takes a name from a file, if that grew", b"\x01\x05takes\x05grown"),
+        ("a part whose header is no takeover, since it has another", b"\x02\x05takes\x04rows\x01a\x01v"),
+    ] {
+        cases.accept(name, plain(2 | 64, &[&first_part, headers].concat()));
+    }
+    cases.accept("a takeover's header, and no part", plain(64, b"\x01\x05takes\x04rows"));
     cases
 }
