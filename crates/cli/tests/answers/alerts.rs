@@ -370,3 +370,27 @@ fn no_one_archive_whose_clock_is_stuck_keeps_a_budget_from_renewing() -> Result<
     }
     Ok(())
 }
+
+#[test]
+fn a_stall_ends_once_a_courier_has_had_something_replicated() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put_replicated("level", b"1")?;
+    fleet.of(Role::Archive).skip(1).for_each(|archive| _ = archive.stop());
+    gateway.start()?;
+    gateway.put("level", b"2")?;
+    wait_until("the stall to be noted", || Ok(gateway.dir().join("data/files/stuck").exists()))?;
+    gateway.stop();
+    assert!(gateway.status()?.has_alert("not_replicating"));
+
+    fleet.of(Role::Archive).skip(1).try_for_each(|archive| archive.start())?;
+    let [home, outward] = ["home", "outward"].map(|file| fleet.root().join(file).display().to_string());
+    assert_eq!(exit_code(gateway, &["export", &home])?, 0);
+    assert_eq!(exit_code(&fleet["analyst-0"], &["import", &home])?, 0);
+    assert_eq!(exit_code(&fleet["analyst-0"], &["export", &outward])?, 0);
+    // So something waits throughout.
+    gateway.put("level", b"3")?;
+    assert_eq!(exit_code(gateway, &["import", &outward])?, 0);
+    assert!(!gateway.status()?.has_alert("not_replicating"));
+    Ok(())
+}

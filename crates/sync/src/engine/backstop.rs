@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use blindmesh_roster::Role;
+use minicbor::{Decode, Encode};
 
 use crate::alerts::{Faults, Progress, Stall};
 use crate::follower::Arrears;
@@ -15,11 +16,20 @@ const LINK_LINGERS: Duration = GATEWAY_BACKOFF;
 
 const FILE: &str = "stuck";
 
+/// The alerts that saved data gets nowhere, and where the outbox's cursor stood under them.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+struct Stuck {
+    #[n(0)]
+    faults: Faults,
+    #[n(1)]
+    at: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Backstop {
-    /// The alerts that saved data gets nowhere, as an earlier start left them, and as they are on the disk now.
-    inherited: Faults,
-    saved: Faults,
+    /// As an earlier start left it, and as it is on the disk now.
+    inherited: Stuck,
+    saved: Stuck,
     sending: Stall,
     fetching: Stall,
     arrears: Arrears,
@@ -49,18 +59,24 @@ impl Engine {
         (self.backstop.inherited, self.backstop.saved) = (saved, saved);
     }
 
-    /// A restart is no cure, so these stand until something is replicated, or nothing waits.
+    /// A restart is no cure, so these stand until something is replicated, or nothing waits. The cursor shows
+    /// what a courier has had replicated, or a command that ended before it could note that here.
     pub(super) fn inherited_stalls(&self) -> Faults {
-        let is_stuck = self.side.publisher().is_some_and(|it| it.unreplicated() > 0 && !it.has_delivered());
-        if is_stuck { self.backstop.inherited } else { Faults::default() }
+        let Stuck { faults, at } = self.backstop.inherited;
+        let is_stuck = self.side.publisher().is_some_and(|it| {
+            it.unreplicated() > 0 && !it.has_delivered() && it.outbox().cursor().position == at
+        });
+        if is_stuck { faults } else { Faults::default() }
     }
 
     fn save_stalls(&mut self) {
-        self.backstop.inherited = self.inherited_stalls();
+        self.backstop.inherited.faults = self.inherited_stalls();
         let own = self.side.publisher().and_then(|it| it.alert()).map(|(fault, _)| fault);
         let own = own.filter(|fault| [Fault::NotReplicating, Fault::BatchRefused].contains(fault));
         let stalled = self.backstop.sending.is_stalled().then_some(Fault::NoProgress);
-        let standing: Faults = self.backstop.inherited.iter().chain(own).chain(stalled).collect();
+        let faults: Faults = self.backstop.inherited.faults.iter().chain(own).chain(stalled).collect();
+        let publisher = self.side.publisher().filter(|_| !faults.is_empty());
+        let standing = Stuck { faults, at: publisher.map_or(0, |it| it.outbox().cursor().position) };
         if std::mem::replace(&mut self.backstop.saved, standing) != standing {
             cx!(self).save_state(FILE, &standing);
         }
