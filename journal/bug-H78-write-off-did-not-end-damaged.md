@@ -9,3 +9,5 @@
 **Test.** `a_write_off_ends_the_damage_of_what_every_archive_has_lost` timed out without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and played the script again, which found all well. No variant was tried.

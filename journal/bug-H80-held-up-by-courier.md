@@ -9,3 +9,5 @@
 **Test.** `a_couriers_file_ends_the_alert_for_what_was_held_up_though_nothing_has_been_saved_since` came after the fix. The script that showed the bug found all well.
 
 **Cost.** None beyond H73's.
+
+**Attacked.** A tester read the change and played the script again, which found all well. No variant was tried.

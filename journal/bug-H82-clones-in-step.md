@@ -9,3 +9,5 @@
 **Test.** `running_clones_that_save_in_step_on_steady_links_raise_an_alert` timed out without the fix.
 
 **Cost.** None.
+
+**Attacked.** The script found all well. Twelve gateways each took 26 random steps of saves, syncs, starts, kills, and images that were made and put back. None raised `cloned`, and each one's last version was read with no warning.

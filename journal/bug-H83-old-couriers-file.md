@@ -10,3 +10,5 @@ That takes a serial from a clock, since a new disk that has none counts from 1. 
 **Test.** `a_couriers_file_that_comes_late_brings_back_no_alert_that_has_ended` came with the fix. The script that showed the bug found all well.
 
 **Cost.** About 80 bytes more for each report with an alert, between archives.
+
+**Attacked.** A tester read the change and played the script again, which found all well. No variant was tried.

@@ -10,3 +10,5 @@
 
 **Cost.** One small write when such an alert begins or ends. If a restart is the cure, the alert lasts until the first batch has landed, however large that is.
 An archive's `no_progress` for what it has yet to fetch is not noted. After a restart it says that it is catching up, and its check does not pass.
+
+**Attacked.** The alert outlasted a stop, but also its cure: [H92](bug-H92-stall-that-never-ended.md).

@@ -54,3 +54,5 @@ But the flood outlasts its author. The honest admin minted another generation an
 Among the envelopes of those who are out, the latest generation's now go first (`an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed`, which failed before), and the spare reads it.
 By reading, a thief that is still a member can have the envelopes erased of a generation that is minted after its flood, the phrase's among them. If no laptop is left with that key, the data takes the phrase, which opens each capsule with no envelope.
 That loses no data, and gains the thief nothing over minting a generation for nobody: see [T30](bug-T30-generation-for-nobody.md).
+
+**Attacked again.** The script that showed the memory was played on a release build: 24,000 envelopes, of 31 MB, took an archive 54 MiB. That is within its 256 MiB, but not within the 16 MB that the script asked for, since memory still grows with envelopes up to their bound.

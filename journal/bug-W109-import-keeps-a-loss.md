@@ -9,3 +9,6 @@
 **Test.** `an_import_tells_the_archives_of_a_loss_though_its_file_has_no_object` timed out without the fix.
 
 **Cost.** One more visit for each such file. With no link, its import waits for the timeout and fails, as that of a file with objects does.
+
+**Attacked.** The script found all well. So did imports on a running laptop, another gateway, and a running and a stopped archive: another laptop's read exited 3 after each.
+With no link, an import also fails with `undelivered` for a loss that was written off, and that the archives have heard of.

@@ -9,3 +9,5 @@
 **Test.** `recover_read_does_not_succeed_on_a_folder_whose_data_is_gone` got exit 0 without the fix. The folder of another role has no test.
 
 **Cost.** The rescue of a mesh in which nothing was ever saved exits 3 too.
+
+**Attacked.** A tester read the change and played the script again, which found all well. No variant was tried.

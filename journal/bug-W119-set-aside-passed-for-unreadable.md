@@ -10,3 +10,5 @@ that an object was held up, and every read of its station exited 3.
 **Test.** `a_stopped_gateway_reports_no_loss_of_a_log_that_it_has_only_set_aside` failed without the fix. The second letter has no test.
 
 **Cost.** While any log is set aside, each start reads it, which a running node did a moment later.
+
+**Attacked.** The script found all well. With a set-aside log and 60 unsent objects of 500 kB, `status` took under 0.1 s. But a sector that hangs there now stops every start: [H93](bug-H93-hung-sector-in-a-set-aside-log.md).

@@ -49,6 +49,8 @@ A mesh that is upgraded before it holds any data counts as new, so it waits for 
 **Cost.** Availability after a theft. Archives that come back wait for three that stayed, or for all of those. So if fewer than three of those answer, one that is dead, or a thief's that the restatement did not leave out, holds up replication
 until it is removed. `holders_dark` names it, and says so. Both were played, and replication went on at once after the removal. If all archives come back together, they sign at once.
 
+**Attacked, with rot.** Two later archives of five had their files of established ones overwritten. They and one of the first three were started again, and a write was replicated.
+
 ## An admin that knew no archive
 
 **This part is open.** An archive still signs at once if its admitter knew of no archive that is still a member. A script in `testing/known` shows the old wrong answer: such an admin's courier brings the admission to the small side of a split.

@@ -24,3 +24,6 @@ Six new vectors hold the Python reader to the same rule.
 
 **Cost.** A settlement gains a field, which earlier builds ignore, and `keep` signs one more record. A station that was settled by a build with only the first fix is contested again, as it is for `bdbcb7d`, until `keep` is run once more.
 `keep` cannot give a station to a gateway whose own predecessor is a member again: remove that one.
+
+**Attacked again.** The script found all well. A tester played 30 random histories of three admins, some offline, with replacements, removals, `keep`, `--keep-deeds` and restatements. The admins always agreed, and `recover read` and the Python reader wrote the same files.
+A laptop of an earlier build took every record, though it showed other stations in three. One history showed [W134](bug-W134-loser-takes-the-stations-name.md).

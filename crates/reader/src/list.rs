@@ -114,7 +114,7 @@ impl Reader {
     pub fn contests(&self) -> Doubts {
         let (roster, folders) = (self.parts.store.roster(), self.folders());
         let names =
-            BTreeSet::from_iter(folders.iter().filter_map(|folder| Some(folder.as_str().split_once('~')?.0)));
+            BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.as_str().split('~').next()));
         names.into_iter().filter_map(|name| contest_over(&roster, &format!("{name}/"))).collect()
     }
 

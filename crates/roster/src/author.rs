@@ -98,15 +98,19 @@ impl Roster {
         self.sign_all(signer, [admissions(admins, true), admissions(others, false)].concat())
     }
 
-    /// Admits a gateway again, under one of the names that it has been admitted under.
+    /// Admits a gateway again, under one of the names that it has been admitted under, and for one of those stations.
     pub fn give_name(
         &mut self,
         signer: &Signer,
         gateway: MachineId,
         name: &str,
+        station: Option<&str>,
     ) -> Result<Vec<Record>, Error> {
         let graph = self.graph();
-        let is_so_named = |profile: &Profile| profile.role == Role::Gateway && profile.name == name;
+        let is_so_named = |profile: &Profile| {
+            (profile.role == Role::Gateway && profile.name == name)
+                && station.is_none_or(|station| self.station_asked(profile) == station)
+        };
         let grants = graph.grants_to(gateway).filter(|grant| is_so_named(graph.profile(grant)));
         let grant = grants.max_by_key(|grant| graph.rank(grant.profile.0));
         let profile = graph.profile(grant.ok_or_else(|| Error::UnknownName(name.to_owned()))?).clone();

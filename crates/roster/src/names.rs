@@ -13,7 +13,7 @@ use crate::membership::{Entry, position, telling_grants, weight};
 use crate::past::Index;
 use crate::stations::Stations;
 use crate::view::View;
-use crate::{Deed, Error, MachineName, Member, Role, Roster, Standing, Station, StationName};
+use crate::{Deed, Error, MachineName, Member, Profile, Role, Roster, Standing, Station, StationName};
 
 /// How many digits of its id follow a name that a machine does not own.
 const SUFFIX_DIGITS: usize = 8;
@@ -25,8 +25,8 @@ pub(crate) struct Names {
     /// Each name that machines of more than one station asked for, or that a machine has beside another.
     disputes: BTreeMap<String, Dispute>,
     stations: Stations,
-    /// The gateways that were admitted under several names, none of which prevails.
-    of_several_names: BTreeSet<usize>,
+    /// The gateways that were admitted under several names or in several places, with those admissions, of which none prevails.
+    of_several_names: BTreeMap<usize, Vec<Profile>>,
 }
 
 #[derive(Default)]
@@ -94,16 +94,19 @@ impl Names {
         }
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
         let in_use = LazyCell::new(|| BTreeSet::from_iter(members.map(|entry| entry.member.name.as_str())));
-        let mut of_several_names = BTreeSet::new();
+        let mut of_several_names = BTreeMap::new();
         for (at, entry) in entries.iter().enumerate().filter(|(at, _)| !settlements.contains_key(at)) {
-            let names = rival_names(view, entry);
-            if entry.member.role == Role::Gateway && names.iter().any(|&name| entry.member.name != name) {
-                of_several_names.insert(at);
+            let rivals = rivals(view, entry);
+            let differs = |it: &&Profile| {
+                entry.member.name != it.name.as_str()
+                    || it.replaces != view.graph.profile(&entry.grant).replaces
+            };
+            if entry.member.role == Role::Gateway && rivals.iter().any(differs) {
+                of_several_names.insert(at, rivals.iter().copied().cloned().collect());
             }
+            let names = rivals.into_iter().map(|it| it.name.as_str());
             // A key that is out can never be admitted again to choose, so it must not hold up a member's name.
-            for name in
-                names.into_iter().filter(|name| entry.standing == Standing::Member || !in_use.contains(name))
-            {
+            for name in names.filter(|name| entry.standing == Standing::Member || !in_use.contains(name)) {
                 disputes.entry(name.to_owned()).or_default().machines.insert(at);
             }
         }
@@ -144,9 +147,9 @@ fn suffixed(name: &str, entries: &[Entry], at: usize) -> String {
     format!("{name}~{}", if is_unique { &id[..SUFFIX_DIGITS] } else { &id })
 }
 
-/// The names of a key that was admitted concurrently as different machines, by admins of equal weight.
+/// The profiles of a key that was admitted concurrently as different machines, by admins of equal weight.
 /// None, once a later admission has seen them all and chosen.
-fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
+fn rivals<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a Profile> {
     let (graph, chosen) = (view.graph, entry.grant);
     let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&chosen));
     if view.grants_to(entry.member.id).all(|grant| is_same(&grant)) {
@@ -168,7 +171,7 @@ fn rival_names<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a str> {
     if !rivals.is_empty() {
         rivals.extend(same.first());
     }
-    rivals.into_iter().map(|grant| graph.profile(grant).name.as_str()).collect()
+    rivals.into_iter().map(|grant| graph.profile(grant)).collect()
 }
 
 /// A settlement counts only while its author is an admin, or a thief would contest a name and then settle it.
@@ -307,10 +310,34 @@ impl Roster {
         dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
     }
 
-    /// Whether a gateway was admitted under several names, of which only an admin can [choose](Self::give_name) one.
+    /// Whether a gateway was admitted under several names, or for several stations, of which only an admin can
+    /// [choose](Self::give_name) one.
     pub fn has_several_names(&self, machine: MachineId) -> bool {
         position(self.state().membership.entries(), machine)
-            .is_some_and(|at| self.names().of_several_names.contains(&at))
+            .is_some_and(|at| self.names().of_several_names.contains_key(&at))
+    }
+
+    /// The stations among which an admin has to choose for a gateway. Empty unless there are several, by `--replaces`.
+    pub fn possible_stations(&self, machine: MachineId) -> BTreeSet<String> {
+        let at = position(self.state().membership.entries(), machine);
+        let rivals = at.and_then(|at| self.names().of_several_names.get(&at)).map_or(&[][..], Vec::as_slice);
+        let stations = BTreeSet::from_iter(rivals.iter().map(|it| self.station_asked(it)));
+        let are_several = stations.len() > 1 && rivals.iter().any(|it| it.replaces.is_some());
+        if are_several { stations } else { BTreeSet::new() }
+    }
+
+    /// The members that write elsewhere, and may belong to this station.
+    pub fn strays_of(&self, station: &str) -> impl Iterator<Item = &Member> {
+        let members = self.names().of_several_names.keys().filter_map(|&at| self.member(self.at(at).id));
+        members.filter(move |it| {
+            self.station_of(it.id).name.as_str() != station && self.possible_stations(it.id).contains(station)
+        })
+    }
+
+    /// The station that an admission is for.
+    pub(crate) fn station_asked(&self, profile: &Profile) -> String {
+        let old = profile.replaces.as_deref();
+        old.map_or_else(|| profile.name.clone(), |&old| self.station_of(old).name.to_string())
     }
 
     /// A machine's name, or its id if it was never admitted.

@@ -136,9 +136,11 @@ impl Stations {
         // A gateway that is parted takes its successors along, so no winner's predecessor can be.
         let staying = BTreeSet::from_iter(members().flat_map(|winner| self.line(winner, &parted)));
         let is_rival = |at: &usize| !staying.contains(at) && staying.contains(&first(*at, &parted));
-        let rivals = self.predecessors.keys().copied().filter(is_member).filter(is_rival);
-        let parted_again = winners.iter().copied().filter(|winner| parted.contains(winner));
-        (named, rivals.chain(parted_again).collect())
+        let mut rivals = Vec::from_iter(self.predecessors.keys().copied().filter(is_member).filter(is_rival));
+        // A loser must not take a name of the station along. Its claim is the stronger once a restatement has left their owner out.
+        named.extend(rivals.iter().flat_map(|&rival| namesakes(rival)).filter(|it| staying.contains(it)));
+        rivals.extend(named.iter().copied().filter(|it| parted.contains(it)));
+        (named, rivals)
     }
 
     /// A gateway and its predecessors, back to the first of its station.

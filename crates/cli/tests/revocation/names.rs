@@ -355,3 +355,45 @@ fn what_a_thiefs_own_gateway_wrote_under_an_honest_station_goes_with_it() -> Res
     assert_eq!(admin.get("gateway-0/level")?, b"honest");
     Ok(())
 }
+
+#[test]
+fn gateways_whose_stations_a_thief_has_changed_are_kept_only_at_the_stations_that_an_admin_gives()
+-> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 2)?;
+    let id = |node: &Node| Folder::new(node.dir()).machine_key().unwrap().id();
+    for old in ["gateway-0", "gateway-1"] {
+        mesh[old].put_replicated("level", b"old")?;
+        mesh["analyst-1"].sync()?;
+        mesh["analyst-1"].remove(old, &[])?;
+    }
+    let early = roster_of(&mesh["analyst-1"]).heads().clone();
+    let weir = enrol_as(&mut mesh, "analyst-1", "weir", &["--replaces", "gateway-0"])?;
+    let ford = enrol_as(&mut mesh, "analyst-1", "ford", &["--replaces", "gateway-1"])?;
+    weir.put_replicated("level", b"weir")?;
+    ford.put_replicated("level", b"ford")?;
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let machines = vec![Profile { id: id(&weir), ..made_up(Role::Gateway, "weir") }];
+    let past = forger.sign(&early, Deed::Admit { admin: false, machines });
+    let replaces = Some(id(&mesh["gateway-0"]).into());
+    let machines = vec![Profile { id: id(&ford), replaces, ..made_up(Role::Gateway, "ford") }];
+    let past = forger.sign(&past, Deed::Admit { admin: false, machines });
+    let targets = vec![Trust { machine: forger.signer.id(), tips: [].into() }];
+    forger.sign(&past, Deed::Remove { targets });
+    forger.plant();
+    let admin = &mesh["analyst-0"];
+    wait_until("the forgery to arrive", || {
+        mesh["analyst-1"].command(["sync", "--timeout=2s"]).output()?;
+        Ok(out(admin)?.contains("analyst-1"))
+    })?;
+
+    admin.remove("analyst-1", &["--keep-deeds"])?;
+    attempt(admin, &["keep", "--admitted-by", "analyst-1", "--yes"])?;
+    attempt(admin, &["keep", "weir", "ford", "--yes"])?;
+    for name in ["gateway-0/level", "gateway-1/level"] {
+        let read = attempt(admin, &["get", name])?;
+        assert_eq!((read.status.code(), &read.stdout[..]), (Some(UNHEALTHY), &b""[..]));
+    }
+    admin.json::<Value>(&["keep", "gateway-0/weir", "gateway-1/ford", "--yes"])?;
+    assert_eq!([admin.get("gateway-0/level")?, admin.get("gateway-1/level")?], [b"weir", b"ford"]);
+    Ok(())
+}

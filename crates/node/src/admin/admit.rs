@@ -5,7 +5,7 @@ use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, LOOK, find_all, names_chosen, names_of};
+use super::{Admin, AdminError, Chosen, LOOK, find_at_stations, names_chosen, names_of};
 use crate::Result;
 
 /// What an operator asks for.
@@ -99,7 +99,7 @@ impl Admin {
             let mut roster = this.authority.roster()?;
             let chosen = names_chosen(&roster, names.as_deref().unwrap_or_default())?;
             let machines = match names {
-                Some(names) => find_all(&roster, &names)?,
+                Some(names) => find_at_stations(&roster, &names)?,
                 None => {
                     // Somebody removed those, so each takes a decision of its own.
                     let doubted = roster.doubted(this.id());
@@ -108,8 +108,8 @@ impl Admin {
                 }
             };
             roster.readmit(&this.cx.signer, &machines, admin)?;
-            for (gateway, name) in chosen {
-                roster.give_name(&this.cx.signer, gateway, &name)?;
+            for Chosen { gateway, name, station } in chosen {
+                roster.give_name(&this.cx.signer, gateway, &name, station.as_deref())?;
             }
             this.authority.enact(&roster)?;
             this.authority.grant_all(machines.iter().copied())?;

@@ -60,6 +60,12 @@ pub enum AdminError {
     )]
     SeveralNames(MachineName),
     #[error(
+        "{name} was admitted for the stations {stations}, and a thief may have chosen one: say which is right, as STATION/{name}"
+    )]
+    SeveralStations { name: MachineName, stations: String },
+    #[error("{0} is not at that station: see `blindmesh members`")]
+    OtherStation(MachineName),
+    #[error(
         "{0} was put out of the mesh while you were asked, so nothing was changed: see `blindmesh members`"
     )]
     WentMeanwhile(String),

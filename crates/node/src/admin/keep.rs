@@ -4,7 +4,9 @@ use blindmesh_roster::{Role, Roster, Standing};
 use blindmesh_seal::MachineId;
 use serde::{Deserialize, Serialize};
 
-use super::{Admin, AdminError, Described, describe, find_all, names_chosen, names_of};
+use super::{
+    Admin, AdminError, Chosen, Described, describe, find_all, find_at_stations, names_chosen, names_of,
+};
 use crate::Result;
 
 /// What an operator asks for.
@@ -27,14 +29,14 @@ pub struct KeepingPlan {
     roster: Roster,
     admitted_again: Vec<MachineId>,
     given_names: Vec<MachineId>,
-    chosen: Vec<(MachineId, String)>,
+    chosen: Vec<Chosen>,
 }
 
 impl Admin {
     /// Works out whom a keeping names, and changes nothing.
     pub fn plan_keeping(&self, keeping: &Keeping) -> Result<KeepingPlan> {
         let roster = self.authority.roster()?;
-        let (named, doubted) = (find_all(&roster, &keeping.machines)?, roster.doubted(self.id()));
+        let (named, doubted) = (find_at_stations(&roster, &keeping.machines)?, roster.doubted(self.id()));
         let disputed: Vec<_> = roster.disputed_names().flat_map(|(_, _, machines)| machines).collect();
         let given_names: Vec<_> = named.iter().copied().filter(|id| disputed.contains(id)).collect();
         let (mut admitted_again, out): (Vec<_>, Vec<_>) = named
@@ -51,10 +53,11 @@ impl Admin {
         admitted_again.sort_unstable();
         admitted_again.dedup();
         let chosen = names_chosen(&roster, &keeping.machines)?;
-        admitted_again.retain(|&id| !roster.has_several_names(id) || chosen.iter().any(|(it, _)| *it == id));
+        admitted_again
+            .retain(|&id| !roster.has_several_names(id) || chosen.iter().any(|it| it.gateway == id));
         let mut outline = describe(&roster, [&admitted_again[..], &out].concat());
-        for (id, name) in &chosen {
-            outline.iter_mut().filter(|it| it.id == *id).for_each(|it| it.name.clone_from(name));
+        for Chosen { gateway, name, .. } in &chosen {
+            outline.iter_mut().filter(|it| it.id == *gateway).for_each(|it| it.name.clone_from(name));
         }
         Ok(KeepingPlan { outline, roster, admitted_again, given_names, chosen })
     }
@@ -72,8 +75,8 @@ impl Admin {
             }
             // Signed on the roster that the operator was shown, so that it overrules no removal that they were not.
             roster.keep(&this.cx.signer, &admitted_again)?;
-            for (gateway, name) in chosen {
-                roster.give_name(&this.cx.signer, gateway, &name)?;
+            for Chosen { gateway, name, station } in chosen {
+                roster.give_name(&this.cx.signer, gateway, &name, station.as_deref())?;
             }
             roster.settle(&this.cx.signer, &given_names)?;
             this.authority.enact(&roster)?;

@@ -106,15 +106,39 @@ fn find_all(roster: &Roster, names: &[String]) -> Result<Vec<MachineId>> {
     names.iter().map(|name| Ok(roster.identify(name)?)).collect()
 }
 
-/// Among these machines, the gateways that have several names, each with the one that the operator has called it by.
-fn names_chosen(roster: &Roster, words: &[String]) -> Result<Vec<(MachineId, String)>> {
+/// Like [`find_all`], but each name may come after a station's, as `STATION/NAME`.
+fn find_at_stations(roster: &Roster, words: &[String]) -> Result<Vec<MachineId>> {
+    words
+        .iter()
+        .map(|word| Ok(roster.identify(word.split_once('/').map_or(word, |(_, name)| name))?))
+        .collect()
+}
+
+/// What the operator has called a gateway that was admitted under several names, or for several stations.
+#[derive(Debug)]
+struct Chosen {
+    gateway: MachineId,
+    name: String,
+    station: Option<String>,
+}
+
+fn names_chosen(roster: &Roster, words: &[String]) -> Result<Vec<Chosen>> {
     let mut chosen = Vec::new();
-    for (machine, word) in find_all(roster, words)?.into_iter().zip(words) {
+    for (machine, word) in find_at_stations(roster, words)?.into_iter().zip(words) {
+        let (station, word) = word.split_once('/').map_or((None, &word[..]), |(it, name)| (Some(it), name));
         if roster.has_several_names(machine) && roster.standing(machine) != Standing::Removed {
+            let stations = roster.possible_stations(machine);
+            if !stations.is_empty() && station.is_none_or(|it| !stations.contains(it)) {
+                let stations = Vec::from_iter(stations).join(" and ");
+                return Err(AdminError::SeveralStations { name: roster.name_of(machine), stations }.into());
+            }
             if word.parse::<MachineId>().is_ok() {
                 return Err(AdminError::SeveralNames(roster.name_of(machine)).into());
             }
-            chosen.push((machine, word.split_once('~').map_or(&word[..], |(name, _)| name).to_owned()));
+            let name = word.split_once('~').map_or(word, |(name, _)| name).to_owned();
+            chosen.push(Chosen { gateway: machine, name, station: station.map(str::to_owned) });
+        } else if station.is_some_and(|it| it != roster.station_of(machine).name.as_str()) {
+            return Err(AdminError::OtherStation(roster.name_of(machine)).into());
         }
     }
     Ok(chosen)

@@ -314,6 +314,10 @@ pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<Machine
 /// A wider listing shows each contestant's objects under a name of its own, and so lacks nothing.
 pub(crate) fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
     let (name, _) = prefix.split_once('/')?;
-    let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.to_string()).collect();
+    let mut machines =
+        Vec::from_iter(roster.contestants(name).iter().map(|machine| machine.name.to_string()));
+    if machines.is_empty() {
+        machines.extend(roster.strays_of(name).map(|it| roster.station_of(it.id).name.to_string()));
+    }
     (!machines.is_empty()).then(|| Doubt::Contested { name: name.to_owned(), machines })
 }

@@ -90,8 +90,8 @@ fn a_thief_cannot_swap_in_silence_the_names_of_gateways_that_the_stolen_laptop_h
         let both = [id("one"), id("two")];
         let kept = roster.then(|it| it.keep(&signer("a"), &both).and(it.readmit(&signer("a"), &both, false)));
         assert_eq!((kept.find("weir"), kept.find("ford")), (None, None));
-        let named = roster.then(|it| it.give_name(&signer("a"), id("one"), "weir"));
-        let named = named.then(|it| it.give_name(&signer("a"), id("two"), "ford"));
+        let named = roster.then(|it| it.give_name(&signer("a"), id("one"), "weir", None));
+        let named = named.then(|it| it.give_name(&signer("a"), id("two"), "ford", None));
         assert!(is_owner(&named, "weir", "one") && is_owner(&named, "ford", "two"));
     }
 }
@@ -170,6 +170,22 @@ fn a_station_stays_settled_whoever_is_removed_and_replaced() {
     let again = settles(&heirs.and(&replaces(&out, "b", ("five", "five"), "two")), "a", "five");
     assert_eq!(prefixes(&again, ["three", "four", "five"]), ["gauge/", "four/", "two/"]);
     assert_eq!(again.disputed_names().count(), 0);
+}
+
+#[test]
+fn a_loser_that_asked_for_the_stations_name_does_not_get_it_by_a_restatement() {
+    let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let both = replaces(&before, "a", ("one", "one"), "gauge").and(&replaces(
+        &before,
+        "b",
+        ("two", "gauge"),
+        "gauge",
+    ));
+    let stay = "a b c one two";
+    for roster in [settles(&both.restates(stay), "a", "one"), settles(&both, "a", "one").restates(stay)] {
+        assert_eq!(prefixes(&roster, ["gauge", "one"]), ["gauge/", "gauge/"]);
+        assert!(is_owner(&settles(&roster, "a", "two"), "gauge", "two"));
+    }
 }
 
 #[test]

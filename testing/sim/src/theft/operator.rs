@@ -122,7 +122,7 @@ fn answer_alerts(mesh: &mut Mesh) -> Result<(), Violation> {
         // It calls each of its own by its true name.
         for machine in ours(mesh, roster.machines().map(|machine| machine.id)) {
             if roster.has_several_names(machine) && roster.standing(machine) != Standing::Removed {
-                roster.give_name(signer(ADA), machine, name(who(machine))).map_err(refused)?;
+                roster.give_name(signer(ADA), machine, name(who(machine)), None).map_err(refused)?;
             }
         }
         roster.readmit(signer(ADA), &void, false).map_err(refused)?;

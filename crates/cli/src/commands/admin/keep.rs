@@ -13,7 +13,8 @@ use crate::settings;
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Keep {
-    /// Machines that you know to be yours. One whose name is contested, given as NAME~ID, gets that name
+    /// Machines that you know to be yours. One whose name is contested, given as NAME~ID, gets that name.
+    /// One that was admitted for several stations must be given as STATION/NAME~ID
     #[arg(value_name = "NAME|ID", required_unless_present_any = ["admitted_by", "doubted"])]
     machines: Vec<String>,
     /// Keep every gateway and archive that this admin admitted. Analysts must be named
