@@ -237,8 +237,11 @@ fn the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card() -> Re
     assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
 
     gateway.wipe()?;
-    gateway.put_replicated("other", b"")?;
+    // It could have saved this before the loss, and have lain in a drawer since.
+    gateway.put("unheard", b"")?;
     gateway.sync()?;
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/unheard"])?, UNHEALTHY);
+    gateway.put_replicated("other", b"")?;
     let other = attempt(analyst, &["get", "gateway-0/other"])?;
     assert!(other.status.success() && other.stderr.is_empty(), "{other:?}");
     assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
@@ -271,6 +274,27 @@ fn a_couriers_file_tells_of_a_second_loss_behind_the_objects_that_it_carries() -
     lose(gateway, "rating.txt")?;
     assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
     attempt(analyst, &["import", stick.to_str().unwrap()])?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.wipe()?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+    attempt(analyst, &["import", stick.to_str().unwrap()])?;
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+
+    gateway.wipe()?;
+    gateway.sync()?;
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))?;
+    analyst.sync()?;
     assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
     Ok(())
 }
