@@ -19,7 +19,7 @@ mod stamps;
 mod tests;
 mod visits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
@@ -47,6 +47,8 @@ use crate::transfer::{Stored, Transfer};
 #[derive(Default)]
 pub(crate) struct Holder {
     relays: BTreeMap<BatchId, Relay>,
+    /// The pushes that were waiting for our line when we last looked, and whose partners did not claim them.
+    needed_pushes: BTreeSet<(ConnId, BatchId)>,
     /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
     usual_wait: UsualWait,
     visits: Visits,
@@ -105,6 +107,7 @@ impl Holder {
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tell_if_consulted(cx);
+        self.withdraw_overtaken_pushes(cx, view);
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);
         self.save_stamps_if_due(cx);

@@ -1,11 +1,13 @@
+use blindmesh_store::Run;
+
 use super::*;
 use crate::job::Outcome;
-use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, signer};
+use crate::kit::{ARCHIVES, GATEWAYS, Kit, Sample, id, signer};
 use crate::limits::HEDGE;
 use crate::news::News;
 use crate::peers::Peer;
 use crate::statement::{VerifiedReceipt, prefix};
-use crate::wire::{Lane, Message};
+use crate::wire::{Lane, Message, ProducerRuns};
 
 /// The first archive, connected to all the others and to a gateway, whose batch it has written.
 struct Scene {
@@ -327,6 +329,34 @@ fn only_the_push_to_a_partner_that_was_too_late_is_withdrawn() {
     scene.hear_receipt(third);
     let withdrawn = |news| if let News::Unpush { conn, .. } = news { Some(conn) } else { None };
     assert_eq!(Vec::from_iter(scene.kit.news().into_iter().filter_map(withdrawn)), [late]);
+}
+
+#[test]
+fn a_push_that_waits_is_withdrawn_once_its_partner_has_the_batch_even_if_the_relay_is_over() {
+    for is_relay_over in [false, true] {
+        let mut scene = Scene::new();
+        scene.claims.set_archives(&scene.kit.roster, id(ARCHIVES[0]), scene.kit.now);
+        scene.store_from(scene.gateway);
+        let (conn, batch, gateway) = (scene.pushed()[0], scene.sample.batch.reference(), scene.gateway.conn);
+        for batch in [Sample::new(GATEWAYS[1], 0, 10).batch.reference(), batch] {
+            scene.transfer.push(&mut scene.kit.cx(), conn, batch, 1_000);
+        }
+        if is_relay_over {
+            scene.call(|holder, cx, view| holder.on_closed(cx, view, gateway));
+        }
+        let is_withdrawn = |scene: &mut Scene| {
+            scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+            scene.kit.news().iter().any(|news| matches!(news, News::Unpush { .. }))
+        };
+        assert!(!is_withdrawn(&mut scene));
+
+        let runs = vec![Run { start: batch.first, end: batch.end(), base: None, tip: batch.id }];
+        let partner = scene.kit.conns.get(conn).unwrap().peer;
+        scene.claims.apply(partner, vec![ProducerRuns { producer: batch.producer, runs }], false);
+        assert!(is_withdrawn(&mut scene));
+        assert_eq!(scene.kit.sent(conn).iter().any(|it| matches!(it, Message::Attest(_))), !is_relay_over);
+        assert!(!is_withdrawn(&mut scene), "if it is pushed again, the partner has asked for that");
+    }
 }
 
 #[test]
