@@ -77,12 +77,19 @@ pub(crate) struct Entries {
     mesh: MeshId,
     log: Log,
     to: u64,
-    records: std::iter::Peekable<Reader>,
+    records: Reader,
+    /// Where the batch begins whose bodies are being read.
+    unfinished: Option<u64>,
 }
 
 impl Entries {
     pub fn new(mesh: MeshId, log: &Log, from: u64, to: u64) -> Self {
-        Self { mesh, log: log.clone(), to, records: log.reader(from, to).peekable() }
+        Self { mesh, log: log.clone(), to, records: log.reader(from, to), unfinished: None }
+    }
+
+    /// Where another walk can take over, even after an error.
+    pub fn offset(&self) -> u64 {
+        self.unfinished.unwrap_or(self.records.offset())
     }
 
     fn next_entry(&mut self) -> Result<Option<Entry>> {
@@ -109,13 +116,16 @@ impl Entries {
     fn bodies_after(&mut self, batch: &Record, len: u64) -> Result<(Contents, u64)> {
         let end = batch.end() + HEADER_BYTES + len;
         let fits = |record: &Record| (record.kind, record.offset, record.end()) == (BODIES, batch.end(), end);
-        Ok(match self.records.next_if(|next| next.as_ref().map_or(true, fits)).transpose()? {
+        self.unfinished = Some(batch.offset);
+        let found = match self.records.next_if_here(fits)? {
             Some(bodies) => (Contents::Small(bodies.payload), end),
             // A write that a crash cut short is not rot.
             None if end > self.to => (Contents::Absent, batch.end()),
             None if self.log.has_blank_sector(batch.end()..end)? => (Contents::Torn, batch.end()),
             None => (Contents::Rotten, batch.end()),
-        })
+        };
+        self.unfinished = None;
+        Ok(found)
     }
 }
 

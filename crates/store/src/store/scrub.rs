@@ -16,6 +16,8 @@ use crate::segment::{Contents, Entries, Entry};
 use crate::{Error, Result};
 
 const LARGE_STEP_BYTES: u64 = 4 * GROUP_BYTES;
+/// So much damage is not stepped over again after a wait, since the disk's answers are not kept for ever.
+const DAMAGE_STEP_BYTES: u64 = 256 << 10;
 
 /// How far a pass over the store has come. The default is the start. It can be kept across restarts.
 #[derive(Clone, Debug, Default, Encode, Decode)]
@@ -239,17 +241,22 @@ impl Store {
         size: u64,
         max_bytes: u64,
     ) -> Result<(BTreeMap<u64, Entry>, u64)> {
-        let (mut entries, mut end) = (BTreeMap::new(), from.offset);
+        let mut entries = BTreeMap::new();
         let log = match self.segments.reopen(from.log) {
             Err(Error::Missing) => return Ok((entries, size)),
             log => log?,
         };
-        for entry in Entries::new(self.mesh, &log, from.offset, size) {
+        let mut walk = Entries::new(self.mesh, &log, from.offset, size);
+        while let Some(entry) = walk.next() {
             let entry = match entry {
-                Err(Error::Cold) if end > from.offset => return Ok((entries, end)),
+                Err(Error::Cold)
+                    if !entries.is_empty() || walk.offset() >= from.offset + DAMAGE_STEP_BYTES =>
+                {
+                    return Ok((entries, walk.offset()));
+                }
                 entry => entry?,
             };
-            end = entry.end;
+            let end = entry.end;
             entries.insert(entry.place.offset, entry);
             if end - from.offset >= max_bytes && end < size {
                 return Ok((entries, end));

@@ -1,6 +1,6 @@
 //! A store that never waits for its disk.
 
-use blindmesh_store::{Error, MemDisk, Options, Result, Shelf, Store};
+use blindmesh_store::{Error, MemDisk, Options, Result, Scrub, Shelf, Store};
 
 use crate::fixture::*;
 
@@ -132,4 +132,29 @@ fn a_flood_of_empty_spools_makes_a_stalled_disk_count_as_full() {
     let (producer, mut store) = (Producer::new(0), nonblocking(&MemDisk::new(), &options()));
     let mut ids = (0..10_000u32).map(|number| blindmesh_seal::ObjectId::of(&number.to_le_bytes()));
     assert!(ids.any(|id| matches!(store.spool(producer.id(), id, 1 << 20), Err(Error::Full))));
+}
+
+#[test]
+fn a_scrub_gets_past_bad_sectors_in_a_few_reads_of_each() {
+    for sectors in [1, 40, 2_000] {
+        let (producer, disk) = (Producer::new(0), MemDisk::new());
+        let log = producer.log(&[&[100_000][..]; 100]);
+        let options = Options { segment_bytes: 64 << 20, ..options() };
+        producer.fill(&mut open(&disk, &options), &log);
+        let mut store = nonblocking(&disk, &options);
+        let (path, offset) = find(&disk, &log[1].bodies[50_000..50_064]).remove(0);
+        (0..sectors).for_each(|n| disk.spoil_sector(&path, offset + 4096 * n));
+        disk.set_cached(false);
+
+        let (mut pass, mut damaged) = (Scrub::default(), 0);
+        let is_done = (0..500 + 4 * sectors).any(|_| {
+            let step = store.scrub(&mut pass, 1 << 20).unwrap();
+            damaged += step.damaged;
+            store.queued_io().map(|io| io.run());
+            step.done
+        });
+        assert!(is_done, "it is stuck at {sectors} bad sectors");
+        assert!(damaged > 0 && !store.contains(Shelf::Held, &log[1].reference()));
+        assert!([0, 99].iter().all(|&n| store.contains(Shelf::Held, &log[n].reference())));
+    }
 }

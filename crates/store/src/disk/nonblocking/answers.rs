@@ -57,7 +57,7 @@ impl Answers {
     }
 
     pub fn learn(&mut self, handle: &Handle, offset: u64, len: usize, read: io::Result<Bytes>) {
-        self.reserve(len);
+        self.reserve(if read.is_ok() { len } else { 0 });
         self.newer.reads.insert((handle.path.clone(), offset, len), read.map_err(Arc::new));
     }
 
