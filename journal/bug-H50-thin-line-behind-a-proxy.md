@@ -37,4 +37,4 @@ There is now doubt only if the line is slow, a new connection has been made, or 
 **Cost.** A node whose own link goes silent raises its alerts after 25 s, where it took 10 to 17. On a slow line, a dead archive is dark once the others have said so. Nothing is counted for longer than before, and reads are as they were.
 
 **Attacked again.** Archives were killed or frozen, one, two or all at a time, with round trips of up to 4.4 s, behind a relay, and under load. Every archive and laptop that was left reported that within 26 s, and `/healthz` failed within 18 s.
-Two cases take longer: see [H90](bug-H90-late-report-behind-a-proxy.md). [H54](bug-H54-thirty-archives-on-a-slow-line.md) still shows, though less often.
+Two cases took longer: see [H90](bug-H90-late-report-behind-a-proxy.md), which narrowed this rule. [H54](bug-H54-thirty-archives-on-a-slow-line.md) took one more fix.

@@ -43,6 +43,16 @@ While a read fills the line, a heartbeat can still be too late, and its archive 
 
 **Attacked.** A running laptop read 1 MB from 12 archives, over real packets at 64 kbit/s with a queue of 4 s. It raised `holders_dark` in four runs of four, and not on the same line with no read. [H50's last rule](bug-H50-thin-line-behind-a-proxy.md#slow-is-not-failed) was to mend that.
 
-**Still open.** It mends only most of it. Played again, the script showed the false `holders_dark` in three runs of nine. In the one whose log was read, the laptop ended eleven healthy connections within 6 s, and a new dial was reset after ten more on the full line.
+**Attacked again.** It mended only most of it. Played again, the script showed the false `holders_dark` in three runs of nine. In the one whose log was read, the laptop ended eleven healthy connections within 6 s, and a new dial was reset after ten more on the full line.
 A tester tried to take a dial that is slow to fail for no evidence. The alert still came in two whole reads of ten, as it had without that, and a laptop that kept being paused then reported no frozen archive in 90 s. So that was not kept.
 Before the rule, five reads of five raised it.
+
+**Cause.** A line fills in a second, and its first slow round trips end many seconds later. Meanwhile the laptop allowed 4.5 s of silence, as on a fast line, and hung up on most archives. Their redials filled the line further, and some failed.
+
+**Fix.** A laptop's line counts as choked while some archive sends it over 1 kB a second, and nothing that it has asked since is answered within a second (`follower/traffic.rs`).
+It then gives a silent connection 20 s, takes the line for slow, and takes a failed dial for no evidence.
+
+**Test.** `a_laptop_whose_read_has_just_filled_its_line_hangs_up_on_nobody_unless_others_answer_quickly` and `a_dial_that_fails_on_a_line_that_a_read_has_filled_is_no_evidence` failed without the fix.
+The script showed the alert in two runs of six just before the fix, and in none of nine with it.
+
+**Cost.** A laptop that is reading hangs up on a frozen archive only once another has answered a later ping quickly, which takes up to 8 s, or after 20 s.

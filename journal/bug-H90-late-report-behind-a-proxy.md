@@ -1,13 +1,18 @@
-# H90: a laptop whose proxy only delivers is slow to report that no archive answers
-
-**This bug is open.**
+# H90: a laptop whose proxy only delivers was slow to report that no archive answers
 
 **How it showed.** A tester who attacked the fix of [H50](bug-H50-thin-line-behind-a-proxy.md#slow-is-not-failed) found it. A laptop's proxy stopped passing on what it sent, and still brought the archives' news.
 It raised `holders_dark` after about a minute, where 30 s are promised, and where it took 16 to 18 s before that fix. From 14 s on it said that it could not tell, and `/healthz` failed. With no proxy's buffer in the way, and real packets dropped, it took at most 26 s.
-A laptop that was paused for 4.5 s in every 6.5 took 44 s to report three frozen archives, since each pause gives it another 8 s to ask.
 
-**Cause.** While no archive answers promptly, any byte is a sign of life, and so for a minute is the word of two others (`follower/doubt.rs`).
+**Cause.** While no archive answered promptly, any byte was a sign of life, and so for a minute was the word of two others (`follower/doubt.rs`).
 
-**What would fix it.** This looks just like H50's thin line, but for how much the node has sent. Bytes could count only while enough has gone either way to fill a line. That has not been tried, for lack of time.
+**Fix.** Those count only if round trips have been slow, or for as long as there is enough on the line to hold an answer up (`follower/traffic.rs`). That is 1 kB a second from some archive, or a second for each kB that the node has sent since its pings were last answered.
+A limit of 200 bytes a second was tried first, and the archives' news came too close to it.
 
-**Test.** Its script in `testing/known/bugs`.
+**Test.** `news_that_fills_no_line_does_not_put_off_the_report_of_archives_that_never_answer` failed without the fix. The script found all well in three runs of three, and so did H50's.
+Two of H50's tests took ten bytes a second for a full line, which is this bug. They now have 2 kB a second on the line, and want the same times as before.
+
+**Cost.** A line of under 1 kB a second can pass for dead until its first slow answers have come.
+
+**Still open.** If the laptop has just sent much into that proxy, or the archives send it much, the report is still late. The script now has it save 500 kB.
+That cannot be mended without bringing H50 back: for the first 30 s, a proxy that passes on 2 kB a second gives the node no more answers than one that passes on nothing.
+A laptop that was paused for 4.5 s in every 6.5 took 44 s to report three frozen archives, since each pause gives it another 8 s to ask. That is unchanged.

@@ -33,7 +33,7 @@ impl Engine {
     pub fn dial_failed(&mut self, now: Now, dial: DialId) {
         self.begin_activity(now);
         let archive = self.dialler.on_failed(cx!(self), dial);
-        archive.into_iter().for_each(|archive| self.follower.on_dial_failed(archive));
+        archive.into_iter().for_each(|archive| self.follower.on_dial_failed(cx!(self), archive));
         self.side.with_publisher(|publisher| match archive {
             Some(archive) => publisher.on_dial_failed(cx!(self), archive),
             None => publisher.on_witness_failed(cx!(self), dial),

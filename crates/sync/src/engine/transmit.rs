@@ -39,6 +39,7 @@ impl Engine {
                 self.credit(conn, &out[start_of_copies..]);
             }
         }
+        self.conns.sent_bytes += (out.len() - start) as u64;
         if let Some(open) = self.conns.get_mut(conn).filter(|_| out.len() > start) {
             open.sent_at = now;
         }

@@ -4,6 +4,9 @@
 //! our own pause. The archive's copies stop counting at once, but the node then only says that it cannot tell, until there is
 //! evidence. That is a dial that fails outright, the word of the other archives, or [`DOUBT`] with no sign of life. On a fast
 //! line only a heartbeat is such a sign. On a slow one any byte is, and so for a while is the word of others.
+//!
+//! A line that has died one way brings bytes and no answers too. So it passes for slow only if its round trips have been, or for
+//! as long as there is enough on it to hold an answer up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use blindmesh_seal::MachineId;
 
 use super::Claims;
 use super::probe::Probes;
+use super::traffic::Traffic;
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
@@ -67,9 +71,18 @@ impl Doubts {
         }
     }
 
-    pub fn weigh(&mut self, cx: &Cx, claims: &Claims, probes: &Probes, is_any_prompt: bool) {
+    pub fn weigh(
+        &mut self,
+        cx: &Cx,
+        claims: &Claims,
+        probes: &Probes,
+        traffic: &Traffic,
+        is_any_prompt: bool,
+    ) {
         self.allow_for_pause(cx.now);
-        let is_slow = !is_any_prompt || cx.conns.line_delay.get(cx.now) >= SLOW;
+        let was_slow = cx.conns.line_delay.get(cx.now) >= SLOW;
+        let is_slow = !is_any_prompt || was_slow || traffic.is_choked(cx);
+        let slow_until = if was_slow { Now::MAX } else { traffic.may_be_full_until(cx) };
         let heard = cx.conns.archives().filter(|(_, open)| cx.now < open.heard_at + LIVE_FOR);
         let witnesses = Vec::from_iter(heard.map(|(conn, _)| conn));
         self.archives.retain(|&archive, doubt| {
@@ -80,7 +93,7 @@ impl Doubts {
                 let is_vouched_for = witnesses.iter().filter(|&&it| Some(it) != conn).count() >= WITNESSES;
                 let by_others = (cx.now + SILENCE).min(doubt.heard_at + LONGEST_HEARSAY);
                 let by_others = if is_vouched_for { by_others } else { Now::ZERO };
-                doubt.until = doubt.until.max(doubt.heard_at + DOUBT).max(by_others);
+                doubt.until = doubt.until.max((doubt.heard_at + DOUBT).max(by_others).min(slow_until));
             }
             let holder = claims.get(archive);
             let opened_at = conn.and_then(|it| cx.conns.get(it)).map(|it| it.opened_at);

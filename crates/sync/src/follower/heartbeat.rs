@@ -13,6 +13,7 @@ use blindmesh_roster::Role;
 use super::Claims;
 use super::announce::WINDOW_BYTES;
 use super::probe::Probes;
+use super::traffic::Traffic;
 use crate::cx::Cx;
 use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
 use crate::news::News;
@@ -176,12 +177,15 @@ impl Heartbeats {
 
     /// Ends the connections that have been silent for too long since a ping. On a full line, that is one which has
     /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
-    pub fn drop_the_silent(&self, cx: &mut Cx) {
+    pub fn drop_the_silent(&self, cx: &mut Cx, traffic: &Traffic) {
         let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
             let pings = self.0.get(&conn);
             let asked = pings.and_then(|pings| pings.unanswered.front());
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
+            // No round trip has yet shown how slow a line is that has only just filled, and dials would fill it further.
+            let is_held_up = asked.is_some_and(|&(_, at)| traffic.is_choked_since(cx, at));
+            let allowed = if is_held_up { allowed.max(LIVE_FOR) } else { allowed };
             // Its own pings show only that one way works, so they do not keep the connection until it is too late to dial.
             let is_last_chance =
                 cx.role != Role::Gateway && pings.is_some_and(|it| it.is_nearly_dark(cx.now));

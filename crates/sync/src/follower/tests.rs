@@ -119,7 +119,11 @@ fn runs(end: u64) -> Vec<Run> {
 
 impl Scene {
     fn new() -> Self {
-        let (mut kit, mut follower) = (Kit::new(ARCHIVES[0]), Follower::default());
+        Self::of(ARCHIVES[0])
+    }
+
+    fn of(me: &str) -> Self {
+        let (mut kit, mut follower) = (Kit::new(me), Follower::default());
         follower.start(&mut kit.cx());
         let peers: Vec<_> = ARCHIVES[1..].iter().map(|name| kit.connect(name)).collect();
         peers.iter().for_each(|&conn| follower.ping(&mut kit.cx(), conn));
@@ -1025,8 +1029,59 @@ fn is_called_dark_after(mut each_second: impl FnMut(&mut Scene, usize)) -> usize
 
 #[test]
 fn an_archive_is_not_called_dark_while_a_slow_line_brings_anything_of_its() {
-    assert_eq!(is_called_dark_after(|scene, _| flow_for_a_second(scene, 10, false)), 300);
+    let behind_our_own_bytes = |scene: &mut Scene, _| {
+        scene.kit.conns.sent_bytes += 2_000;
+        flow_for_a_second(scene, 10, false);
+    };
+    assert_eq!(is_called_dark_after(behind_our_own_bytes), 300);
+    let behind_anothers = |scene: &mut Scene, _| {
+        scene.kit.conns.get_mut(scene.peers[1]).unwrap().received_bytes += 2_000;
+        flow_for_a_second(scene, 10, false);
+    };
+    assert_eq!(is_called_dark_after(behind_anothers), 300);
     assert!(is_called_dark_after(|scene, _| flow_for_a_second(scene, 10, true)) < 28, "the line is fast");
+}
+
+#[test]
+fn news_that_fills_no_line_does_not_put_off_the_report_of_archives_that_never_answer() {
+    let seconds = is_called_dark_after(|scene, _| {
+        scene.kit.conns.sent_bytes += 50;
+        flow_for_a_second(scene, 150, false);
+    });
+    assert!(seconds < 28, "it took {seconds} s");
+}
+
+/// A laptop that reads from its second peer for a while. The first has gone silent.
+fn read_for(seconds: usize, others_answer: bool) -> Scene {
+    let mut scene = Scene::of(ADMIN);
+    for _ in 0..seconds {
+        let heard_at = scene.kit.conns.get(scene.peers[0]).unwrap().heard_at;
+        scene.kit.conns.get_mut(scene.peers[1]).unwrap().received_bytes += 8_000;
+        flow_for_a_second(&mut scene, 0, others_answer);
+        scene.kit.conns.get_mut(scene.peers[0]).unwrap().heard_at = heard_at;
+    }
+    scene
+}
+
+#[test]
+fn a_laptop_whose_read_has_just_filled_its_line_hangs_up_on_nobody_unless_others_answer_quickly() {
+    for others_answer in [false, true] {
+        let Scene { mut kit, mut follower, peers } = read_for(17, others_answer);
+        kit.news();
+        follower.keep_house(&mut kit.cx());
+        let is_closed =
+            kit.news().iter().any(|it| matches!(it, News::Close { conn, .. } if *conn == peers[0]));
+        assert_eq!(is_closed, others_answer);
+    }
+}
+
+#[test]
+fn a_dial_that_fails_on_a_line_that_a_read_has_filled_is_no_evidence() {
+    for others_answer in [false, true] {
+        let mut scene = read_for(22, others_answer);
+        scene.follower.on_dial_failed(&scene.kit.cx(), id(ARCHIVES[1]));
+        assert_eq!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])), others_answer);
+    }
 }
 
 #[test]
@@ -1039,6 +1094,7 @@ fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_ti
                 22 => evidence(scene),
                 _ => {}
             }
+            scene.kit.conns.sent_bytes += 2_000;
             flow_for_a_second(scene, 10, others_answer);
         })
     };
@@ -1048,7 +1104,7 @@ fn a_lost_connection_is_no_evidence_until_a_dial_fails_or_the_others_agree_or_ti
         }
     };
     assert_eq!(lost(false, others_agree), 22);
-    assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(id(ARCHIVES[1]))), 22);
+    assert_eq!(lost(false, |scene| scene.follower.on_dial_failed(&scene.kit.cx(), id(ARCHIVES[1]))), 22);
     assert!(lost(true, |_| ()) < 20, "on a fast line, a redial would have got through");
     assert!((70..80).contains(&lost(false, |_| ())));
 }
@@ -1061,6 +1117,6 @@ fn a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark() {
     assert!(!scene.follower.claims().counts(id(ARCHIVES[1])));
     assert!(!scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
     scene.kit.advance(STEP);
-    scene.follower.on_dial_failed(id(ARCHIVES[1]));
+    scene.follower.on_dial_failed(&scene.kit.cx(), id(ARCHIVES[1]));
     assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
 }

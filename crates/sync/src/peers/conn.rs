@@ -155,6 +155,8 @@ pub(crate) struct Conns {
     /// Empty, except on a gateway.
     pub tabs: Tabs,
     pub line_delay: LineDelay,
+    /// All that has been sent, on every connection that there has been.
+    pub sent_bytes: u64,
 }
 
 impl Conns {

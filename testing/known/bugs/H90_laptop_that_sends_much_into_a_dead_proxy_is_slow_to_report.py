@@ -1,11 +1,12 @@
 """A laptop's proxy stops passing on what the laptop sends, and still brings what the archives send.
-No archive answers any more.
-The laptop takes those bytes for signs of life on a full line, and for about a minute says only that it cannot tell.
+No archive answers any more. The laptop has just saved 500 kB, behind which its pings could be waiting.
+So it takes those bytes for signs of life on a full line, and for about a minute says only that it cannot tell.
 
 Right: it raises `holders_dark` or `offline` within 30 s, as it does if the proxy stops both ways (--control).
 """
 
 import itertools
+import os
 import time
 
 from ..links import Link, in_background
@@ -35,5 +36,6 @@ with Mesh() as mesh:
     in_background(keep_saving)
     time.sleep(12)
     line.is_stalled = True
+    ada.put("photo.jpg", os.urandom(500_000))
     is_reported = within(30, lambda: {"holders_dark", "offline"} & set(alerts(ada)))
-    verdict(is_reported, f"after 30 s it says only that {ada.status()['unsure']}", is_race=FAULT)
+    verdict(is_reported, f"after 30 s it says only that {ada.status().get('unsure')}", is_race=FAULT)
