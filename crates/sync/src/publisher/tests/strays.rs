@@ -137,6 +137,22 @@ fn a_courier_can_bring_the_receipts_for_what_is_set_aside() {
 }
 
 #[test]
+fn a_sync_waits_for_the_end_of_a_review_that_has_already_forgotten_its_log() {
+    let mut gateway = Gateway::new();
+    let id = gateway.save(300_000);
+    gateway.outbox.release(OutboxCursor { position: gateway.outbox.end(), prev: None }).unwrap();
+    gateway.restart();
+    gateway.outbox.prove([id]);
+    gateway.commit();
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    // This is as far as the task has come.
+    gateway.outbox.review();
+    assert_eq!((gateway.outbox.aside().first, gateway.is_all_replicated()), (None, false));
+    gateway.do_tasks();
+    assert!(gateway.is_all_replicated());
+}
+
+#[test]
 fn a_couriers_receipts_release_no_row_that_is_still_held() {
     let mut gateway = Gateway::new();
     let start = gateway.outbox.end();
