@@ -9,3 +9,7 @@
 **Test.** `a_paused_put_prints_no_line_for_what_went_with_its_disk` got the line without the fix. `a_paused_put_prints_its_line_after_a_mere_restart` guards the other side.
 
 **Cost.** After a restart, or when a `run` takes over from the command's stand-in, the node goes through its list once.
+
+**Attacked.** The fix made a new bug. If the object was replicated, and then dropped under `--disk-budget`, a paused `put --wait` failed after a mere restart, and said that the object had gone.
+Now a node that has released its position, and no longer lists it, asks its archive for the batch that names it (`Node::has_saved`). `and_also_once_its_object_has_been_dropped_to_make_room` failed without that.
+If that archive does not answer, the command still fails. Kills, a wipe, a laptop that keeps only its own, and a `run` that takes over from the stand-in all went well.

@@ -12,7 +12,7 @@ use anyhow::Result;
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
-use blindmesh_platform::local::{Listener, ReadHalf, WriteHalf};
+use blindmesh_platform::local::{Listener, ReadHalf, WriteHalf, has_closed};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -98,6 +98,13 @@ impl Caller {
     pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
         let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;
         Box::pin(call.serve(node, self)).await
+    }
+}
+
+impl Input {
+    /// Whether the caller has gone by now, even if some of what it sent has yet to be read.
+    pub fn is_abandoned(&self) -> bool {
+        has_closed(self.socket.get_ref())
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -90,12 +90,12 @@ fn verify_finds_rot_in_the_small_files_and_mends_what_it_can() -> Result<()> {
     Ok(())
 }
 
-/// Holds a `put --wait` still from when it has sent its object until its node has saved that, suffered, and started again.
-fn paused_put(gateway: &Node, mishap: impl FnOnce() -> Result<()>) -> Result<std::process::Output> {
+/// Pauses a node, with a `put` that has sent it all of its object.
+fn put_to_a_paused_node(gateway: &Node) -> Result<Child> {
     gateway.start()?;
     let mut command = gateway.command(["put", "--wait", "--name", "level", "-"]);
     let mut put = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-    let (pid, mut input) = (Pid::from_child(&put), put.stdin.take().expect("it is piped"));
+    let mut input = put.stdin.take().expect("it is piped");
     // Beside its first thread, it has one that sends until the input ends, and one that takes the answers.
     let has_threads = |count| Ok(fs::read_dir(format!("/proc/{}/task", put.id()))?.count() == count);
     wait_until("the command to begin", || has_threads(3))?;
@@ -103,6 +103,13 @@ fn paused_put(gateway: &Node, mishap: impl FnOnce() -> Result<()>) -> Result<std
     input.write_all(b"1.42")?;
     drop(input);
     wait_until("the object to be sent", || has_threads(2))?;
+    Ok(put)
+}
+
+/// Holds a `put --wait` still from when it has sent its object until its node has saved that, suffered, and started again.
+fn paused_put(gateway: &Node, mishap: impl FnOnce() -> Result<()>) -> Result<std::process::Output> {
+    let put = put_to_a_paused_node(gateway)?;
+    let pid = Pid::from_child(&put);
     kill_process(pid, Signal::STOP).expect("it is ours");
     gateway.resume();
     wait_until("the save", || Ok(!gateway.ls()?.is_empty()))?;
@@ -121,6 +128,25 @@ fn a_paused_put_prints_its_line_after_a_mere_restart() -> Result<()> {
 }
 
 #[test]
+fn and_also_once_its_object_has_been_dropped_to_make_room() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.set_flags(["--disk-budget", "50kB"]);
+    let put = paused_put(gateway, || {
+        gateway.start()?;
+        let id = gateway.ls()?[0].id;
+        wait_until("it to be dropped", || {
+            gateway.put_replicated("photo", &noise_bytes(0, 70_000))?;
+            Ok(gateway.ls()?.iter().all(|it| it.id != id))
+        })?;
+        gateway.stop();
+        Ok(())
+    })?;
+    assert!(put.status.success() && !put.stdout.is_empty(), "{put:?}");
+    Ok(())
+}
+
+#[test]
 fn a_paused_put_prints_no_line_for_what_went_with_its_disk() -> Result<()> {
     let mesh = mesh()?;
     let gateway = &mesh["gateway-0"];
@@ -130,5 +156,19 @@ fn a_paused_put_prints_no_line_for_what_went_with_its_disk() -> Result<()> {
         gateway.wipe()
     })?;
     assert!(!put.status.success() && put.stdout.is_empty(), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn a_killed_put_saves_nothing_later_since_that_could_overtake_the_next() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    let mut killed = put_to_a_paused_node(gateway)?;
+    killed.kill()?;
+    killed.wait()?;
+    gateway.resume();
+    let confirmed = gateway.put_replicated("level", b"1.43")?.id;
+    gateway.stop();
+    assert_eq!(Vec::from_iter(gateway.ls()?.iter().map(|it| it.id)), [confirmed]);
     Ok(())
 }

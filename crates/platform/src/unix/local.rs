@@ -35,6 +35,11 @@ impl Listener {
     }
 }
 
+/// Whether the other end has closed by now, even if some of what it sent has yet to be read.
+pub fn has_closed(socket: &ReadHalf) -> bool {
+    rustix::io::write(socket.as_ref(), &[]) == Err(rustix::io::Errno::PIPE)
+}
+
 /// `None` if nothing listens.
 pub fn connect(folder: &Path) -> io::Result<Option<Stream>> {
     use io::ErrorKind::{ConnectionRefused, NotFound};

@@ -79,6 +79,11 @@ pub fn connect(folder: &Path) -> io::Result<Option<Stream>> {
     }
 }
 
+/// Half a pipe does not tell.
+pub fn has_closed(_: &ReadHalf) -> bool {
+    false
+}
+
 pub fn pair(runtime: &Handle) -> io::Result<(Stream, (ReadHalf, WriteHalf))> {
     runtime.block_on(async {
         let Listener { name, waiting } = Listener::new()?;

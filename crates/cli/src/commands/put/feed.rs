@@ -35,6 +35,7 @@ pub enum Source {
 }
 
 struct Feed<'a, 'b> {
+    is_awaited: bool,
     sender: &'a RefCell<&'b mut Sender>,
     progress: &'a ProgressBar,
     chunk: Vec<u8>,
@@ -91,9 +92,9 @@ pub fn check_names(sources: &[Source]) -> Result<()> {
 }
 
 /// Sends every source.
-pub fn all(sources: &[Source], sender: &mut Sender, progress: &ProgressBar) -> Result<()> {
+pub fn all(sources: &[Source], is_awaited: bool, sender: &mut Sender, progress: &ProgressBar) -> Result<()> {
     let sender = RefCell::new(sender);
-    let mut feed = Feed { sender: &sender, progress, chunk: vec![0; CHUNK_BYTES] };
+    let mut feed = Feed { sender: &sender, progress, is_awaited, chunk: vec![0; CHUNK_BYTES] };
     sources.iter().try_for_each(|source| feed.source(source))?;
     Ok(sender.into_inner().end()?)
 }
@@ -174,7 +175,8 @@ impl Feed<'_, '_> {
     ) -> Result<()> {
         // Programs that make tar streams give 0 for no time at all.
         let written_ns = written.and_then(|time| time.as_nanos().try_into().ok()).filter(|&ns| ns > 0);
-        self.sender.borrow_mut().message(&Heading { name: name.to_owned(), written_ns })?;
+        let heading = Heading { name: name.to_owned(), written_ns, is_awaited: self.is_awaited };
+        self.sender.borrow_mut().message(&heading)?;
         let mut size = 0;
         loop {
             let len = match bytes.read(&mut self.chunk) {

@@ -7,10 +7,10 @@ use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectId, ObjectKey, OsEntropy, saturating_usize};
+use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, saturating_usize};
 use blindmesh_unseal::Decryptor;
 
-use super::Line;
+use super::{HasSaved, Line};
 
 /// About this much is kept in memory, and sealed at a time.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -27,22 +27,23 @@ pub struct Held {
     blocks: Vec<(ObjectKey, u64)>,
     /// The lines since, in JSON.
     recent: Vec<u8>,
-    last_id: Option<ObjectId>,
+    last: Option<HasSaved>,
 }
 
 impl Held {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), last_id: None }
+        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), last: None }
     }
 
-    pub fn push(&mut self, line: &Line) -> Result<()> {
-        self.last_id = Some(line.id);
-        serde_json::to_writer(&mut self.recent, line)?;
+    pub fn push(&mut self, mut line: Line) -> Result<()> {
+        self.last = Some(HasSaved(line.id, line.position.take()));
+        serde_json::to_writer(&mut self.recent, &line)?;
         if self.recent.len() >= BLOCK_BYTES { self.spill() } else { Ok(()) }
     }
 
-    pub fn last_id(&self) -> Option<ObjectId> {
-        self.last_id
+    /// The question about the last line's object.
+    pub fn last(&self) -> Option<HasSaved> {
+        self.last
     }
 
     /// All that is held so far, unless that is nothing.
@@ -89,6 +90,7 @@ fn read_block(file: &mut File, key: ObjectKey, size: u64) -> Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use blindmesh_platform::files::FileExt;
+    use blindmesh_seal::ObjectId;
 
     use super::*;
 
@@ -97,7 +99,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut held = Held::new(folder.path().to_owned());
         for size in 0..10_000 {
-            held.push(&Line { id: ObjectId::of(b""), name: format!("telltale/{size}"), size }).unwrap();
+            held.push(Line { id: ObjectId::of(b""), name: format!("telltale/{size}"), size, position: None })
+                .unwrap();
             assert!(held.recent.len() < BLOCK_BYTES);
         }
         let mut on_disk = vec![0; 2 * BLOCK_BYTES];
