@@ -10,3 +10,5 @@ Every `get` of that station warned, and S3 refused with 409. No alert stood, `wr
 **Test.** `what_its_last_holder_has_lost_is_not_said_never_to_have_existed` now wants the name, and failed without the fix.
 
 **Still open.** Until it is removed, it can still do that, which breaks P14. A script in `testing/known` shows it. No fix is possible without reopening W101: nothing tells it from an honest last holder that cannot read its disk.
+
+**Attacked.** With one invented range and with 1,024, every warning named the seized archive and no other, and its removal ended them.

@@ -9,3 +9,5 @@
 **Test.** `an_archives_import_waits_for_its_own_disk` left one object undelivered without the fix.
 
 **Cost.** None.
+
+**Attacked.** Three archives were restarted, and each imported two exports of the same objects, made before and after a laptop's removal. Every import succeeded.

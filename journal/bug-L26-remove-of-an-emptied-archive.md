@@ -10,3 +10,6 @@
 **Test.** `nor_is_one_of_those_two_removed_with_it_or_ahead_of_it` saw the removal succeed without the fix.
 
 **Cost.** To remove an archive that has yet to make sure of its disk takes `--force`, if two others are dark or in the same state.
+
+**Attacked.** The first case is refused, in one command or in two, and also with old disks in place of empty ones. In a sound mesh `remove` needed no `--force` just after every archive
+had been killed, or of an archive that had just been emptied.

@@ -11,3 +11,6 @@ store. Only the store's roster has a checksum, so an intact `identity/roster` do
 **Tests.** `a_rescue_does_not_succeed_with_part_of_a_roster` and `a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted` found exit 0 without the fix.
 
 **Cost.** A rescue that is in fact whole exits 3, if the store's roster is gone. A file of reports that has been deleted still looks like one that was never written.
+
+**Attacked.** After a reported loss, the store's roster and the file of reports were each emptied, halved, zeroed, spoiled in one copy, and deleted. The rescue exited 3 in nine cases.
+With the reports deleted it gave the older version and exited 0, as said above.

@@ -11,3 +11,6 @@ so that the commit also covers what came from an archive that it had to wait for
 **Tests.** `an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses` and `a_loss_that_another_archive_tells_of_is_saved_at_once` failed without the fix.
 
 **Cost.** At most one more small file in a commit that a `sync` waited for anyway, and one commit on each node for each loss.
+
+**Attacked.** All archives were killed just after a gateway had reported a loss, and one was emptied, synced and killed four times. Every rescue exited 3. Seed 960211 passed four times in four,
+once its check of metadata allowed for [W125](bug-W125-rclone-and-a-stuck-clock.md).

@@ -11,3 +11,6 @@ The read still exits 3.
 **Test.** `what_only_the_bucket_has_is_not_called_lost_while_that_is_down` found the word without the fix.
 
 **Cost.** None. With no archive in reach nothing is claimed, so a laptop that was left in this state still tells of a loss, beside saying that it is behind.
+
+**Attacked.** The bucket's outage was not staged again. Its neighbour was: laptops with 0 to 70 MB free, running and stopped, read a station that had a held-up object. Each exited 3, and said
+that it was held up, beside being behind if its disk was too full. None called it lost.

@@ -12,3 +12,6 @@ On a running node it also missed `identity/roster` and the keys.
 
 **Cost.** A small file whose copies are both bad makes `verify` exit 3 until the node next saves it. `data/spending.json` has no checksum, and is not checked.
 Rot that a start mends, as it does in `identity/roster`, is not counted by a `verify` that had to open the node.
+
+**Attacked.** `verify` ran about 2,100 times on busy gateways, laptops and archives, beside saves, a watcher, a disk budget, pins, 37 admissions and removals, and 20 kills of an archive. It never reported damage.
+It does not count a small file that has been deleted or cut to nothing, since some are empty by design.

@@ -15,3 +15,5 @@ At first every client got that header. `testing/together` rightly failed on it, 
 Only a false date could move it. `rclone copy --checksum` has no MD5 to compare, and falls back on the size. S3.md and KNOWN-LIMITS.md say so.
 
 **Cost.** One more query of the catalog for each `HEAD`, and each `GET` of a whole file. rclone fetches each file that has such a version once more.
+
+**Attacked.** `rclone copy` followed four versions of one size and second, the retraction of the last, and another from a wiped gateway. Its copy was right each time.

@@ -9,3 +9,5 @@
 **Test.** `an_empty_object_is_retracted_by_its_own_id_which_earlier_builds_heed` found the derived id without the fix.
 
 **Cost.** None.
+
+**Attacked.** Versions of 0 bytes, 1 byte and 3 MB were retracted, and a laptop of `313f794` heeded each. It heeded an `--undo` too. With no archive in reach `retract` refused.

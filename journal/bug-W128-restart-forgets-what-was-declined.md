@@ -10,3 +10,5 @@ With the third dark, a read warned. Then the five were restarted cleanly, one by
 **Test.** `and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_claims_it` was told of no lack without the fix.
 
 **Cost.** One small file. If the only archive that took a batch beyond an allowance goes dark, reads of that station warn until it is back or removed, and no restart ends that.
+
+**Attacked.** The first case warns after two rounds of clean restarts, of kills, and of restarts after the allowance was raised. Once the holder was back and the allowance raised, the read was right and that warning had gone.
