@@ -32,6 +32,8 @@ class Machine:
         self.settings, self.environment = {}, {}
         # What is wrong with it now, and the function that cures each.
         self.troubles = {}
+        # Whether its folder, or any image of that, can show a run that did not end cleanly.
+        self.was_killed = False
         self._story, self._node = story, None
         home.mkdir()
 
@@ -102,6 +104,7 @@ class Machine:
         self.check_alive()
         self._story.tell(f"{self.name} {'is killed' if kill else 'stops'}", depth=2)
         if kill:
+            self.was_killed = True
             self._node.kill()
         else:
             self._node.terminate()

@@ -41,6 +41,11 @@ class Mesh:
     def machines(self):
         return self.archives + self.analysts + self.gateways
 
+    @property
+    def all_gateways(self):
+        """Those that have been retired too."""
+        return [machine for machine in self._everyone if isinstance(machine, Gateway)]
+
     def new_machine(self, name):
         self._everyone.append(
             Machine(name, self.scratch(name), next(self._addresses), self.options.program, self.story)

@@ -4,7 +4,7 @@ from . import ways
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
-DRAWS = ["ls --versions --objects", "get --version", "sync --timeout", "status --check", "write-off"]
+DRAWS = ["ls --versions --objects --exact --version", "get --version", "sync --timeout", "status --check", "write-off"]
 
 # A scan saves at least this much of each file.
 SCAN_BYTES = 16 << 20
@@ -108,6 +108,7 @@ def _compare(mesh, reads, dice, reader, station):
         answers = reads.every_way(reader, name) + [folder[name] for folder in folders if name in folder]
         _require_agreement(mesh.name(name), answers, sizes.get(name))
         reads.some_bytes(reader, name, dice)
+        _describe_an_early_version(mesh.name(name), reader)
     reads.rescue_every_version(dice.choice(mesh.archives[2:]), station)
 
 
@@ -129,6 +130,17 @@ def _require_agreement(expected, answers, listed_size):
             expected.fail("ways disagree", f"{plain}; but {answer}")
     if not plain.is_refused and listed_size != (None if plain.data is None else len(plain.data)):
         expected.fail("ways disagree", f"{plain}; but `ls` gave the size {listed_size}")
+
+
+def _describe_an_early_version(expected, reader):
+    """`ls --version` must describe what `get --version` gives, even if the file has since grown or been replaced."""
+    name = expected.name
+    ids = [line["id"] for line in reader.ask("ls", "--objects", name, quietly=True).lines() if line["name"] == name]
+    for id in ids[:1]:
+        read = reader.ask("get", name, "--version", id, quietly=True)
+        listed = reader.ask("ls", "--exact", name, "--version", id, quietly=True)
+        if not read.code and [(it["id"], it["size"]) for it in listed.lines()] != [(id, len(read.out))]:
+            expected.fail("ways disagree", f"`get --version {id}` gave {len(read.out)} bytes; but `ls` gave {listed}")
 
 
 def _urgency(trouble):

@@ -1,5 +1,6 @@
 """What happens in every history: people read, look at alerts, and cure some trouble early."""
 
+from ..causes import PARTED
 from ..settle import catch_up
 from ..story import Failure, only_if
 from .feature import Feature, step
@@ -42,7 +43,7 @@ class Everyday(Feature):
     def look_at_alerts(self, dice):
         for machine in self.mesh.machines:
             for code, message in machine.alerts().items():
-                if code.removeprefix("gateway_").removeprefix("archive_") not in self.mesh.alerts:
+                if not self._has_cause(machine, code):
                     raise Failure("alert with no cause", f"{machine.name} has {code}: {message}")
 
     @step(2)
@@ -54,3 +55,11 @@ class Everyday(Feature):
         only_if(troubles)
         machine, trouble = dice.choice(troubles)
         machine.cure(trouble)
+
+    def _has_cause(self, machine, code):
+        mesh = self.mesh
+        if code in ("too_few_answer", "gateway_too_few_answer"):
+            # OPERATIONS.md: after a kill, a gateway waits to hear from more than half of the archives.
+            waiting = mesh.all_gateways if code.startswith("gateway_") else [machine]
+            return PARTED in mesh.causes and any(it.was_killed for it in waiting)
+        return code.removeprefix("gateway_").removeprefix("archive_") in mesh.alerts

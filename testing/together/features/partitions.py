@@ -20,8 +20,6 @@ class Partitions(Feature):
             only_if(mesh.has_all_archives)
             darken(mesh)
             mesh.causes.add(PARTED)
-            # OPERATIONS.md: after a kill, a gateway waits to hear from more than half of the archives.
-            mesh.alerts.add("too_few_answer")
             mesh.set_far_side(set(dice.sample(mesh.archives, 3)))
             mesh.admin.troubles["partition"] = self._heal
         mesh.set_far_side(mesh.far_side ^ {gateway})
