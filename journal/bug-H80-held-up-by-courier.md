@@ -6,6 +6,6 @@
 
 **Fix.** That of [H73](bug-H73-courier-only-image-keeps-its-alert.md): a carried report counts if its alarm is later, and ends an alert.
 
-**Test.** `a_couriers_file_ends_the_alert_for_what_was_held_up_though_nothing_has_been_saved_since` came after the fix. The script that showed the bug found all well.
+**Test.** `a_couriers_file_ends_the_alert_for_what_was_held_up_though_nothing_has_been_saved_since` came after the fix. A checker later took the fix out, and saw it fail. The script that showed the bug found all well.
 
 **Cost.** None beyond H73's.

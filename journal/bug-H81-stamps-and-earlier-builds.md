@@ -6,7 +6,7 @@
 
 **Fix.** An archive that passes on a probe from a build with no revision says so, and the answer then has the plain digest. So has any answer to such a build itself.
 
-**Test.** `a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check`.
+**Test.** `a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check`. A checker saw it fail with either half of the fix taken out, having added the case of an earlier archive that passes the probe on.
 
 **Cost.** `Challenge` gains a last field.
 

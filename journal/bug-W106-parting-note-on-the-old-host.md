@@ -9,7 +9,7 @@ With a second archive emptied and the third dark, a read gave the older version,
 
 **Fix, in part.** A note lapses after five minutes, which is enough for a restart or an upgrade. The handbook says to delete it when an archive is moved.
 
-**Test.** `a_note_lapses`. The script in `testing/known` moves the archive and moves it back within those minutes.
+**Test.** `a_note_lapses`, which a checker saw fail without the lapse. The script in `testing/known` moves the archive and moves it back within those minutes.
 
 **No fix is possible** of that, but to do without notes. The old host has the same disk and memory as if its archive had only been stopped, and the only archives that know better are emptied or dark.
 Without notes, every clean restart beside two dark archives would stop S3, as a crash does ([H76](bug-H76-one-restart-beside-two-dark.md)).

@@ -6,7 +6,8 @@
 
 **Fix.** `ls --exact` takes `--version`, and opens the file as `get` does. Python asks that.
 
-**Test.** `test_a_file_that_grows_while_it_is_open_ends_where_it_did` now reads the earlier version too.
+**Test.** `test_a_file_that_grows_while_it_is_open_ends_where_it_did` now reads the earlier version too. A checker took the fix out of Python, and saw it raise `FileNotFoundError`.
+After each round, the histories of `testing/together` compare `ls --version` with `get --version`.
 
 **Cost.** One more flag.
 

@@ -21,4 +21,4 @@ the newest card in the log is taken to be the later one. That is wrong for a rep
 **Attacked.** Another tester read the change, and played 24 more random histories of saves, rot, write-offs, new cards and images on real processes. None gave an older version in silence.
 
 **The Python reader.** A developer found that it had no such rule, nor any for a gap in a log, and so gave the older version with exit 0. FORMAT.md now says how to tell both, and it names the station and exits 3.
-It does not work out which files are safe all the same. The two tests of `LostVersion` in `tools/reader/tests` each failed without that.
+It does not work out which files are safe all the same. A checker later took that out, and the two tests of `LostVersion` in `tools/reader/tests` each got exit 0.

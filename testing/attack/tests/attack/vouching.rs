@@ -183,13 +183,15 @@ fn and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_
 
 #[test]
 fn a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check() {
-    for is_earlier in [true, false] {
+    // The earlier build is that of the laptop, that of each archive that could pass its probe on, or nobody's.
+    let go_betweens = ARCHIVES.into_iter().filter(|&it| it != ARCHIVES[3]).collect();
+    for earlier in [vec![ADMIN], go_betweens, vec![]] {
+        let is_earlier = !earlier.is_empty();
         let mut ring = Ring::under(roster_with_dial_only(&[ARCHIVES[3]]), ARCHIVES, |_| {});
-        ring.run_for(10 * SECOND);
         let lists = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
         let heard = lists.clone();
         ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-            Some(mut hello @ Message::Hello { .. }) if from == ADMIN && is_earlier => {
+            Some(mut hello @ Message::Hello { .. }) if earlier.contains(&from) => {
                 if let Message::Hello { revision, .. } = &mut hello {
                     *revision = None;
                 }
@@ -201,6 +203,10 @@ fn a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check() {
             }
             _ => vec![sent],
         });
+        // They have met already, and say what they are only as they meet.
+        ring.restart(ARCHIVES[3]);
+        ring.run_for(10 * SECOND);
+        lists.borrow_mut().clear();
         ring.start(ADMIN, |_| {});
         ring.run_for(5 * SECOND);
         let plain = blake3::derive_key("blindmesh 1 have-list", &[]);
