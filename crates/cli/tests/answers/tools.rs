@@ -172,3 +172,15 @@ fn a_killed_put_saves_nothing_later_since_that_could_overtake_the_next() -> Resu
     assert_eq!(Vec::from_iter(gateway.ls()?.iter().map(|it| it.id)), [confirmed]);
     Ok(())
 }
+
+#[test]
+fn a_put_whose_output_is_closed_says_that_not_all_may_be_saved() -> Result<()> {
+    let mesh = mesh()?;
+    let (reader, writer) = std::io::pipe()?;
+    drop(reader);
+    let mut command = mesh["gateway-0"].plain_command(["put", "--name", "level", "-"]);
+    let put = command.stdin(Stdio::null()).stdout(writer).stderr(Stdio::piped()).output()?;
+    assert!(!put.status.success(), "{put:?}");
+    assert!(String::from_utf8_lossy(&put.stderr).contains("not all may be saved"), "{put:?}");
+    Ok(())
+}
