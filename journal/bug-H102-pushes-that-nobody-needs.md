@@ -13,3 +13,5 @@ A partner that claimed the batch all along has said that it lacks it, and keeps 
 **Test.** The one above, unchanged. `a_push_that_waits_is_withdrawn_once_its_partner_has_the_batch_even_if_the_relay_is_over` came with the rule.
 
 **Cost.** If such a partner cannot sign after all, its push goes to the back of the queue.
+
+**Attacked.** In one run on real processes, six archives dialled through lines of 150 kB a second, while three gateways were each killed eight times in mid-upload. Every `sync` ended, each archive had all 72 objects after 51 s, and all read back right. The tester did not count how many pushes were withdrawn.

@@ -10,3 +10,6 @@ A running node's disk answers later, and keeps about 8 MiB of answers, among whi
 **Test.** `a_scrub_gets_past_bad_sectors_in_a_few_reads_of_each` has one, 40 and 2,000 in a row. Without the fix it was stuck at one.
 
 **Cost.** None that is known.
+
+**Attacked.** A tester gave a running archive's segment 3, 92 and 181 unreadable blocks under a real ext4, and three overwritten stretches each time. `verify` ended in about a second, and the next found no damage. All 240 objects were then read from that archive alone.
+With three unreadable blocks in a gateway's outbox, in three runs, `sync` failed and reads exited 3. All 100 objects arrived intact once the blocks could be read.

@@ -16,3 +16,6 @@ Two of H50's tests took ten bytes a second for a full line, which is this bug. T
 **Still open.** If the laptop has just sent much into that proxy, or the archives send it much, the report is still late. The script now has it save 500 kB.
 That cannot be mended without bringing H50 back: for the first 30 s, a proxy that passes on 2 kB a second gives the node no more answers than one that passes on nothing.
 A laptop that was paused for 4.5 s in every 6.5 took 44 s to report three frozen archives, since each pause gives it another 8 s to ask. That is unchanged.
+
+**Attacked.** A tester ran each of these once, with five archives. With the proxy dead one way, the report came after 20 s. While a read filled a line of 20 kB a second, three killed archives were reported after 5 s, and three frozen ones after 14 s.
+With no fault, that read raised neither `holders_dark` nor `offline` in 90 s.

@@ -9,3 +9,5 @@
 **Test.** `a_stall_ends_once_a_courier_has_had_something_replicated` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** On real processes the alert outlasted a kill, a `put`, an export and a failed `sync`, and stayed away after a good `sync` and another `put`. A note that a build between H91's fix and this one had left is ignored. No release had that form.

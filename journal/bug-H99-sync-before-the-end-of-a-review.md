@@ -11,3 +11,5 @@ files itself, but a gateway that sends such a log over its link still showed it,
 **Test.** `a_sync_waits_for_the_end_of_a_review_that_has_already_forgotten_its_log` failed without the fix. With slow deletions, the outbox is now clear after each `sync`.
 
 **Cost.** Such a `sync` waits for a few more deletions.
+
+**Attacked.** Another tester made each deletion take half a second. After `sync`, with and without a running node, the outbox had only its cursor.

@@ -11,4 +11,5 @@
 **Cost.** One more visit for each such file. With no link, its import waits for the timeout and fails, as that of a file with objects does.
 
 **Attacked.** The script found all well. So did imports on a running laptop, another gateway, and a running and a stopped archive: another laptop's read exited 3 after each.
-With no link, an import also fails with `undelivered` for a loss that was written off, and that the archives have heard of.
+With no link, an import also fails with `undelivered` for a loss that was written off, and that the archives have heard of. Another tester repeated that: it takes what the file has, and exits 3 after its timeout.
+That stays, since a machine with no link cannot tell whether an archive that heard is still there. The message said that no archive had heard, and now says that they may not know.

@@ -11,4 +11,4 @@ that an object was held up, and every read of its station exited 3.
 
 **Cost.** While any log is set aside, each start reads it, which a running node did a moment later.
 
-**Attacked.** The script found all well. With a set-aside log and 60 unsent objects of 500 kB, `status` took under 0.1 s. But a sector that hangs there now stops every start: [H93](bug-H93-hung-sector-in-a-set-aside-log.md).
+**Attacked.** The script found all well. With a set-aside log and 60 unsent objects of 500 kB, `status` took under 0.1 s. But a sector that hangs there then stopped every start: [H93](bug-H93-hung-sector-in-a-set-aside-log.md).

@@ -9,3 +9,5 @@
 **Test.** `a_takeover_needs_no_flag_that_earlier_builds_refuse`, and four vectors that hold both readers to it.
 
 **Cost.** About 12 bytes for each such part.
+
+**Attacked.** On real processes, laptops that `313f794` and `73729c0` had enrolled read each new version from an upgraded gateway, through two takeovers. Neither warned of the deleted rows after the second, and both did once they were upgraded.

@@ -127,10 +127,10 @@ fn a_gateway_that_imports_a_couriers_file_passes_on_the_loss_that_it_tells_of() 
     Ok(())
 }
 
-#[test]
-fn a_stopped_gateway_reports_no_loss_of_a_log_that_it_has_only_set_aside() -> Result<()> {
+/// The stopped gateway's next start sets its log aside.
+fn stopped_with_a_backlog() -> Result<Fleet> {
     let fleet = mesh()?;
-    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    let gateway = &fleet["gateway-0"];
     // It keeps no copy by which a start could tell that these are replicated.
     fs::write(gateway.dir().join("config.toml"), "disk-budget = '50kB'")?;
     gateway.start()?;
@@ -141,6 +141,57 @@ fn a_stopped_gateway_reports_no_loss_of_a_log_that_it_has_only_set_aside() -> Re
     gateway.put("third", b"3")?;
     gateway.stop();
     fleet.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    Ok(fleet)
+}
+
+/// Reads of one sector of the log `NAME` wait for as long as the file that `HANG` names is there.
+const HANGING_SECTOR: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    int is_in_log = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "NAME");
+    while (is_in_log && at <= 20000 && 20000 < at + length && !access(getenv("HANG"), F_OK)) usleep(50000);
+    return syscall(SYS_pread64, fd, to, length, at);
+}
+"#;
+
+#[test]
+fn a_sector_that_hangs_in_a_log_that_is_set_aside_stops_no_start_or_save() -> Result<()> {
+    let fleet = stopped_with_a_backlog()?;
+    let (gateway, hang) = (&fleet["gateway-0"], fleet.root().join("hang"));
+    let names = || -> Result<Vec<String>> {
+        let entries = fs::read_dir(gateway.dir().join("data/outbox"))?;
+        Ok(entries.flatten().map(|it| it.file_name().to_string_lossy().into_owned()).collect())
+    };
+    // The next save begins another log.
+    gateway.status()?;
+    let log =
+        names()?.iter().find_map(|it| Some(it.strip_prefix("aside-")?.to_owned())).expect("it is aside");
+    gateway.put("fourth", b"4")?;
+    fs::write(&hang, "")?;
+    preload(gateway, &HANGING_SECTOR.replace("NAME", &log))?;
+    gateway.set_env("HANG", hang.to_str().unwrap());
+
+    gateway.start()?;
+    gateway.put("fifth", b"5")?;
+    wait_for_alert(gateway, "saved_lost")?;
+    fs::remove_file(hang)?;
+    wait_for_no_alert(gateway, "saved_lost")?;
+    gateway.sync()?;
+    assert_eq!(fleet["analyst-0"].get("gateway-0/fifth")?, b"5");
+    Ok(())
+}
+
+#[test]
+fn a_stopped_gateway_reports_no_loss_of_a_log_that_it_has_only_set_aside() -> Result<()> {
+    let fleet = stopped_with_a_backlog()?;
+    let (gateway, analyst, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
     for _ in 0..2 {
         assert!(!gateway.status()?.has_alert("saved_lost"));
     }

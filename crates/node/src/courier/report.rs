@@ -119,7 +119,7 @@ impl Tally {
         if self.is_loss_untold {
             add(
                 "undelivered",
-                "it tells of a loss that no archive has heard of yet: run `blindmesh sync` here".to_owned(),
+                "it tells of a loss that the archives may not know of: run `blindmesh sync` here".to_owned(),
             );
         }
         if !self.has_end {

@@ -5,6 +5,7 @@
 //! it is filled. What cannot be read is tried again, until it can be or the operator writes it off.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rangemap::RangeSet;
 
@@ -110,11 +111,37 @@ impl Outbox {
 
     /// Reads all that is set aside again, and deletes what may go now. Blocks.
     pub fn review(&self) {
-        self.review_all(&mut self.cursor_file.lock(), false);
+        if !self.is_trying_aside.load(SeqCst) {
+            self.review_all(&mut self.cursor_file.lock(), false);
+        }
+    }
+
+    /// Reads what a review would, but holds no lock and changes nothing, so it can be left behind if a sector hangs. Until it
+    /// ends, nothing that is set aside is reviewed or cut, and that counts as it did.
+    pub fn try_reading_aside(&self, on_progress: &dyn Fn()) {
+        self.is_trying_aside.store(true, SeqCst);
+        let logs: Vec<_> = self.gate.lock().aside.keys().copied().collect();
+        for name in logs {
+            on_progress();
+            let Ok((log, audit)) = self.open_and_audit(name, self.passed_in(name)) else { continue };
+            let mut has_stray = false;
+            for entry in &audit.unproved {
+                on_progress();
+                if let Ok((_, body)) = self.parts_of(&log, entry)
+                    && !has_stray
+                {
+                    has_stray = body.is_none_or(|file| file.find_harm_and_tell(on_progress).is_none());
+                }
+            }
+        }
+        self.is_trying_aside.store(false, SeqCst);
     }
 
     /// Like [`cut`](Self::cut), but of the strays.
     pub fn cut_strays(&self, from: u64, max_bytes: usize) -> Option<Cut> {
+        if self.is_trying_aside.load(SeqCst) {
+            return None;
+        }
         let aside = self.gate.lock().aside.clone();
         let mut logs = aside.into_iter().filter(|(_, it)| it.strays_end > from);
         logs.find_map(|(name, _)| {
