@@ -51,8 +51,18 @@ until it is removed. `holders_dark` names it, and says so. Both were played, and
 
 ## An admin that knew no archive
 
-**This part is open.** An archive still signs at once if its admitter knew of no archive that is still a member. A script in `testing/known` shows the old wrong answer: such an admin's courier brings the admission to the small side of a split.
-In the roster, that archive and the mesh's first are alike: each admission saw no archive, and they are concurrent. To have both wait would let a stolen admin stop a mesh's first archives with one backdated admission.
-Remembering that the first were established would tell them apart, but not on an empty disk. That was worked through, and not built.
+**How it showed.** An archive signed at once if its admitter knew of no archive that is still a member. That admin's courier brought the admission to the small side of a split.
+
+**Cause.** In the roster, that archive and the mesh's first are alike: each admission saw no archive, and they are concurrent.
+
+**Fix.** Both wait for those that were admitted concurrently. So that a stolen admin cannot stop a mesh with one backdated admission, the first archives are remembered as established once three have their admission.
+An empty disk is told so by the others, if there is such an admission.
+
+**Test.** `an_archive_whose_admitter_knew_of_none_does_not_pass_for_the_first` failed without that. `nor_does_such_an_admission_stop_the_first_archives_though_one_restarts_and_one_is_emptied` came with the rule.
+The script now finds nothing replicated.
+
+**Cost.** Every archive keeps `data/files/established`. If all archives lose that file at once, such an admission holds up replication until its archive runs or is removed.
+
+**What is open.** If that admin admits three, and they meet before they hear of the others, they establish each other, as any new mesh's first three must. Nothing that they have seen tells the two apart. A script in `testing/known` shows it.
 
 By the code, an archive whose removal is voided by a restatement that had not seen it also signs at once. A script that played that on six archives got no wrong answer.

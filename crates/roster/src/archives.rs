@@ -9,8 +9,8 @@ use crate::view::View;
 use crate::{Role, Roster};
 
 impl Roster {
-    /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. If it knew of any,
-    /// the archives that were admitted concurrently are added, since its roster may have been an old one. All go by their
+    /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. The archives that
+    /// were admitted concurrently are added, since its roster may have been an old one. All go by their
     /// [tenures](Self::tenure_of).
     pub fn early_archives(&self, bound: usize) -> BTreeMap<MachineId, Vec<MachineId>> {
         let (graph, mut admissions) = (self.graph(), Vec::from_iter(self.beginnings()));
@@ -22,10 +22,8 @@ impl Roster {
             if seen.len() == bound {
                 return None;
             }
-            if !seen.is_empty() {
-                let is_concurrent = |it| it != record && !graph.saw(record, it) && !graph.saw(it, record);
-                seen.extend(admissions.iter().filter(|&&(other, _)| is_concurrent(other)).map(|&(_, id)| id));
-            }
+            let is_concurrent = |it| it != record && !graph.saw(record, it) && !graph.saw(it, record);
+            seen.extend(admissions.iter().filter(|&&(other, _)| is_concurrent(other)).map(|&(_, id)| id));
             Some((archive, seen))
         });
         early.collect()

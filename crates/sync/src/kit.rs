@@ -50,9 +50,13 @@ pub fn request(name: &str, role: Role) -> Request {
     Request::new(&key(name), role, name, address.as_deref(), None, sealing_key).unwrap()
 }
 
+/// The roster as it was before anybody was admitted.
+pub fn founded() -> Roster {
+    Roster::found(&signer(RECOVERY), sealing_key(RECOVERY), &request(ADMIN, Role::Analyst)).unwrap()
+}
+
 static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
-    let founder = request(ADMIN, Role::Analyst);
-    let mut roster = Roster::found(&signer(RECOVERY), sealing_key(RECOVERY), &founder).unwrap();
+    let mut roster = founded();
     roster.admit(&signer(ADMIN), &ARCHIVES.map(|name| request(name, Role::Archive)), false).unwrap();
     roster.admit(&signer(ADMIN), &GATEWAYS.map(|name| request(name, Role::Gateway)), false).unwrap();
     roster.mint(&signer(ADMIN), sealing_key("first generation")).unwrap();

@@ -9,6 +9,9 @@
 //!
 //! Those three may be dark by now, so archives remember who is established, and tell each other.
 //!
+//! One that has nobody to wait for signs at once, but only for as long as that is so: its admitter may merely have known of
+//! no archive. It is remembered as established once three have its admission, so that no late admission can stop it.
+//!
 //! An archive that was out and is brought back is new again. So archives go by their tenures here.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,10 +30,12 @@ const PER_MESSAGE: usize = 1_024;
 #[derive(Default)]
 pub(crate) struct Newcomers {
     tenures: BTreeMap<MachineId, MachineId>,
-    /// Those that had fewer than three before them, each with those that it waits for. One that had none needs nobody's word.
+    /// Those that had fewer than three before them, each with those that it waits for.
     early: BTreeMap<MachineId, Vec<MachineId>>,
-    /// Of the rest, those that are established, and those that are not.
+    /// Each archive is in one of these three.
     established: BTreeSet<MachineId>,
+    /// Those that have nobody to wait for, as far as we know.
+    first: BTreeSet<MachineId>,
     waiting: BTreeSet<MachineId>,
     /// Of whom each connection has been told.
     told: BTreeMap<ConnId, BTreeSet<MachineId>>,
@@ -53,28 +58,25 @@ impl Newcomers {
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.early = cx.roster.early_archives(COPIES);
-        let is_first = |id: &MachineId| self.early.get(id).is_some_and(Vec::is_empty);
         self.tenures = cx.roster.archives().map(|it| (it.id, cx.roster.tenure_of(it.id))).collect();
-        let later = BTreeSet::from_iter(self.tenures.values().copied().filter(|id| !is_first(id)));
-        self.established.retain(|id| later.contains(id));
-        self.waiting = &later - &self.established;
+        let all = BTreeSet::from_iter(self.tenures.values().copied());
+        self.established.retain(|id| all.contains(id));
+        (self.first, self.waiting) =
+            all.difference(&self.established).partition(|id| self.has_none_to_wait_for(id));
         self.review(cx);
     }
 
     /// Another archive's word. One that lies could as well say that it has an admission, and hide it from readers.
     pub fn on_established(&mut self, cx: &mut Cx, archives: Vec<MachineId>) {
-        let count = self.waiting.len();
-        self.established.extend(archives.into_iter().filter(|id| self.waiting.remove(id)));
-        if self.waiting.len() < count {
+        let count = self.established.len();
+        self.note_established(archives);
+        if self.established.len() > count {
             self.review(cx);
         }
     }
 
     /// For whenever an archive has declared its heads.
     pub fn review(&mut self, cx: &mut Cx) {
-        if self.waiting.is_empty() && self.established.is_empty() {
-            return;
-        }
         self.establish(cx);
         cx.save_state_if_changed(FILE, &Some(&self.established));
         self.tell_others(cx);
@@ -84,8 +86,13 @@ impl Newcomers {
         self.told.remove(&conn);
     }
 
+    fn note_established(&mut self, archives: Vec<MachineId>) {
+        let news = archives.into_iter().filter(|id| self.waiting.remove(id) || self.first.remove(id));
+        self.established.extend(news);
+    }
+
     fn establish(&mut self, cx: &Cx) {
-        if self.waiting.is_empty() {
+        if self.waiting.is_empty() && self.first.is_empty() {
             return;
         }
         let declared = cx.conns.archives().filter_map(|(_, it)| Some((it.peer, it.their_heads.as_ref()?)));
@@ -98,26 +105,34 @@ impl Newcomers {
                 let has_it = |id| known.get(id).is_some_and(|it| it.contains(newcomer));
                 let witnesses = known.keys().filter(|&id| !self.waiting.contains(id) && has_it(id));
                 witnesses.count() >= COPIES
-                    || self.early.get(newcomer).is_some_and(|before| before.iter().all(has_it))
+                    || self
+                        .early
+                        .get(newcomer)
+                        .is_some_and(|before| !before.is_empty() && before.iter().all(has_it))
             };
-            let due = BTreeSet::from_iter(self.waiting.iter().copied().filter(is_due));
+            let due = Vec::from_iter(self.waiting.union(&self.first).copied().filter(is_due));
             if due.is_empty() {
                 return;
             }
-            self.waiting = &self.waiting - &due;
-            self.established.extend(due);
+            self.note_established(due);
         }
     }
 
-    /// Each is told only of those whose admission it has.
+    fn has_none_to_wait_for(&self, tenure: &MachineId) -> bool {
+        self.early.get(tenure).is_some_and(Vec::is_empty)
+    }
+
+    /// Each is told only of those whose admission it has, and that would otherwise wait.
     fn tell_others(&mut self, cx: &mut Cx) {
+        let later =
+            BTreeSet::from_iter(self.established.iter().copied().filter(|id| !self.has_none_to_wait_for(id)));
         for (conn, open) in cx.conns.archives().filter(|(_, open)| open.revision >= 2) {
             let told = self.told.entry(conn).or_default();
-            let Some(heads) = open.their_heads.as_ref().filter(|_| !self.established.is_subset(told)) else {
+            let Some(heads) = open.their_heads.as_ref().filter(|_| !later.is_subset(told)) else {
                 continue;
             };
             let known = cx.roster.tenures_known_under(heads);
-            let news = self.established.intersection(&known).copied().filter(|&id| told.insert(id));
+            let news = later.intersection(&known).copied().filter(|&id| told.insert(id));
             for some in Vec::from_iter(news).chunks(PER_MESSAGE) {
                 cx.send(conn, &Message::Established(some.to_vec()));
             }
@@ -127,10 +142,10 @@ impl Newcomers {
 
 #[cfg(test)]
 mod tests {
-    use blindmesh_roster::{Role, Trust};
+    use blindmesh_roster::{Role, Roster, Trust};
 
     use super::*;
-    use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, id, request, signer};
+    use crate::kit::{ADMIN, ARCHIVES, GATEWAYS, Kit, Sample, founded, id, request, signer};
 
     const NEW: [&str; 3] = ["new-1", "new-2", "new-3"];
 
@@ -169,6 +184,50 @@ mod tests {
         kit.connect(NEW[1]);
         newcomers.review(&mut kit.cx());
         assert!(!newcomers.is_waiting(id(NEW[0])));
+    }
+
+    /// The roster of an admin that knows none of the present archives, and has admitted this one.
+    fn with_only(name: &str) -> Roster {
+        let mut roster = founded();
+        roster.admit(&signer(ADMIN), &[request(name, Role::Archive)], false).unwrap();
+        roster
+    }
+
+    #[test]
+    fn an_archive_whose_admitter_knew_of_none_does_not_pass_for_the_first() {
+        let (mut kit, mut newcomers) = (Kit::new(ARCHIVES[0]), Newcomers::default());
+        let theirs = std::mem::replace(&mut kit.roster, with_only(NEW[0]));
+        kit.signer = signer(NEW[0]);
+        newcomers.start(&mut kit.cx());
+        kit.roster.absorb(&theirs).unwrap();
+        newcomers.on_roster_changed(&mut kit.cx());
+        ARCHIVES[..2].iter().for_each(|name| _ = kit.connect(name));
+        newcomers.on_established(&mut kit.cx(), ARCHIVES.map(id).into());
+        assert!(newcomers.is_waiting(id(NEW[0])));
+        kit.connect(ARCHIVES[2]);
+        newcomers.review(&mut kit.cx());
+        assert!(!newcomers.is_waiting(id(NEW[0])));
+    }
+
+    #[test]
+    fn nor_does_such_an_admission_stop_the_first_archives_though_one_restarts_and_one_is_emptied() {
+        let (mut kit, mut newcomers) = (Kit::new(ARCHIVES[0]), Newcomers::default());
+        let conns = [1, 2].map(|peer| kit.connect(ARCHIVES[peer]));
+        kit.conns.note_version(conns[0], 3, true, 2);
+        newcomers.start(&mut kit.cx());
+        kit.store.commit().unwrap();
+        kit.roster.absorb(&with_only(NEW[0])).unwrap();
+        newcomers.on_roster_changed(&mut kit.cx());
+        let Some(Message::Established(told)) = kit.sent(conns[0]).pop() else { panic!("it told nobody") };
+        conns.into_iter().for_each(|conn| kit.disconnect(conn));
+        let mut emptied = Kit::new(ARCHIVES[1]);
+        for (kit, told) in [(&mut kit, Vec::new()), (&mut emptied, told)] {
+            kit.roster.absorb(&with_only(NEW[0])).unwrap();
+            let mut restarted = Newcomers::default();
+            restarted.start(&mut kit.cx());
+            restarted.on_established(&mut kit.cx(), told);
+            assert_eq!(restarted.waiting, [id(NEW[0])].into());
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
-"""An admin that has never heard of any archive admits one, and a courier brings that to two of five archives that are cut off.
-The new one passes for the mesh's first, and signs at once. A laptop with the other three counts only two dark.
+"""An admin that has never heard of any archive admits three, which run before they have heard of the others. A courier then brings
+that to two of five archives that are cut off. The three have established each other, and sign. A laptop with the rest counts only two dark.
 
-Right: the write is not called replicated, as when an admin that is up to date admits it (--control).
+Right: the write is not called replicated, as when an admin that is up to date admits them (--control).
 """
 
 from ..links import Firewall
@@ -22,12 +22,15 @@ with Mesh() as mesh:
     gauge.start()
     gauge.call("sync")
     near.allow(few), far.allow(rest)
-    (new,) = mesh.enrol("archive", ["new"], by=old if FAULT else ada)
+    news = mesh.enrol("archive", ["new-1", "new-2", "new-3"], by=old if FAULT else ada)
+    near.allow([*few, *news])
+    near.guard(*news)
+    for new in news:
+        new.start()
+    for new in news:
+        new.call("sync", "--timeout", "5s", check=False)
     old.call("export", mesh.root / "stick", check=False)
     ada.call("import", mesh.root / "stick", check=False)
-    near.allow([*few, new])
-    near.guard(new)
-    new.start()
     ada.call("sync", "--timeout", "10s", check=False)
     gauge.put("level.csv", b"new\n")
     is_replicated = not gauge.call("sync", "--timeout", "30s", check=False).returncode
