@@ -36,6 +36,7 @@ LEFT_OUT = Cause("a listing leaves out names whose versions are all suspect or r
 # What a read may say, and the causes of which one must then stand. A warning in other words has no excuse.
 WORDS = {
     "You still have all that was replicated": [DARK, PARTED, OFFLINE],
+    "What is missing here may be there": [DARK, PARTED, OFFLINE],
     "archives are dark": [PARTED, OFFLINE],
     "missing: this machine is behind": [PARTED, OFFLINE],
     "is not among what is at hand, though it may exist": [PARTED, OFFLINE],

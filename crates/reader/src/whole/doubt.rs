@@ -159,6 +159,16 @@ impl Doubt {
             || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
+    /// Its words among other doubts. If one of those [may hide](Self::may_hide_replicated) something, it vouches for nothing.
+    pub fn words(&self, may_hide_replicated: bool) -> String {
+        match self {
+            Self::Dark(dark) if may_hide_replicated && dark.len() < COPIES => {
+                format!("Dark (not answering): {}. What is missing here may be there.", spell_out(dark, ", "))
+            }
+            _ => self.to_string(),
+        }
+    }
+
     /// Whether it says that no archive was heard at all.
     pub(crate) fn is_cut_off(&self) -> bool {
         matches!(self, Self::Removed | Self::Offline | Self::Unasked)
@@ -339,7 +349,7 @@ impl Doubts {
     }
 
     /// Whether something that was saved for good could exist, and not have been found.
-    pub(crate) fn may_hide_replicated(&self) -> bool {
+    pub fn may_hide_replicated(&self) -> bool {
         self.iter().any(Doubt::may_hide_replicated)
     }
 
@@ -392,7 +402,8 @@ impl Display for Doubts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut doubts: Vec<_> = self.iter().collect();
         doubts.sort_by_key(|doubt| !doubt.is_lack());
-        f.write_str(&spell_out(&doubts, "\n"))
+        let lines = Vec::from_iter(doubts.iter().map(|doubt| doubt.words(self.may_hide_replicated())));
+        f.write_str(&spell_out(&lines, "\n"))
     }
 }
 

@@ -38,6 +38,8 @@ struct Warnings {
     last_pass: BTreeSet<String>,
     this_pass: BTreeSet<String>,
     unsaid: Vec<String>,
+    /// Whether a doubt of this pass says that something replicated may be missing.
+    may_hide_replicated: bool,
 }
 
 /// What goes before a file's bytes, with the doubts that are told then; and which bytes those are.
@@ -199,7 +201,8 @@ async fn plan(
 
 impl Warn for Warnings {
     fn warn_of(&mut self, doubts: &Doubts) {
-        doubts.iter().for_each(|doubt| self.add(doubt.to_string()));
+        self.may_hide_replicated |= doubts.may_hide_replicated();
+        doubts.iter().for_each(|doubt| self.add(doubt.words(self.may_hide_replicated)));
     }
 }
 
@@ -217,5 +220,6 @@ impl Warnings {
 
     fn end_pass(&mut self) {
         self.last_pass = mem::take(&mut self.this_pass);
+        self.may_hide_replicated = false;
     }
 }

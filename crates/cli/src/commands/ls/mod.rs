@@ -211,7 +211,7 @@ impl Warn for Flaws {
     fn warn_of(&mut self, doubts: &Doubts) {
         for doubt in doubts.for_listing() {
             if self.first.len() < FLAWS_SPELLED_OUT {
-                self.first.push(doubt.to_string());
+                self.first.push(doubt.words(doubts.may_hide_replicated()));
             } else {
                 self.more += 1;
             }
