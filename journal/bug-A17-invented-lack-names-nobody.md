@@ -10,3 +10,7 @@ Every `get` of that station warned, and S3 refused with 409. No alert stood, `wr
 **Test.** `what_its_last_holder_has_lost_is_not_said_never_to_have_existed` now wants the name, and failed without the fix.
 
 **Still open.** Until it is removed, it can still do that, which breaks P14. A script in `testing/known` shows it. No fix is possible without reopening W101: nothing tells it from an honest last holder that cannot read its disk.
+
+**Cures that were weighed, and not built.** To count a lack only while other archives are not whole brings W101 back, since the emptied ones become whole from the holder's empty list.
+To ask for the producer's signature would need a copy of it for each batch, apart from the segments that failed. No disk has that today, and an archive that declined a batch ([W105](bug-W105-whole-without-what-was-declined.md)) has none to keep.
+Archives could also note what others lacked when they became whole, and a reader could heed only a lack that two confirm. That takes a new message, and would put the attack off only until two of them have rebooted.

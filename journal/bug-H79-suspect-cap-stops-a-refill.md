@@ -10,4 +10,4 @@
 
 **Cost.** That of W105. If two of three archives lose their disks at once, the cap still holds.
 
-**Attacked.** A tester read the change and reran the first script, which passed. Forks beyond the cap were not tried.
+**Attacked.** A tester read the change and reran the first script, which passed. Forks beyond the cap were [H101](bug-H101-fork-beyond-the-suspect-cap.md).

@@ -11,4 +11,4 @@
 **Cost.** A hostile archive that shows a batch and withholds its bodies now counts, for those that refill, as one that is dark. It could always have been dark.
 
 **Attacked.** A tester reran both scripts, which passed. A seized archive then invented a claim, and answered each query about it with "not just now", while the three others were killed and started. They stayed `catching_up`, with `cannot_vouch`, and
-the `sync` of a gateway that keeps all timed out, which a dark archive does not cause. Writes were replicated meanwhile, and `remove --force` ended it at once. An honest last holder with its budget spent looks just the same, so that is part of the cost.
+the `sync` of a gateway that keeps all timed out, which a dark archive does not cause. Writes were replicated meanwhile, and `remove --force` ended it at once. An honest last holder with its budget spent looks just the same, so that stays open, as [A18](bug-A18-unserved-claim-after-a-crash.md).

@@ -13,4 +13,4 @@
 **What stays.** The emptied archives' `sync` still ends, as it does after a loss that is for good: they have all that anybody can hand over. The holder shows `damaged` meanwhile.
 
 **Attacked.** A tester reran the first script, which passed. With the holder's segments gone, `get`, `get --stale` and `ls` all warned of an older version. A seized archive invented lacks: see [A17](bug-A17-invented-lack-names-nobody.md).
-`remove` of the holder needs no `--force`, since it claims nothing, and the warning goes with it.
+`remove` of the holder needed no `--force`: see [L27](bug-L27-remove-of-the-last-that-knows.md). The holder did not read its disk again: see [H100](bug-H100-read-errors-are-not-tried-again.md).

@@ -1007,6 +1007,45 @@ fn what_its_last_holder_has_lost_is_not_said_never_to_have_existed() -> Result<(
     })
 }
 
+/// Of four archives, two are back with empty disks, and the last holder of a file has lost it. The fourth never had it.
+fn with_a_file_that_only_one_archive_knows_of() -> Result<Fleet> {
+    let mesh = Fleet::running(BINARY, 1, 4, 1)?;
+    mesh.converge()?;
+    ["analyst-0", "archive-3"].iter().for_each(|name| _ = mesh[*name].stop());
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["gateway-0"].stop();
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    fs::rename(mesh["archive-0"].data_dir().join("segments"), mesh.root().join("segments"))?;
+    ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    Ok(mesh)
+}
+
+#[test]
+fn the_last_archive_that_knows_of_a_file_is_not_removed_without_force() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let analyst = &mesh["analyst-0"];
+    let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
+    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive (archive-0)")?;
+    analyst.remove("archive-3", &["--sync-timeout=60s"]).map(drop)
+}
+
+#[test]
+fn a_read_that_is_told_of_a_lack_does_not_say_that_it_has_all_that_was_replicated() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let (analyst, folder) = (&mesh["analyst-0"], mesh.root().join("copy"));
+    mesh["archive-3"].stop();
+    let copy = ["get", "-r", "gateway-0/", "-o", folder.to_str().expect("a plain path")];
+    for args in [&["get", "gateway-0/level"][..], &["ls"], &copy] {
+        let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
+        assert!(said.contains("known to an archive") && said.contains("archive-3"), "{args:?}: {said}");
+        assert!(!said.contains("You still have all"), "{args:?}: {said}");
+    }
+    Ok(())
+}
+
 #[test]
 fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -> Result<()> {
     let mesh = Fleet::running(BINARY, 1, 6, 1)?;

@@ -265,6 +265,19 @@ fn one_of_three_dark_archives_is_not_removed_without_force() -> Result {
 }
 
 #[test]
+fn nor_are_the_last_two_once_the_first_has_been_forced_out() -> Result {
+    let mesh = with_a_version_on_three_dead_archives()?;
+    let analyst = &mesh["analyst-0"];
+    analyst.remove("archive-3", &["--force", "--sync-timeout=3s"])?;
+    for name in ["archive-0", "archive-1", "archive-2"] {
+        mesh[name].wait_for("the removal", |status| status.roster.removed == 1)?;
+    }
+    let refusal = analyst.remove("archive-4", &["--sync-timeout=3s"]).unwrap_err();
+    assert!(refusal.to_string().contains("cannot be counted"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn reads_do_not_vouch_while_those_that_shared_with_a_removed_archive_are_dark() -> Result {
     let mesh = with_a_version_on_three_dead_archives()?;
     let analyst = &mesh["analyst-0"];

@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use blindmesh_roster::{Member, Role, Roster};
 use blindmesh_seal::MachineId;
-use blindmesh_sync::limits::COPIES;
-use blindmesh_sync::{Engine, Now, Reach};
+use blindmesh_sync::limits::{COPIES, UNKEYED_RUNS};
+use blindmesh_sync::{Engine, Now, Query, Reach, Reply};
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{Admin, AdminError, LOOK};
 use crate::Result;
+
+/// An archive that is in reach has this long to say what it lacks, however short the command's timeout.
+const LEAST_WAIT: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Checks a removal against the roster and the copies as they are now. `gone` archives have only just been removed.
@@ -32,6 +36,7 @@ impl Admin {
         }) {
             return Err(AdminError::CountsNoCopies.into());
         }
+        let began = self.driver.with_engine(|_, now| now);
         let (mut unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
         // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
@@ -52,8 +57,31 @@ impl Admin {
         if !unheard.is_empty() && unheard.len() + gone >= COPIES {
             return Err(AdminError::UncountedCopies.into());
         }
+        // What one that stays knows of may be on one that is unheard.
+        let mut witnesses = if unheard.is_empty() { archives } else { [archives, staying].concat() };
+        self.driver.with_engine(|engine, _| witnesses.retain(|&id| engine.is_heard_since(id, began)));
+        self.check_lacks(&witnesses, timeout).await?;
         self.check_what_is_left(&self.driver.roster(), leaving)?;
         Ok([unheard, heard].concat())
+    }
+
+    /// Refuses if one of these archives knows of objects that no live archive has. A disk that fails its reads may have
+    /// their last copy, and that archive's word is all that warns readers.
+    async fn check_lacks(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
+        let ask = |archive| async move {
+            let reply = self.driver.ask(archive, Query::Runs(Vec::new(), None));
+            (archive, tokio::time::timeout(timeout.max(LEAST_WAIT), reply).await)
+        };
+        for (archive, reply) in join_all(archives.iter().copied().map(ask)).await {
+            let Ok(Some(Reply::Runs { lacking: Some(lacking), .. })) = reply else { continue };
+            let is_elsewhere = |(producer, positions): &(_, _)| {
+                self.driver.with_engine(|engine, _| engine.has_live_copies(*producer, positions))
+            };
+            if !lacking.iter().take(UNKEYED_RUNS).all(is_elsewhere) {
+                return Err(AdminError::LastToKnow(self.driver.roster().name_of(archive).to_string()));
+            }
+        }
+        Ok(())
     }
 
     fn check_what_is_left(&self, roster: &Roster, leaving: &[MachineId]) -> Result<(), AdminError> {
@@ -69,8 +97,8 @@ impl Admin {
         Ok(())
     }
 
-    /// As [`hear_from`](Self::hear_from), but one that may have come back with an old or an empty disk counts as unheard.
-    /// It has until the timeout to make sure of its disk, as each must after a start.
+    /// As [`hear_from`](Self::hear_from), but one that is not whole counts as unheard, as it does for a reader.
+    /// It has until the timeout to become so, as each must after a start or a removal.
     async fn hear_whole_lists(
         &self,
         archives: &[MachineId],
@@ -79,9 +107,8 @@ impl Admin {
         let deadline = Instant::now() + timeout;
         let (unheard, heard) = self.hear_from(archives, timeout).await;
         loop {
-            let (unsure, sure): (Vec<_>, _) = self
-                .driver
-                .with_engine(|engine, _| heard.iter().partition(|&&id| engine.may_lack_its_own(id)));
+            let (unsure, sure): (Vec<_>, _) =
+                self.driver.with_engine(|engine, _| heard.iter().partition(|&&id| engine.is_not_whole(id)));
             if unsure.is_empty() || !self.driver.is_started() || Instant::now() >= deadline {
                 return ([unheard, unsure].concat(), sure);
             }

@@ -44,6 +44,10 @@ pub enum AdminError {
     )]
     UncountedCopies,
     #[error(
+        "{0} knows of objects that no live archive has, and whose last copy could go with this removal: see `blindmesh status` there, or add --force"
+    )]
+    LastToKnow(String),
+    #[error(
         "a laptop with --keep own does not count the archives' copies: remove an archive from one that keeps the catalog, or add --force"
     )]
     CountsNoCopies,

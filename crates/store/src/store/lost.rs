@@ -22,8 +22,15 @@ impl Store {
 
     /// The positions that an archive has held, and holds no longer, whatever became of them.
     pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
-        let ever_held = self.ever_held.as_ref().filter(|_| !self.is_indexing());
-        ever_held.map_or(Vec::new(), |it| it.lacking(|producer| self.runs(Shelf::Held, producer)))
+        self.once_held_beyond(|producer| self.runs(Shelf::Held, producer))
+    }
+
+    /// The positions that an archive has held, and that these runs do not have.
+    pub fn once_held_beyond<'a>(
+        &self,
+        runs: impl Fn(MachineId) -> &'a [Run],
+    ) -> Vec<(MachineId, Range<u64>)> {
+        self.ever_held.as_ref().filter(|_| !self.is_indexing()).map_or(Vec::new(), |it| it.lacking(runs))
     }
 
     /// Takes the batches of a segment that is not as the index knew it off the shelves.

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 use minicbor::{Decode, Encode};
+use rangemap::RangeSet;
 
 use super::HaveList;
 use super::have::{is_well_formed, is_within};
@@ -47,8 +49,8 @@ pub(crate) struct Claimant {
     known_since: Now,
     /// It is not dark before this, since we have only just started, or its list is still arriving.
     awaited_until: Now,
-    /// Whether that heartbeat said that it may lack what it has signed for.
-    pub may_lack_its_own: bool,
+    /// What that heartbeat said of its list. An archive of an earlier build says nothing.
+    pub footing: Option<Footing>,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
     /// The room on its disk. This is for operators: no rule uses it.
@@ -148,7 +150,7 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
-                may_lack_its_own: false,
+                footing: None,
                 known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
@@ -323,6 +325,13 @@ impl Claims {
         self.get(archive).is_some_and(Claimant::counts)
     }
 
+    /// Whether each of these positions is on an archive whose copies count.
+    pub fn has_live_copies(&self, producer: MachineId, positions: &Range<u64>) -> bool {
+        let live = self.holders.values().filter(|holder| holder.counts());
+        let held = live.flat_map(|holder| holder.list.runs(producer)).map(Run::positions);
+        positions.is_empty() || RangeSet::from_iter(held).gaps(positions).next().is_none()
+    }
+
     /// Whether an archive has let us down lately, is dark, or has failed our audits.
     pub fn is_last_choice(&self, cx: &Cx, conn: &Conn) -> bool {
         cx.conns.is_unreliable(conn, cx.now) || !self.counts(conn.peer)
@@ -364,9 +373,10 @@ impl Claims {
 
     /// Says whether the archive has only now said that it may lack what it has signed for.
     pub fn note_footing(&mut self, archive: MachineId, footing: Option<Footing>) -> bool {
-        let may_lack = footing.is_some_and(|it| it < Footing::Doubting);
+        let may_lack = |footing: Option<Footing>| footing.is_some_and(|it| it < Footing::Doubting);
         let holder = self.holders.get_mut(&archive);
-        holder.is_some_and(|holder| !std::mem::replace(&mut holder.may_lack_its_own, may_lack)) && may_lack
+        holder.is_some_and(|holder| !may_lack(std::mem::replace(&mut holder.footing, footing)))
+            && may_lack(footing)
     }
 
     /// Its next heartbeat is on its way. Until one has come behind its list, that is not counted.

@@ -15,6 +15,8 @@ const LEAST_PASS_BYTES: u64 = 1 << 20;
 /// The longest between two saves of the place, and so the most progress that a crash undoes.
 const SAVE_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_FILE: &str = "scrub";
+/// The first pause between passes that look for what nobody else has. Each is twice the last.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -25,6 +27,8 @@ pub(crate) struct Scrubber {
     /// What is left of this round's step, which stops whenever its bytes have yet to be fetched.
     step_bytes: f64,
     saved_at: Now,
+    /// When it next looks whether a pass is worth hurrying, and the pause that led there.
+    retry: (Now, Duration),
 }
 
 impl Scrubber {
@@ -32,6 +36,7 @@ impl Scrubber {
     pub fn start(&mut self, cx: &mut Cx) {
         self.place = cx.load_state(SCRUB_FILE);
         (self.budgeted_at, self.saved_at) = (cx.now, cx.now);
+        self.retry = (cx.now + FIRST_RETRY, FIRST_RETRY);
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -42,6 +47,23 @@ impl Scrubber {
     /// Where there is some rot there may be more, so the next pass goes at full speed.
     pub fn hurry(&mut self, cx: &mut Cx) {
         self.budget_bytes = self.pass_bytes(cx);
+        self.retry = (cx.now + FIRST_RETRY, FIRST_RETRY);
+    }
+
+    /// A read error may pass. So while we lack something that we once held, and nobody else has it, passes are hurried
+    /// again and again, ever more seldom.
+    pub fn retry(&mut self, cx: &mut Cx, is_last_hope: impl FnOnce(&Cx) -> bool) {
+        let (due, pause) = self.retry;
+        if cx.now < due {
+            return;
+        }
+        let pause = if is_last_hope(cx) {
+            self.budget_bytes = self.pass_bytes(cx);
+            (2 * pause).min(cx.config.scrub_interval)
+        } else {
+            FIRST_RETRY
+        };
+        self.retry = (cx.now + pause, pause);
     }
 
     fn pass_bytes(&self, cx: &mut Cx) -> f64 {

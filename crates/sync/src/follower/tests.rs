@@ -1,10 +1,11 @@
 //! The follower alone: what it asks for, of whom, and what it tells.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Tip, Trust};
-use blindmesh_seal::{BatchId, MachineId};
-use blindmesh_store::{Bodies, Run};
+use blindmesh_seal::{BatchId, Draft, MachineId};
+use blindmesh_store::{Bodies, MemDisk, Options, Run, Shelf, Store};
 
 use super::{Arrivals, Follower};
 use crate::cx::Cx;
@@ -1063,4 +1064,76 @@ fn a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark() {
     scene.kit.advance(STEP);
     scene.follower.on_dial_failed(id(ARCHIVES[1]));
     assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
+}
+
+/// An archive that is not whole, has position 0 of a gateway that is out, and has reached that gateway's cap.
+fn beyond_the_cap() -> Scene {
+    let (mut scene, gateway) = (Scene::new(), id(GATEWAYS[0]));
+    let distrust = Trust { machine: gateway, tips: Vec::new().into() };
+    scene.kit.roster.remove(&signer(ADMIN), vec![distrust]).unwrap();
+    Sample::new(GATEWAYS[0], 0, 10).put(&mut scene.kit.store);
+    scene.follower.suspects.count(gateway, scene.kit.config.suspect_cap_bytes);
+    scene.follower.tick_wholeness(&mut scene.kit.cx());
+    scene
+}
+
+#[test]
+fn the_cap_does_not_keep_out_a_fork_that_an_archive_needs_to_become_whole() {
+    let (mut scene, samples) = (beyond_the_cap(), [1, 2].map(|first| Sample::new(GATEWAYS[0], first, 10)));
+    let entries = samples.iter().flat_map(|it| it.batch.entries());
+    let (items, records) = entries.map(|(item, record)| (item.to_owned(), record)).unzip();
+    let draft = Draft { items, records, ..Draft::new(0, samples[0].capsule.id(), 0) };
+    let fork = draft.sign(&signer(GATEWAYS[0]), None, None);
+    scene.claim(0, 2);
+    assert!(scene.follower.admit(&scene.kit.cx(), &fork).is_none());
+    scene.claim(1, 2);
+    assert!(!scene.follower.has_all_we_would_take(&scene.kit.cx(), id(GATEWAYS[0]), &runs(2)));
+    assert!(scene.follower.admit(&scene.kit.cx(), &fork).is_some());
+}
+
+#[test]
+fn nor_does_it_wait_for_what_the_cap_keeps_out_because_two_claim_the_end_of_its_run() {
+    let mut scene = beyond_the_cap();
+    Sample::new(GATEWAYS[0], 2, 10).put(&mut scene.kit.store);
+    scene.claim(0, 3);
+    let changes =
+        vec![ProducerRuns { producer: id(GATEWAYS[0]), runs: vec![Run { start: 2, ..runs(3)[0] }] }];
+    scene.follower.on_have(&mut scene.kit.cx(), scene.peers[1], changes, false, None).unwrap();
+    assert!(scene.follower.admit(&scene.kit.cx(), &Sample::new(GATEWAYS[0], 1, 10).batch).is_none());
+    assert!(scene.follower.has_all_we_would_take(&scene.kit.cx(), id(GATEWAYS[0]), &runs(3)));
+}
+
+#[test]
+fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_restart() {
+    fn run_for(scene: &mut Scene, seconds: u64) -> u64 {
+        for _ in 0..seconds {
+            let held = scene.kit.store.commit().unwrap().held;
+            scene.follower.on_committed(&mut scene.kit.cx(), held);
+            scene.run_for(Duration::from_secs(1));
+        }
+        scene.kit.store.objects(Shelf::Held, id(GATEWAYS[0]))
+    }
+    for is_restarted in [false, true] {
+        let (mut scene, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 10_000));
+        let options = Options { keep_reader_seals: true, notes_what_it_holds: true, ..Options::default() };
+        scene.kit.disk = MemDisk::new();
+        scene.kit.store =
+            Store::open(Arc::new(scene.kit.disk.clone()), scene.kit.roster.mesh(), options).unwrap();
+        sample.put(&mut scene.kit.store);
+        assert_eq!(run_for(&mut scene, 1), 1);
+        scene.kit.disk.fail_all_reads(true);
+        assert!(scene.kit.store.batch(&sample.batch.reference()).is_err());
+        assert_eq!(run_for(&mut scene, 20), 0);
+        scene.kit.disk.fail_all_reads(false);
+        if is_restarted {
+            scene.follower.scrubber = Default::default();
+            scene.follower.scrubber.start(&mut scene.kit.cx());
+        }
+        scene.run_for(Duration::from_secs(40));
+        assert_eq!(scene.kit.store.objects(Shelf::Held, id(GATEWAYS[0])), 1);
+        // Readers are told of it until it is claimed again.
+        assert_eq!(scene.follower.known_lacks(&scene.kit.cx()), [(id(GATEWAYS[0]), 0..1)]);
+        run_for(&mut scene, 1);
+        assert!(scene.follower.known_lacks(&scene.kit.cx()).is_empty());
+    }
 }

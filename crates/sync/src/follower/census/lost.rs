@@ -156,7 +156,19 @@ impl Snapshot<'_> {
         stretches
     }
 
-    fn is_given_up(&self, producer: MachineId, gone: &Range<u64>) -> bool {
+    /// Whether only a scrub could bring some of those back: no live archive has them, and no salvage is trying for them.
+    pub fn is_last_to_have_held(&self) -> bool {
+        let mut stretches = self.no_longer_held();
+        stretches.retain(|(producer, gone)| !self.claims.has_live_copies(*producer, gone));
+        let damaged = if stretches.is_empty() { Vec::new() } else { self.store.damaged() };
+        stretches.iter().any(|(producer, gone)| {
+            let salvaged =
+                damaged.iter().filter(|batch| batch.producer == *producer).map(BatchRef::positions);
+            RangeSet::from_iter(salvaged).gaps(gone).next().is_some()
+        })
+    }
+
+    pub fn is_given_up(&self, producer: MachineId, gone: &Range<u64>) -> bool {
         let mut given_up = self.lost.given_up.iter();
         given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
     }

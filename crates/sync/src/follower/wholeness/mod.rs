@@ -28,7 +28,7 @@ use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
-use blindmesh_store::{Run, Store, WriteNumber};
+use blindmesh_store::{Run, Shelf, Store, WriteNumber};
 use rangemap::RangeSet;
 
 pub(super) use self::round::Rounds;
@@ -149,7 +149,14 @@ impl Follower {
     /// Positions that we may have signed for and do not hold, whole or not: those that we once held, and those that others
     /// claim and an allowance keeps out. No proof of being whole covers them, so readers are told.
     pub fn known_lacks(&self, cx: &Cx) -> Vec<(MachineId, Range<u64>)> {
-        let mut lacks = Snapshot::of(cx, &self.claims, &self.lost).no_longer_held();
+        // What has been read again is claimed only after a commit, which a failed disk never makes.
+        let claimed = |producer| match self.unclaimed.contains(&producer) {
+            true => cx.store.runs(Shelf::Held, producer),
+            false => self.claims.runs(cx.me(), producer),
+        };
+        let (snapshot, mut lacks) =
+            (Snapshot::of(cx, &self.claims, &self.lost), cx.store.once_held_beyond(claimed));
+        lacks.retain(|(producer, gone)| !snapshot.is_given_up(*producer, gone));
         let mut declined = BTreeMap::<_, RangeSet<u64>>::new();
         for ((producer, archive), runs) in self.allowances.kept_out(cx, &self.claims) {
             if !self.claims.is_discounted(archive) {
