@@ -61,7 +61,7 @@ An empty disk is told so by the others, if there is such an admission.
 **Test.** `an_archive_whose_admitter_knew_of_none_does_not_pass_for_the_first` failed without that. `nor_does_such_an_admission_stop_the_first_archives_though_one_restarts_and_one_is_emptied` came with the rule.
 The script now finds nothing replicated.
 
-**Cost.** Every archive keeps `data/files/established`. If all archives lose that file at once, such an admission holds up replication until its archive runs or is removed.
+**Cost.** If all archives come back empty at once, such an admission holds up replication until its archive runs or is removed.
 
 **What is open.** If that admin admits three, and they meet before they hear of the others, they establish each other, as any new mesh's first three must. Nothing that they have seen tells the two apart. A script in `testing/known` shows it.
 

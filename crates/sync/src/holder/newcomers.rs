@@ -78,6 +78,10 @@ impl Newcomers {
     /// For whenever an archive has declared its heads.
     pub fn review(&mut self, cx: &mut Cx) {
         self.establish(cx);
+        // Among three or more that all came first, to have data and no file says as much at the next start.
+        if self.tenures.len() >= COPIES && self.tenures.values().all(|id| self.has_none_to_wait_for(id)) {
+            return;
+        }
         cx.save_state_if_changed(FILE, &Some(&self.established));
         self.tell_others(cx);
     }
@@ -215,9 +219,9 @@ mod tests {
         let conns = [1, 2].map(|peer| kit.connect(ARCHIVES[peer]));
         kit.conns.note_version(conns[0], 3, true, 2);
         newcomers.start(&mut kit.cx());
-        kit.store.commit().unwrap();
         kit.roster.absorb(&with_only(NEW[0])).unwrap();
         newcomers.on_roster_changed(&mut kit.cx());
+        kit.store.commit().unwrap();
         let Some(Message::Established(told)) = kit.sent(conns[0]).pop() else { panic!("it told nobody") };
         conns.into_iter().for_each(|conn| kit.disconnect(conn));
         let mut emptied = Kit::new(ARCHIVES[1]);
