@@ -15,11 +15,12 @@ an archive shows it at a visit, a courier's file has it too, and the next life n
 An object whose capsule has rotted with it is now put in its life by the object after it.
 
 **Test.** `what_an_image_loses_may_be_later_than_all_that_its_original_saved` and `what_an_image_had_not_sent_may_be_earlier_than_what_another_has_lost` got the older version without the fix. Each goes by radio, and then by courier.
-`the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card` had expected silence for what a new card saved before its first visit, which nobody can know to be later. It now expects exit 3 for that, and silence for the next save.
+`the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card` had expected silence for what a new card saved before its first visit, which nobody can know to be later. It now expects a warning for that, and silence for the next save.
 Of 340 random histories on real processes, one gave an older version in silence. An importing gateway had dropped the report that named the loss, which [H73](bug-H73-courier-only-image-keeps-its-alert.md)'s last fix has since mended.
 Seed 960363 of `testing/together`, in which `recover read` called a clone's later file lost, fails without the fix and passes with it.
 
-**Cost.** What a new or restored card saves before it has synced or imported is in doubt as the station's older files are, until it is saved again. For a card that never imports, or that runs an earlier build, that is all that it saves,
+**Cost.** What a new or restored card saves before it has synced or imported is in doubt until it is saved again. A restored card's exits 3, as the station's older files do.
+A new card's did too at first, which `a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves` caught. It is now given with a warning, and S3 refuses it. For a card that never imports, or that runs an earlier build, that is all that it saves,
 unless it has heard a batch that followed the loss. A card is sent about 130 bytes for each such loss, once and whenever its other runs change, and then begins a new capsule.
 
 **What is left.** Archives keep eight such losses for a gateway, and beyond that take one further on in the same outbox to stand for an earlier one. A build that names no lost object is still judged by positions.

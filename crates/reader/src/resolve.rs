@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use blindmesh_seal::{Dot, ONE_OUTBOX, ObjectId};
-use blindmesh_sync::wire::LostObject;
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
@@ -190,33 +189,33 @@ impl<'a> Choice<'a> {
         }
         let (last, mut doubts) = (&self.parts.last, Doubts::default());
         for doubt in known.about(&last.key.name) {
-            let is_ruled_out = match &doubt {
-                Doubt::Absent(absent) => {
-                    (absent.precedes((last.producer(), last.position()))
-                        || self.is_proved_later_than(absent)?)
-                        && self.follows(absent.named_by(last.producer()))?
+            doubts.extend(match doubt {
+                Doubt::Absent(absent)
+                    if absent.precedes((last.producer(), last.position()))
+                        || self.is_proved_later_than(&absent)? =>
+                {
+                    let is_ruled_out = self.follows(&absent)?;
+                    (!is_ruled_out).then(|| Doubt::Absent(absent.beside(last.position())))
                 }
-                _ => false,
-            };
-            if !is_ruled_out {
-                doubts.extend([doubt]);
-            }
+                doubt => Some(doubt),
+            });
         }
         Ok(doubts)
     }
 
-    /// Whether it was saved after each of these objects. Any copy of the disk may have lost one, at any time, so positions
+    /// Whether it was saved after each of those that are named. Any copy of the disk may have lost one, at any time, so positions
     /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first.
-    fn follows(&self, lost: &[LostObject]) -> Result<bool> {
-        if lost.is_empty() {
+    fn follows(&self, absent: &Absent) -> Result<bool> {
+        let Parts { last, snapshot, .. } = &self.parts;
+        let named = absent.named_by(last.producer());
+        if named.is_empty() {
             return Ok(true);
         }
-        let Parts { last, snapshot, .. } = &self.parts;
         let history = snapshot.history(last.producer())?;
         let dots = Vec::from_iter(last.dot.iter().chain(last.details.unsent_dots.iter().flatten()).copied());
         let past = history.past_of(dots.iter().copied(), Follow::All);
         let reaches = |dot: Dot| history.reaches(&past, dot) || dots.iter().any(|it| it.includes(dot));
-        Ok(lost.iter().all(|lost| {
+        Ok(named.iter().map(|it| it.object).all(|lost| {
             let is_behind = lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX);
             // A disk that cannot tell which life had saved the object names a later one.
             let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);

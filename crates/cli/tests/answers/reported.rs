@@ -240,7 +240,11 @@ fn the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card() -> Re
     // It could have saved this before the loss, and have lain in a drawer since.
     gateway.put("unheard", b"")?;
     gateway.sync()?;
-    assert_eq!(exit_code(analyst, &["get", "gateway-0/unheard"])?, UNHEALTHY);
+    let unheard = attempt(analyst, &["get", "gateway-0/unheard"])?;
+    assert!(
+        unheard.status.success() && String::from_utf8_lossy(&unheard.stderr).contains("not proved"),
+        "{unheard:?}"
+    );
     gateway.put_replicated("other", b"")?;
     let other = attempt(analyst, &["get", "gateway-0/other"])?;
     assert!(other.status.success() && other.stderr.is_empty(), "{other:?}");

@@ -65,9 +65,17 @@ pub struct Absent {
     /// If they are holes in a log, the position that follows each.
     hole_ends: Vec<u64>,
     /// Those of them that their producer has named. Only lives can show that anything is later than these.
-    named: Vec<LostObject>,
+    named: Vec<Named>,
     /// If they could not be listed here, the positions that archives have all the same.
     claimed: Vec<Range<u64>>,
+}
+
+/// An object that its producer has named as lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Named {
+    pub object: LostObject,
+    /// A position of the new disk that has taken the place of the one that lost it, if any has.
+    pub later_disk: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,6 +101,8 @@ pub enum Absence {
     Lost,
     /// Archives say that their producer has reported them lost. Its log does not show that yet.
     Reported,
+    /// An earlier disk lost them, and the one that saved what is read had yet to hear of that.
+    OnAnEarlierDisk,
     /// An archive says so, but their producer has not signed that.
     Rumoured,
     /// Three archives had them, and none has now.
@@ -143,6 +153,7 @@ impl Doubt {
                 | Self::Absent(Absent {
                     why: Absence::OnTheirWay
                         | Absence::Abandoned
+                        | Absence::OnAnEarlierDisk
                         | Absence::Rumoured
                         | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
@@ -182,6 +193,7 @@ impl Doubt {
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
+                | Absence::OnAnEarlierDisk
                 | Absence::Rumoured
                 | Absence::Vanished
                 | Absence::WrittenOff => "lost",
@@ -250,13 +262,23 @@ impl Absent {
         self.add_before(positions, next_outbox);
     }
 
-    pub(super) fn add_named(&mut self, named: &[LostObject]) {
+    pub(super) fn add_named(&mut self, named: &[Named]) {
         self.named.extend(named);
     }
 
     /// Those that this machine has named.
-    pub(crate) fn named_by(&self, producer: MachineId) -> &[LostObject] {
+    pub(crate) fn named_by(&self, producer: MachineId) -> &[Named] {
         if producer == self.producer { &self.named } else { &[] }
+    }
+
+    /// This doubt, for an object that only the named ones could be later than. A new disk has most likely saved all that it
+    /// has after the old one's loss, though it could have lain in a drawer meanwhile. So that only warns.
+    pub(crate) fn beside(mut self, position: u64) -> Self {
+        let is_later = |it: &Named| it.later_disk.is_some_and(|disk| disk.abs_diff(position) < ONE_OUTBOX);
+        if Absence::UNSENT.contains(&self.why) && self.named.iter().all(is_later) {
+            self.why = Absence::OnAnEarlierDisk;
+        }
+        self
     }
 
     pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
@@ -453,6 +475,10 @@ impl Display for Absent {
             Absence::Lost | Absence::Reported => {
                 "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
                  version. To accept that and read them, run `blindmesh write-off` on your laptop."
+            }
+            Absence::OnAnEarlierDisk => {
+                "lost: an earlier disk damaged them before they were sent. What the new one saved before it heard of \
+                 that is not proved to be later, until it is saved again."
             }
             Absence::Rumoured => {
                 "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \

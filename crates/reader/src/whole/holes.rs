@@ -16,6 +16,7 @@ use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
+use super::doubt::Named;
 use super::{Absence, Absent, Doubt, Doubts, producers_under};
 use crate::{KeyStore, Logs, Result, Store};
 
@@ -36,7 +37,7 @@ pub(crate) struct Hole {
     /// If only a report tells of it: how far that says that it may reach.
     reported_end: Option<u64>,
     /// The objects in it that their producer has named. They may be of another copy of its disk than the batches around it.
-    named: Vec<LostObject>,
+    named: Vec<Named>,
     /// Whether it stands for nothing but those.
     is_only_named: bool,
 }
@@ -47,7 +48,11 @@ impl Hole {
     }
 
     fn lost_for_good(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, u64, Life)> {
-        self.named.iter().filter(|it| !it.is_kept).map(move |it| (producer, it.position, it.after.life))
+        self.named
+            .iter()
+            .map(|it| it.object)
+            .filter(|it| !it.is_kept)
+            .map(move |it| (producer, it.position, it.after.life))
     }
 
     fn has(&self, lost: &LostObject) -> bool {
@@ -189,7 +194,8 @@ fn with_reports(
     // While anything waits, a report does not say that the log is done as far as its last loss.
     for lost in &named {
         holes.extend(named_loss(log, runs, &holes, latest, lost));
-        holes.iter_mut().filter(|hole| hole.has(lost)).for_each(|hole| hole.named.push(*lost));
+        let named = Named { object: *lost, later_disk: later_disk(log, runs, latest, lost) };
+        holes.iter_mut().filter(|hole| hole.has(lost)).for_each(|hole| hole.named.push(named));
     }
     holes
 }
@@ -356,6 +362,17 @@ fn is_covered(runs: &[Run], lost: &LostObject) -> bool {
     runs.iter().any(|run| run.positions().contains(&lost.position))
 }
 
+/// A position of the producer's latest outbox, if by their eras that came after the one that lost this object.
+fn later_disk(log: &impl Log, runs: &[Run], account: Account, lost: &LostObject) -> Option<u64> {
+    let is_same_disk = |position: u64| position.abs_diff(lost.position) < ONE_OUTBOX;
+    let last = runs.iter().max_by_key(|run| log.last_era(run)).filter(|run| !is_same_disk(run.end))?;
+    // A disk that has sent nothing is placed among the others by the era in its report.
+    let is_past = |era: EraId| log.last_era(last).is_some_and(|it| it.number >= era.number);
+    let mut reports = account.overruled.iter().flatten().filter(|it| is_same_disk(it.done_before));
+    (runs.iter().any(|run| is_same_disk(run.start)) || reports.any(|it| it.unshown_era.is_none_or(is_past)))
+        .then_some(last.end)
+}
+
 /// A hole for an object that its producer has lost or could not read, and that no batch has, unless one has it already.
 fn named_loss(
     log: &impl Log,
@@ -365,17 +382,7 @@ fn named_loss(
     lost: &LostObject,
 ) -> Option<Hole> {
     let positions = lost.position..lost.position.checked_add(1)?;
-    let is_same_disk = |position: u64| position.abs_diff(lost.position) < ONE_OUTBOX;
-    let is_disk_gone = || {
-        let last = runs.iter().max_by_key(|run| log.last_era(run));
-        // A disk that has sent nothing is placed among the others by the era in its report.
-        let is_past =
-            |era: EraId| last.and_then(|run| log.last_era(run)).is_some_and(|it| it.number >= era.number);
-        let mut reports = account.overruled.iter().flatten().filter(|it| is_same_disk(it.done_before));
-        last.is_some_and(|run| !is_same_disk(run.end))
-            && (runs.iter().any(|run| is_same_disk(run.start))
-                || reports.any(|it| it.unshown_era.is_none_or(is_past)))
-    };
+    let is_disk_gone = || later_disk(log, runs, account, lost).is_some();
     let is_replaced = is_covered(runs, lost);
     let fate = match account.kept.filter(|kept| !is_replaced && kept.overlaps(&positions)) {
         Some(_) => Fate::HeldUp,
