@@ -136,6 +136,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L21](bug-L21-run-waits-behind-a-sync.md) | A `run` waited behind a `sync`, and saved nothing meanwhile |
 | [L22](bug-L22-copies-in-a-dead-bucket.md) | `remove` counted copies in a bucket that was down |
 | [L23](bug-L23-generation-after-a-full-disk.md) | A removal just after a full disk spread a generation with no envelopes |
+| [L24](bug-L24-remove-beside-emptied-archives.md) | `remove` retired the last holder while two archives were empty |
+| [L25](bug-L25-laptop-that-counts-no-copies.md) | A laptop with `--keep own` retired an archive without counting copies |
+| [L26](bug-L26-remove-of-an-emptied-archive.md) | `remove` retired the last holder together with an emptied archive |
 
 ### Wrong answers
 
@@ -238,6 +241,42 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W96](bug-W96-rotated-before-it-is-saved.md) | A file that is rotated before it is saved takes the warning of deleted bytes away (open) |
 | [W97](bug-W97-rotation-during-a-stop.md) | A rotation onto a deleted log's name, during a stop, warns of rows that were only renamed (open) |
 | [W98](bug-W98-version-on-one-slow-archive.md) | A version that only one slow archive has is missed with no warning |
+| [W99](bug-W99-daily-log-is-spliced.md) | A log that is begun again each day was joined to the last in silence (partly open) |
+| [W100](bug-W100-archive-that-cannot-serve.md) | An archive that could not serve just then passed for one that had lost its disk |
+| [W101](bug-W101-read-errors-on-the-last-holder.md) | Read errors on the last holder made a read say "not found" |
+| [W102](bug-W102-query-mixes-two-versions.md) | DuckDB mixed two versions of a name |
+| [W103](bug-W103-head-of-a-doubtful-file.md) | `rclone copy` took its old copy of a doubtful file for current |
+| [W104](bug-W104-check-passed-when-stopped.md) | `status --check` passed with no node running |
+| [W105](bug-W105-whole-without-what-was-declined.md) | An emptied signer was whole without a write that its allowance had declined |
+| [W106](bug-W106-parting-note-on-the-old-host.md) | The parting note on an archive's old host vouched for its old disk |
+| [W107](bug-W107-three-signers-in-turn.md) | Once three had signed in turn, a receipt counted after its signer had lost its disk |
+| [W108](bug-W108-gathered-twice.md) | Rows that two copies of a card both gathered passed for a new write |
+| [W109](bug-W109-import-keeps-a-loss.md) | `import` kept a loss to itself, if its file had no object |
+| [W110](bug-W110-rescue-with-no-data.md) | `recover read` of a folder with no `data` succeeded |
+| [W111](bug-W111-unsigned-loss-goes-with-its-archive.md) | A loss that an earlier build reported goes with the archive that heard it |
+| [W112](bug-W112-limits-set-at-once.md) | Of several `expect` commands at once, some exited 0 and had no effect |
+| [W113](bug-W113-doubtful-empty-file.md) | S3fs read a doubtful file as empty, in silence |
+| [W114](bug-W114-metrics-of-a-node-that-cannot-tell.md) | `/metrics` said that all was well on a node that could not tell |
+| [W115](bug-W115-failed-commit-is-believed.md) | After a failed commit of its catalog, a laptop gave the older version in silence |
+| [W116](bug-W116-loss-on-a-card-that-was-put-back.md) | A loss on a card that was put back gave the older version in silence |
+| [W117](bug-W117-card-from-before-a-rotation.md) | A card that went back to before a rotation lost rows in silence |
+| [W119](bug-W119-set-aside-passed-for-unreadable.md) | A sound gateway's export said that its card had failed, and stopped reads |
+| [W120](bug-W120-rescue-with-part-of-a-roster.md) | `recover read` succeeded with part of a roster |
+| [W121](bug-W121-sync-before-the-reports-are-saved.md) | A new archive's `sync` ended before it had saved the reports of losses |
+| [W122](bug-W122-unfetched-objects-called-lost.md) | Objects that only a bucket had were called lost while that was down |
+| [W123](bug-W123-verify-skipped-the-small-files.md) | `verify` did not read the small files |
+| [W124](bug-W124-paused-put-and-a-wiped-node.md) | A paused `put --wait` printed a line for an object that went with its disk |
+| [W125](bug-W125-rclone-and-a-stuck-clock.md) | rclone kept an old copy when a logger's clock was stuck |
+| [W126](bug-W126-retraction-of-an-empty-object.md) | Earlier builds ignored the retraction of an empty object |
+| [W127](bug-W127-empty-lists-from-different-times.md) | Empty lists from different times made an archive whole |
+| [W128](bug-W128-restart-forgets-what-was-declined.md) | After a restart, an archive no longer said what its allowance had kept out |
+| [W129](bug-W129-longer-copy-of-a-short-file.md) | A longer copy of a short deleted file repeats its first rows |
+| [W130](bug-W130-snapshot-of-a-running-archive.md) | An archive that is put back with its memory vouches for its old disk |
+| [W131](bug-W131-gateways-card-from-before-a-rotation.md) | A gateway's own card from before a rotation loses rows in silence (partly open) |
+| [W132](bug-W132-write-with-no-row-is-gathered.md) | A write that added no row was gathered into older rows, and lost its place |
+| [W133](bug-W133-killed-put-overtakes-the-next.md) | A killed `put` overtook the next one of the same name |
+| [W134](bug-W134-loser-takes-the-stations-name.md) | After a restatement, the loser of a station took its name |
+| [W136](bug-W136-takeover-and-earlier-laptops.md) | A laptop with an earlier build passed over a takeover, and gave the older version |
 
 ### What a thief can do
 
@@ -271,6 +310,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T26](bug-T26-notes-that-overflow-a-frame.md) | A few dozen of a thief's notes stopped laptops from reading, even after its removal |
 | [T27](bug-T27-shunned-archive-cannot-show-a-long-removal.md) | An archive that a gateway shunned could not show it a long removal |
 | [T28](bug-T28-records-sent-back.md) | An archive sent a gateway's records back, and was blamed for it |
+| [T29](bug-T29-swapped-names.md) | A thief's names for gateways outlasted its removal, in silence |
+| [T30](bug-T30-generation-for-nobody.md) | A stolen admin can make the phrase necessary, and more than once |
+| [T31](bug-T31-thief-moves-a-replacement.md) | A thief took a replacement gateway out of its station |
 
 ### What one hostile archive can do
 
@@ -291,6 +333,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [A13](bug-A13-made-up-tip-stops-reads.md) | One made-up tip stopped every read of a station |
 | [A14](bug-A14-archive-pushes-out-relayed-envelopes.md) | A hostile archive pushes out the envelopes that a gateway relays |
 | [A15](bug-A15-loss-taken-back.md) | One archive's word took back a loss that a gateway had signed |
+| [A16](bug-A16-run-that-ends-before-it-starts.md) | A run that ends before it starts could stop a follower |
+| [A17](bug-A17-invented-lack-names-nobody.md) | An archive that invented a lack could not be found |
 
 ### Standing still, and false alerts
 
@@ -370,3 +414,28 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H73](bug-H73-courier-only-image-keeps-its-alert.md) | A gateway that only exports could not end its loss's alert after an image was put back |
 | [H74](bug-H74-refilled-archive-never-signs.md) | A refilled archive never signed for a backlog from before a removal |
 | [H75](bug-H75-sealed-twin-stops-reads.md) | A sealed twin of a replicated batch stops reads of its station |
+| [H76](bug-H76-one-restart-beside-two-dark.md) | With two archives dark, one crash of a third stops S3 until they are back |
+| [H77](bug-H77-killed-gateway-waits-for-most-archives.md) | After an unclean stop, a gateway sends nothing while half of the archives are dead |
+| [H78](bug-H78-write-off-did-not-end-damaged.md) | `write-off` did not end `damaged`, if a segment was gone everywhere |
+| [H79](bug-H79-suspect-cap-stops-a-refill.md) | The cap on suspect bytes stopped the refill of what three had signed for |
+| [H80](bug-H80-held-up-by-courier.md) | Reads stayed stopped after a held-up object had come by courier |
+| [H81](bug-H81-stamps-and-earlier-builds.md) | Upgraded archives that only dial counted as dark on nodes of 313f794 |
+| [H82](bug-H82-clones-in-step.md) | Clones that saved in step raised no alert |
+| [H83](bug-H83-old-couriers-file.md) | A courier's file that came late brought back an alert, and stopped reads |
+| [H84](bug-H84-import-gave-up-on-a-cold-read.md) | An archive's `import` gave up when its disk had to be read |
+| [H85](bug-H85-settle-in-a-plan.md) | A removal's plan listed a `settle` as a retraction with no name |
+| [H87](bug-H87-old-file-of-eras.md) | A gateway that could not read its small files raised a false conflict |
+| [H88](bug-H88-start-that-read-nothing.md) | After a start that could read nothing of its outbox, a conflict never ended |
+| [H89](bug-H89-unreadable-spool.md) | An archive that could not read its spool fetched one object without end, and said nothing |
+| [H90](bug-H90-late-report-behind-a-proxy.md) | A laptop whose proxy only delivers was slow to report that no archive answers |
+| [H91](bug-H91-restart-ended-a-stall.md) | A restart ended the alerts of a gateway that was still stuck |
+| [H92](bug-H92-stall-that-never-ended.md) | An alert of a stall came back with every save |
+| [H93](bug-H93-hung-sector-in-a-set-aside-log.md) | A sector that hangs in a set-aside log stops every start |
+| [H94](bug-H94-replacement-waits-for-a-removal.md) | In a mesh of three, a replacement signs nothing until the dead archive is removed |
+| [H95](bug-H95-sync-beside-three-dark.md) | With three archives dark, `sync` on a healthy one does not end |
+| [H96](bug-H96-run-cuts-off-a-slow-put.md) | A gateway's `run` cuts off a `put` that began before it |
+| [H97](bug-H97-retirement-beside-two-dark.md) | Retiring an archive while two others are dark stops S3 |
+| [H98](bug-H98-upgrade-of-a-full-laptop.md) | A laptop that is upgraded on a full disk reads nothing |
+| [H99](bug-H99-sync-before-the-end-of-a-review.md) | `sync` ended while files that had been set aside were still being deleted |
+| [H102](bug-H102-pushes-that-nobody-needs.md) | A thin line went on sending first copies that their archive already had |
+| [H103](bug-H103-scrub-stuck-at-a-bad-sector.md) | A scrub never got past a bad sector in the midst of a batch |
