@@ -15,3 +15,7 @@ Rot that a start mends, as it does in `identity/roster`, is not counted by a `ve
 
 **Attacked.** `verify` ran about 2,100 times on busy gateways, laptops and archives, beside saves, a watcher, a disk budget, pins, 37 admissions and removals, and 20 kills of an archive. It never reported damage.
 It does not count a small file that has been deleted or cut to nothing, since some are empty by design.
+
+**What the fix broke.** A full run of the tests found it. Only `fsck` mends a bad inode, so one for a spare or a small file made every `verify` exit 3, and advise a `sync` that could not help.
+That hid whether the objects had been mended. Now a running node counts such a file once, as it does a segment, and `verify` brings up to date the `disk_errors` alert that names it.
+`an_archive_starts_mends_itself_and_takes_more_whichever_file_has_a_bad_inode` timed out every time without this, at `identity/profile.json.spare`.

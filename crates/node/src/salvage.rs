@@ -38,15 +38,14 @@ impl Folder {
     }
 
     /// Those that cannot be read, or differ from their spares. Nothing says which of the two has rotted.
-    pub(crate) fn unlike_their_spares(&self) -> impl Iterator<Item = IdentityFile> {
-        WITH_SPARES.into_iter().filter(|&file| {
-            match [self.identity_path(file), self.spare_path(file)].map(|it| fs::read(it).map(Zeroizing::new))
-            {
-                [Ok(bytes), Ok(spare)] => bytes != spare,
-                reads => {
-                    reads.iter().any(|it| it.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound))
-                }
-            }
+    pub(crate) fn unlike_their_spares(&self) -> impl Iterator<Item = PathBuf> {
+        WITH_SPARES.into_iter().flat_map(|file| {
+            let paths = [self.identity_path(file), self.spare_path(file)];
+            let is_bad = match paths.each_ref().map(|it| fs::read(it).map(Zeroizing::new)) {
+                [Ok(bytes), Ok(spare)] => [bytes != spare, false],
+                reads => reads.map(|it| it.is_err_and(|error| error.kind() != ErrorKind::NotFound)),
+            };
+            paths.into_iter().zip(is_bad).filter_map(|(path, is_bad)| is_bad.then_some(path))
         })
     }
 

@@ -1,12 +1,15 @@
 //! Checking every byte that a node holds, now.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use blindmesh_platform::files::drop_cache;
+use blindmesh_platform::stand_in;
 use blindmesh_store::{self as store, CutBodies, LargeFile, Outbox, Scrub, ScrubStep};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Authority;
@@ -103,18 +106,31 @@ fn has_byte_on_medium(path: &Path) -> io::Result<bool> {
     file.read(&mut start).map(|len| start[..len].iter().any(|&byte| byte != 0))
 }
 
-/// Checks the store's small files and those of `identity/`, and mends what can be. Returns how many had rotted. Blocks.
-pub(crate) fn small_files(store: &LocalStore, driver: &Arc<Driver>, roster: &RosterCopy) -> Result<u64> {
-    let folder = &driver.cx().folder;
-    // Whatever cannot be opened is left for the check itself to find.
-    drop_caches(&folder.identity_dir()).ok();
-    let mut identity = Vec::from_iter(folder.unlike_their_spares());
-    identity.extend((!roster.scrub()).then_some(IdentityFile::Roster));
-    identity.extend((!Authority::new(driver.clone()).scrub_envelopes()).then_some(IdentityFile::Envelopes));
-    let mut rotten = Vec::from_iter(identity.iter().map(|file| format!("identity/{}", file.name())));
-    rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| format!("data/files/{name}")));
-    rotten.iter().for_each(|file| tracing::warn!(file, "a small file has rotted"));
-    Ok(rotten.len() as u64)
+/// The check of the store's small files and those of `identity/`.
+#[derive(Default)]
+pub(crate) struct SmallFiles {
+    /// Only `fsck` mends these. As with a segment, the check that first meets one counts it, and `disk_errors` goes on naming it.
+    bad_inodes: Mutex<BTreeSet<PathBuf>>,
+}
+
+impl SmallFiles {
+    /// Mends what can be, and returns how many had rotted. Blocks.
+    pub fn check(&self, store: &LocalStore, driver: &Arc<Driver>, roster: &RosterCopy) -> Result<u64> {
+        let (folder, alerts) = (&driver.cx().folder, &driver.cx().alerts);
+        // Whatever cannot be opened is left for the check itself to find.
+        drop_caches(&folder.identity_dir()).ok();
+        let mut rotten = Vec::from_iter(folder.unlike_their_spares());
+        rotten.extend((!roster.scrub()).then(|| folder.identity_path(IdentityFile::Roster)));
+        let has_envelopes = Authority::new(driver.clone()).scrub_envelopes();
+        rotten.extend((!has_envelopes).then(|| folder.identity_path(IdentityFile::Envelopes)));
+        let files = stand_in::in_use(&folder.data_dir().join("files"), |_| false);
+        rotten.extend(store::files::scrub(&**store.disk())?.iter().map(|name| files.join(name)));
+
+        rotten.retain(|path| !stand_in::has_bad_inode(path) || self.bad_inodes.lock().insert(path.clone()));
+        rotten.iter().for_each(|path| tracing::warn!(file = %path.display(), "a small file has rotted"));
+        folder.report_bad_inodes(alerts);
+        Ok(rotten.len() as u64)
+    }
 }
 
 /// Scrubs the whole store, and adds to what was `found` before.
