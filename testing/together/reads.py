@@ -118,6 +118,9 @@ class Reads:
             own_lines = "\n".join(line for line in said.splitlines() if name in _subjects(line, names))
             expected.judge_word(replace(answer, word=own_lines))
             answers[name] = answer
+        # Where nothing was ever saved, a folder looks just like that of an archive which has been emptied.
+        if "this folder has no data" in reply.error and not any(it.must("ls", quietly=True) for it in mesh.archives):
+            return answers
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
             raise Failure("refusal with no cause", f"recover read: {reply.error}")
         return answers
