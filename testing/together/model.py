@@ -35,6 +35,8 @@ class Station:
     abandoned: set = field(default_factory=set)
     # Whether every analyst has just accepted their loss, so that no listing may warn of it.
     is_written_off: bool = False
+    # When the first tick was put on its card: see `settle.await_scans`.
+    first_tick_at: float = inf
     # Whether an object has ever rotted on its gateway.
     has_rotted: bool = False
     # The moments at which its gateway took up a folder that it had not been watching, or a file went back in time.

@@ -94,6 +94,8 @@ class Reads:
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
         # After `write-off` it still warns of the loss if `get` would for any of the files.
         losses = {ABANDONED}.intersection(cause for expected in names.values() for cause in expected.causes)
+        if station.is_written_off and any(lost.made > station.first_tick_at for lost in station.abandoned):
+            losses.add(ABANDONED)  # A tick is one of the files, though the model has none.
         if has_own_cause or is_empty:
             self._judge_each_line("get -r", reply, station, names.values(), losses)
         else:

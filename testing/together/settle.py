@@ -1,6 +1,7 @@
 """Curing every trouble, and then requiring that all arrives, that no alert stays, and that every way of reading agrees."""
 
 from . import ways
+from .model import now
 from .reads import TICKS
 from .story import PATIENCE_S, Failure, wait_until
 
@@ -55,6 +56,7 @@ def catch_up(mesh, gateway):
 def await_scans(mesh, gateway, scans):
     """A file that is made after one scan's file has arrived can only be found by a later scan."""
     (gateway.card / TICKS).mkdir(exist_ok=True)
+    gateway.station.first_tick_at = min(gateway.station.first_tick_at, now())
     for _ in range(scans):
         name = f"{TICKS}/{mesh.scratch('tick').name}.csv"
         (gateway.card / name).write_bytes(b"tick\n")
