@@ -1,11 +1,11 @@
 """The reader gives back the files of the frozen archive, and of one that the real program has just made."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -20,6 +20,8 @@ REPOSITORY = READER.parents[1]
 VECTORS = REPOSITORY / "testing/vectors/frozen"
 BLINDMESH = REPOSITORY / os.environ.get("BLINDMESH_PROGRAMS", "target/debug") / "blindmesh"
 PATIENCE_S = 120
+# A loopback address of this process's own. A port that the kernel had found free could be taken before its archive started.
+ADDRESSES = (f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.250:{port}" for port in itertools.count(17_000))
 
 
 def read(phrase, *arguments):
@@ -78,7 +80,7 @@ class Mesh:
         self.phrase = json.loads(self.run("ada", "init", "--name", "ada"))["recovery_phrase"]
         self.archives = ["archive-1", "archive-2", "archive-3"]
         for name in self.archives:
-            self.admit(name, "archive", "--address", f"127.0.0.1:{free_port()}")
+            self.admit(name, "archive", "--address", next(ADDRESSES))
         self.admit("bob", "analyst")
         self.admit("gauge", "gateway")
         for name in [*self.archives, "gauge"]:
@@ -109,11 +111,6 @@ class Mesh:
         while len(self.run("gauge", "ls").splitlines()) < count:
             assert time.monotonic() < deadline, f"the gateway never saved {count} objects"
             time.sleep(0.05)
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def fill(mesh):
