@@ -35,6 +35,8 @@ While a thief is a member, its flood can keep honest envelopes from spreading. E
 **Memory.** That bounds what is stored, but on real processes it was not enough: in a flood of 100,000 envelopes, an archive of a debug build had 325 MiB after 56,000. Each message made several lists of all envelopes, each list had its own copy of
 every note's fields and heads, and the check for duplicates made a set for every slot. A clone of a note now shares all of it, heads stay encoded, and only the slots of those that have come are looked up.
 The same flood now ends at 159 MiB. `a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes` saw 217 MiB for 32 MiB of envelopes before, and 41 now.
+The script that showed this would still fail its own limit, which was that 24,000 envelopes take under 16 MB. They take 54 MiB, since envelopes are still kept in memory. What is mended is the promise of 256 MiB.
+A checker played that script with 80,000, which is more than both sets hold, and a release build peaked at 143 MiB.
 It costs a decoding of a note's heads at each use. While both sets are full, a message of envelopes still holds the engine of a debug build for about a third of a second, since all are ranked again.
 
 A thief's gateways can also keep honest uploads queuing, and fill a have-list, until they are removed.
