@@ -70,6 +70,8 @@ class Name:
         shown = [write for write in self.writes if write.may_show]
         self.latest = [write for write in shown if not any(sure.is_later_than(write) for sure in self._sure)]
         self.causes = {*causes, *self._own_causes()}
+        if COPIED in self.causes and any(write.is_undecided for write in shown):
+            self.causes.add(LAPSED)  # The guess may fall on that write, though it is not the latest.
 
     @property
     def may_be_absent(self):
@@ -100,8 +102,8 @@ class Name:
     def judge(self, answer):
         if answer.is_refused:
             told = self.told(answer.word)
-            # S3.md: a backlog also stops a read of a name that has yet to come.
-            is_awaited = SENDING in told and not self._sure and answer.way.startswith("S3")
+            # S3.md: a backlog or a loss also stops a read of a name that is not known.
+            is_awaited = told & {SENDING, ABANDONED} and not self._sure and answer.way.startswith("S3")
             self._require(is_awaited or any(it.may_refuse for it in told), "refusal with no cause", answer)
         elif answer.data is None:
             self._require(self.is_rightly_absent(answer.word), "replicated name not found", answer)
