@@ -116,6 +116,24 @@ fn empty_old_and_rotten_disks_are_refilled() {
 }
 
 #[test]
+fn rot_at_the_very_end_of_a_run_is_found_and_mended() {
+    holds(
+        &[Authentic],
+        r#"
+        name = "late-rot"
+        seed = 3
+        fleet = { gateways = 1, archives = 4, analysts = 1 }
+        objects = { size = { median = "64KiB", sigma = 0.5, max = "256KiB" }, skew = 0.0 }
+        history = { objects = 40, per_sync = 2 }
+        backlog = { objects = 4, gateways = 1 }
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-0" },
+          { at = "100%", do = "corrupt", nodes = "archive-0", share = "10%" },
+        ]"#,
+    );
+}
+
+#[test]
 fn objects_that_rot_unsent_cost_no_others() {
     holds(
         &[Authentic],

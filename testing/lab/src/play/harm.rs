@@ -77,6 +77,9 @@ impl Stage {
             self.record.could_not_apply(format!("the corruption of {}, which held nothing", machine.name));
         }
         *self.record.damaged.lock() += damaged.len();
+        if machine.name.role == Role::Archive {
+            self.rotted.lock().entry(machine.name).or_default().extend(&damaged);
+        }
         match machine.name.role {
             Role::Gateway => self.record.update(machine.name.number, |book| book.rot(damaged)),
             Role::Archive if running => self.record.custody(machine.name.number).runs_again(Instant::now()),

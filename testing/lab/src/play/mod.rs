@@ -177,6 +177,7 @@ impl Stage {
         let cost = Cost::of(self).since(cost_before);
         let catalog_at = joined(catalog)?;
         self.await_answers("reads", || calls.in_flight.reads())?;
+        self.await_scrubs()?;
         self.await_agreement()?;
         calls.converged.give();
         let (metered, roster) = (joined(meter), joined(roster)?);

@@ -9,12 +9,14 @@ use super::machine::{Life, Machine};
 use super::patience::Patience;
 use super::stage::Stage;
 use crate::check::Promise;
+use crate::disks;
 use crate::harness::{Node, Role, State, Status, side_by_side};
 use crate::workload::Action;
 
 const DRAIN_TICK: Duration = Duration::from_millis(5);
 const STATUS_TICK: Duration = Duration::from_millis(50);
 const ASK_RESTARTED_EVERY: Duration = Duration::from_millis(500);
+const READ_DISKS_EVERY: Duration = Duration::from_millis(500);
 const SAY_EVERY: Duration = Duration::from_secs(5);
 /// How long faults that the file never lifts may hold up the drain, before the lab lifts them.
 const STANDSTILL_BEFORE_HEALING: Duration = Duration::from_secs(10);
@@ -137,6 +139,27 @@ impl Stage {
         let listed = side_by_side(&self.members(Role::Analyst), |analyst| analyst.visit(list));
         let all_answered = listed.iter().all(|answer| matches!(answer, Some(Ok(_))));
         Ok((known.is_some() && all_answered).then(Instant::now))
+    }
+
+    /// Waits until each archive has again what rotted on it, if another has that. No `status` shows rot before the
+    /// scrub has come to it, so this asks the disks. If they stand still, the checker finds that they differ.
+    pub(super) fn await_scrubs(&self) -> Result<()> {
+        let (rotted, archives) = (self.rotted.lock().clone(), self.members(Role::Archive));
+        let mut patience = self.patience();
+        while !rotted.is_empty() {
+            let read = |it: &&Machine| disks::holdings(it.node.dir(), self.recovery.mesh_id());
+            // A node may be replacing a file under us.
+            let disks = side_by_side(&archives, |it| read(it).unwrap_or_default());
+            let lacking = archives.iter().zip(&disks).flat_map(|(archive, disk)| {
+                rotted.get(&archive.name).into_iter().flatten().filter(|id| !disk.contains(id))
+            });
+            let left = lacking.filter(|id| disks.iter().any(|disk| disk.contains(id))).count() as u64;
+            if left == 0 || !patience.lasts(left) {
+                break;
+            }
+            self.rest(READ_DISKS_EVERY)?;
+        }
+        Ok(())
     }
 
     /// Waits until all members agree and nothing is amiss, and tells the checker how that ended.

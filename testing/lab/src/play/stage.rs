@@ -18,7 +18,7 @@ use super::machine::{Life, Machine};
 use super::patience::slowest_step;
 use crate::check::Findings;
 use crate::dataset::Dataset;
-use crate::harness::{Fleet, Launcher, Role};
+use crate::harness::{Fleet, Id, Launcher, Role};
 use crate::record::Record;
 use crate::workload::{Action, Name, Workload};
 
@@ -45,6 +45,8 @@ pub struct Stage {
     pub snapshots: Mutex<BTreeMap<Name, (PathBuf, Instant)>>,
     /// Copies of gateways' disks as a kill left them.
     pub seized: Mutex<Vec<PathBuf>>,
+    /// The objects that the lab has made rot on each archive.
+    pub rotted: Mutex<BTreeMap<Name, Vec<Id>>>,
     /// The longest that a healthy link could take between two receipts.
     pub slowest_step: Duration,
     created: Instant,
@@ -94,6 +96,7 @@ impl Stage {
             findings: Findings::default(),
             snapshots: Mutex::default(),
             seized: Mutex::default(),
+            rotted: Mutex::default(),
             created: Instant::now(),
             closing: AtomicBool::new(false),
             record: Arc::new(record),
