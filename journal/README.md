@@ -139,6 +139,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L24](bug-L24-remove-beside-emptied-archives.md) | `remove` retired the last holder while two archives were empty |
 | [L25](bug-L25-laptop-that-counts-no-copies.md) | A laptop with `--keep own` retired an archive without counting copies |
 | [L26](bug-L26-remove-of-an-emptied-archive.md) | `remove` retired the last holder together with an emptied archive |
+| [L27](bug-L27-remove-of-the-last-that-knows.md) | `remove` retired the last archive that knew of a file |
 
 ### Wrong answers
 
@@ -276,6 +277,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W132](bug-W132-write-with-no-row-is-gathered.md) | A write that added no row was gathered into older rows, and lost its place |
 | [W133](bug-W133-killed-put-overtakes-the-next.md) | A killed `put` overtook the next one of the same name |
 | [W134](bug-W134-loser-takes-the-stations-name.md) | After a restatement, the loser of a station took its name |
+| [W135](bug-W135-vouching-beside-a-lack.md) | "You still have all that was replicated" stood beside a warning that something was missing |
 | [W136](bug-W136-takeover-and-earlier-laptops.md) | A laptop with an earlier build passed over a takeover, and gave the older version |
 
 ### What a thief can do
@@ -335,6 +337,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [A15](bug-A15-loss-taken-back.md) | One archive's word took back a loss that a gateway had signed |
 | [A16](bug-A16-run-that-ends-before-it-starts.md) | A run that ends before it starts could stop a follower |
 | [A17](bug-A17-invented-lack-names-nobody.md) | An archive that invented a lack could not be found |
+| [A18](bug-A18-unserved-claim-after-a-crash.md) | A hostile archive can keep the others catching up, if all of them crash |
 
 ### Standing still, and false alerts
 
@@ -437,5 +440,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H97](bug-H97-retirement-beside-two-dark.md) | Retiring an archive while two others are dark stops S3 |
 | [H98](bug-H98-upgrade-of-a-full-laptop.md) | A laptop that is upgraded on a full disk reads nothing |
 | [H99](bug-H99-sync-before-the-end-of-a-review.md) | `sync` ended while files that had been set aside were still being deleted |
+| [H100](bug-H100-read-errors-are-not-tried-again.md) | What the last holder had failed to read was tried again only by the weekly scrub |
+| [H101](bug-H101-fork-beyond-the-suspect-cap.md) | An archive waited for ever for batches that its own cap kept out |
 | [H102](bug-H102-pushes-that-nobody-needs.md) | A thin line went on sending first copies that their archive already had |
 | [H103](bug-H103-scrub-stuck-at-a-bad-sector.md) | A scrub never got past a bad sector in the midst of a batch |
+| [H104](bug-H104-lab-did-not-wait-for-the-scrub.md) | The lab judged the disks before the scrub had ended |

@@ -15,3 +15,5 @@ and the run fails. The workload and the checker are unchanged.
 **Test.** `rot_at_the_very_end_of_a_run_is_found_and_mended` failed in 17 of 22 runs without the wait, and in none of 24 with it. Nor did the workload with late rot, in 12.
 
 **Cost.** None to a node. A run now allows a repair 60 s of standstill, as it does every other wait, where it allowed a few seconds by chance.
+
+**Checked.** Somebody other than its author read the change. Rot that is never mended still fails the run.
