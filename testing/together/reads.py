@@ -94,6 +94,8 @@ class Reads:
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
         # After `write-off` it still warns of the loss if `get` would for any of the files.
         losses = {ABANDONED}.intersection(cause for expected in names.values() for cause in expected.causes)
+        if station.is_written_off and any(lost.made > station.first_tick_at for lost in station.abandoned):
+            losses.add(ABANDONED)  # A tick is one of the files, though the model has none.
         if has_own_cause or is_empty:
             self._judge_each_line("get -r", reply, station, names.values(), losses)
         else:
@@ -118,6 +120,9 @@ class Reads:
             own_lines = "\n".join(line for line in said.splitlines() if name in _subjects(line, names))
             expected.judge_word(replace(answer, word=own_lines))
             answers[name] = answer
+        # Where nothing was ever saved, a folder looks just like that of an archive which has been emptied.
+        if "this folder has no data" in reply.error and not any(it.must("ls", quietly=True) for it in mesh.archives):
+            return answers
         if reply.code and not station.abandoned and not any(it.may_refuse or it.may_be_absent for it in names.values()):
             raise Failure("refusal with no cause", f"recover read: {reply.error}")
         return answers
