@@ -101,9 +101,13 @@ impl Reader {
             let mut doubts = known.about(name);
             doubts.extend(rotten);
             return Err(match (found, which) {
-                (Resolved::Hidden, _) => {
-                    self.demand().accept(doubts).err().unwrap_or(Error::Hidden(name.to_owned()))
-                }
+                (Resolved::Hidden, _) => match self.demand().accept(doubts) {
+                    Err(error) => error,
+                    Ok(doubts) if which == Which::Latest && doubts.may_hide_replicated() => {
+                        self.demand().not_found(name.to_owned(), doubts, Hint::List)
+                    }
+                    Ok(_) => Error::Hidden(name.to_owned()),
+                },
                 (_, Which::Latest) => {
                     self.demand().not_found(name.to_owned(), doubts, self.hint(name).await?)
                 }

@@ -720,6 +720,24 @@ fn what_an_image_had_not_sent_may_be_earlier_than_what_another_has_lost() -> Res
     Ok(())
 }
 
+#[test]
+fn a_name_whose_known_versions_are_hidden_is_not_said_to_have_no_other_while_three_archives_are_dark()
+-> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 6, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let archives = Vec::from_iter(mesh.of(Role::Archive));
+    let (near, far) = archives.split_at(3);
+    let wrong = gateway.put_replicated("notes", b"wrong")?.id.to_string();
+    answer(analyst, &["retract", &wrong])?;
+    analyst.stop();
+    near.iter().for_each(|archive| _ = archive.stop());
+    gateway.put_replicated("notes", b"right")?;
+    gateway.stop();
+    far.iter().for_each(|archive| _ = archive.stop());
+    near.iter().try_for_each(|archive| archive.start())?;
+    assert_not_whole(analyst, &["get", "gateway-0/notes"], "are dark")
+}
+
 /// While the first file is there, the catalog cannot be written. A write that fails makes the second, and then reads fail too.
 const FAILING_CATALOG: &str = r#"
 #define _GNU_SOURCE
