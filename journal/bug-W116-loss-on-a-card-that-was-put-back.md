@@ -20,7 +20,7 @@ Of 340 random histories on real processes, one gave an older version in silence.
 Seed 960363 of `testing/together`, in which `recover read` called a clone's later file lost, fails without the fix and passes with it.
 
 **Cost.** What a new or restored card saves before it has synced or imported is in doubt until it is saved again. A restored card's exits 3, as the station's older files do.
-A new card's did too at first, which `a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves` caught. It is now given with a warning, and S3 refuses it. For a card that never imports, or that runs an earlier build, that is all that it saves,
+A new card's did too at first, which `a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves` caught. It is now given with a warning, and S3 refuses it. That takes eras to show that the card is the later one. At first it did not, and so an older card passed for later than one that had only exported, which `the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next` caught. For a card that never imports, or that runs an earlier build, that is all that it saves,
 unless it has heard a batch that followed the loss. A card is sent about 130 bytes for each such loss, once and whenever its other runs change, and then begins a new capsule.
 
 **What is left.** Archives keep eight such losses for a gateway, and beyond that take one further on in the same outbox to stand for an earlier one. A build that names no lost object is still judged by positions.

@@ -194,7 +194,7 @@ fn with_reports(
     // While anything waits, a report does not say that the log is done as far as its last loss.
     for lost in &named {
         holes.extend(named_loss(log, runs, &holes, latest, lost));
-        let named = Named { object: *lost, later_disk: later_disk(log, runs, latest, lost) };
+        let named = Named { object: *lost, later_disk: later_disk(log, runs, latest, lost, false) };
         holes.iter_mut().filter(|hole| hole.has(lost)).for_each(|hole| hole.named.push(named));
     }
     holes
@@ -363,14 +363,22 @@ fn is_covered(runs: &[Run], lost: &LostObject) -> bool {
 }
 
 /// A position of the producer's latest outbox, if by their eras that came after the one that lost this object.
-fn later_disk(log: &impl Log, runs: &[Run], account: Account, lost: &LostObject) -> Option<u64> {
+/// A disk that has only exported has no era, and `if_unplaced` is taken for the answer then.
+fn later_disk(
+    log: &impl Log,
+    runs: &[Run],
+    account: Account,
+    lost: &LostObject,
+    if_unplaced: bool,
+) -> Option<u64> {
     let is_same_disk = |position: u64| position.abs_diff(lost.position) < ONE_OUTBOX;
     let last = runs.iter().max_by_key(|run| log.last_era(run)).filter(|run| !is_same_disk(run.end))?;
     // A disk that has sent nothing is placed among the others by the era in its report.
     let is_past = |era: EraId| log.last_era(last).is_some_and(|it| it.number >= era.number);
     let mut reports = account.overruled.iter().flatten().filter(|it| is_same_disk(it.done_before));
-    (runs.iter().any(|run| is_same_disk(run.start)) || reports.any(|it| it.unshown_era.is_none_or(is_past)))
-        .then_some(last.end)
+    (runs.iter().any(|run| is_same_disk(run.start))
+        || reports.any(|it| it.unshown_era.map_or(if_unplaced, is_past)))
+    .then_some(last.end)
 }
 
 /// A hole for an object that its producer has lost or could not read, and that no batch has, unless one has it already.
@@ -382,7 +390,7 @@ fn named_loss(
     lost: &LostObject,
 ) -> Option<Hole> {
     let positions = lost.position..lost.position.checked_add(1)?;
-    let is_disk_gone = || later_disk(log, runs, account, lost).is_some();
+    let is_disk_gone = || later_disk(log, runs, account, lost, true).is_some();
     let is_replaced = is_covered(runs, lost);
     let fate = match account.kept.filter(|kept| !is_replaced && kept.overlaps(&positions)) {
         Some(_) => Fate::HeldUp,
