@@ -279,6 +279,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W134](bug-W134-loser-takes-the-stations-name.md) | After a restatement, the loser of a station took its name |
 | [W135](bug-W135-vouching-beside-a-lack.md) | "You still have all that was replicated" stood beside a warning that something was missing |
 | [W136](bug-W136-takeover-and-earlier-laptops.md) | A laptop with an earlier build passed over a takeover, and gave the older version |
+| [W137](bug-W137-own-unsent-file-is-a-conflict.md) | A laptop calls its own unsent file a conflict |
+| [W139](bug-W139-replicated-data-called-lost-in-a-split.md) | In a split, replicated data is called lost, if its gateway once lost something |
 
 ### What a thief can do
 
