@@ -280,7 +280,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W135](bug-W135-vouching-beside-a-lack.md) | "You still have all that was replicated" stood beside a warning that something was missing |
 | [W136](bug-W136-takeover-and-earlier-laptops.md) | A laptop with an earlier build passed over a takeover, and gave the older version |
 | [W137](bug-W137-own-unsent-file-is-a-conflict.md) | A laptop calls its own unsent file a conflict |
+| [W138](bug-W138-put-stops-without-a-word.md) | A `put` whose output was closed stopped part way, without a word |
 | [W139](bug-W139-replicated-data-called-lost-in-a-split.md) | In a split, replicated data is called lost, if its gateway once lost something |
+| [W140](bug-W140-hidden-name-beside-three-dark.md) | A name whose known versions were hidden was "not found" beside three dark archives |
 
 ### What a thief can do
 

@@ -11,4 +11,4 @@ If nothing moves for 10 s, it goes on without them. Until that thread is done, r
 
 **Cost.** A start reads what is set aside twice. While a sector hangs there, each start takes 10 s more.
 
-**What stays.** If that log also has unsent objects, sending and `export` have to read it, and wait. So does `write-off`. In a try of that, `sync --timeout` did not end, and `run` went on saving but did not stop on SIGTERM. Why was not traced. A sector that begins to hang after the start still holds up a running node's saves, until it is restarted.
+**Still open,** with a script. If that log also has unsent objects, sending and `export` have to read it, and wait. So does `write-off`. In a try of that, `sync --timeout` did not end, and `run` went on saving but did not stop on SIGTERM. Why was not traced. A sector that begins to hang after the start still holds up a running node's saves, until it is restarted.

@@ -61,8 +61,8 @@ def _version_2(bound, object_id, sealed):
         headers=_headers(fields) if flags & 64 else (),
         name=_name(fields.rest()),
     )
-    takeover = label.part and _TAKEOVERS.get(label.headers)
-    return label._replace(part=label.part._replace(takeover=takeover), headers=()) if takeover else label
+    takeover = label.part and _TAKEOVERS.get(label.headers[:1])
+    return label._replace(part=label.part._replace(takeover=takeover), headers=label.headers[1:]) if takeover else label
 
 
 def _version_1(bound, object_id, sealed):

@@ -1,6 +1,6 @@
 //! A label's plaintext.
 
-use super::{Checksum, Label, LabelVersion, Marks, Part, Takeover};
+use super::{Checksum, Label, LabelVersion, Marks, Part, Takeover, check_headers};
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
 
@@ -16,7 +16,7 @@ const HAS_DIGEST: u64 = 256;
 const HAS_WRITTEN: u64 = 512;
 const ALL_FLAGS: u64 = 1023;
 
-/// A takeover is written as a part's only header. Earlier builds ignore that, and would refuse a label with a new flag.
+/// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
     [(Takeover::OfRows, ("takes", "rows")), (Takeover::IfItGrew, ("takes", "grown"))];
 
@@ -50,28 +50,28 @@ impl Label {
         }
         if !headers.is_empty() {
             put_varint(&mut out, headers.len() as u64);
-            let texts = headers.into_iter().flat_map(|(name, value)| [name, value]);
+            let texts = headers.iter().flat_map(|(name, value)| [name, value]);
             texts.for_each(|text| put_text(&mut out, text));
         }
         out.extend_from_slice(self.name.as_bytes());
         Ok(out)
     }
 
-    fn written_headers(&self) -> Result<Vec<(&str, &str)>, Error> {
+    fn written_headers(&self) -> Result<Vec<(String, String)>, Error> {
         let takeover = self.part.and_then(|part| part.takeover);
-        match TAKEOVERS.iter().find(|(kind, _)| Some(*kind) == takeover) {
-            None => Ok(self.headers.iter().map(|(name, value)| (&name[..], &value[..])).collect()),
-            Some(&(_, header)) if self.headers.is_empty() => Ok(vec![header]),
-            Some(_) => Err(Error::Malformed("header")),
-        }
+        let first = TAKEOVERS.iter().filter(|(kind, _)| Some(*kind) == takeover);
+        let first = first.map(|&(_, (name, value))| (name.to_owned(), value.to_owned()));
+        let headers = Vec::from_iter(first.chain(self.headers.iter().cloned()));
+        check_headers(&headers)?;
+        Ok(headers)
     }
 
     fn with_takeover_read(mut self) -> Self {
-        if let (Some(part), [(name, value)]) = (&mut self.part, &self.headers[..])
+        if let (Some(part), [(name, value), ..]) = (&mut self.part, &self.headers[..])
             && let Some(&(kind, _)) = TAKEOVERS.iter().find(|(_, header)| *header == (name, value))
         {
             part.takeover = Some(kind);
-            self.headers.clear();
+            self.headers.remove(0);
         }
         self
     }
@@ -93,10 +93,10 @@ impl Label {
     pub fn parse(version: LabelVersion, bytes: &[u8]) -> Result<Self, Error> {
         let label = match version {
             LabelVersion::One => read_first_version(&mut Fields(bytes))?,
-            LabelVersion::Two => read(&mut Fields(bytes))?.with_takeover_read(),
+            LabelVersion::Two => read(&mut Fields(bytes))?,
         };
         label.validate()?;
-        Ok(label)
+        Ok(label.with_takeover_read())
     }
 }
 

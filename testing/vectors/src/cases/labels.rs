@@ -78,7 +78,7 @@ pub(super) fn labels() -> Cases {
     for (name, headers) in [
         ("a part that takes a name from rows", &b"\x01\x05takes\x04rows"[..]),
         ("a part that takes a name from a file, if that grew", b"\x01\x05takes\x05grown"),
-        ("a part whose header is no takeover, since it has another", b"\x02\x05takes\x04rows\x01a\x01v"),
+        ("a takeover that has another header", b"\x02\x05takes\x04rows\x01a\x01v"),
     ] {
         cases.accept(name, plain(2 | 64, &[&first_part, headers].concat()));
     }
