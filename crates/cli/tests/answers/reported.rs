@@ -302,3 +302,34 @@ fn the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next() -
     assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
     Ok(())
 }
+
+#[test]
+fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Result<()> {
+    let mut fleet = Fleet::found(BINARY)?;
+    let archives = fleet.enrol(Role::Archive, 6)?;
+    fleet.enrol(Role::Gateway, 1)?;
+    let (gateway, analyst, (west, east)) = (&fleet["gateway-0"], &fleet["analyst-0"], archives.split_at(3));
+    archives.iter().try_for_each(|archive| archive.start())?;
+    analyst.sync()?;
+    gateway.put_replicated("level", b"older")?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+    // It keeps no copy that it could offer to the other side.
+    fs::write(gateway.dir().join("config.toml"), "disk-budget = '50kB'")?;
+    gateway.start()?;
+    gateway.put_replicated("rating.txt", b"newer")?;
+    fleet.converge()?;
+
+    east.iter().for_each(|archive| _ = archive.stop());
+    gateway.put_replicated("first", &noise_bytes(1, 70_000))?;
+    west.iter().for_each(|archive| _ = archive.stop());
+    east.iter().try_for_each(|archive| archive.start())?;
+    gateway.put_replicated("second", &noise_bytes(2, 70_000))?;
+    // It tells these archives how far it is done.
+    attempt(gateway, &["sync", "--timeout", "2s"])?;
+    let said = String::from_utf8_lossy(&attempt(analyst, &GET)?.stderr).into_owned();
+    assert!(said.contains("archives are dark") && !said.contains("lost"), "{said}");
+    // The one that rotted still stops reads of what is older.
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+    Ok(())
+}

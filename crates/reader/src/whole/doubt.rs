@@ -341,6 +341,11 @@ impl Doubts {
         self.iter().any(Doubt::is_cut_off)
     }
 
+    /// Whether enough archives are dark to hold a replicated object between them.
+    pub(super) fn are_of_enough_dark(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Dark(_)) && doubt.may_hide_replicated())
+    }
+
     /// Whether they tell already that this node lacks these positions, which archives have.
     pub(super) fn are_of_unlisted(&self, producer: MachineId, positions: &Range<u64>) -> bool {
         let has_all = |claimed: &Range<u64>| claimed.start <= positions.start && positions.end <= claimed.end;

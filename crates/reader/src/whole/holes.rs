@@ -40,11 +40,20 @@ pub(crate) struct Hole {
     named: Vec<Named>,
     /// Whether it stands for nothing but those.
     is_only_named: bool,
+    /// Whether the batch after it names one before it, as after a backlog.
+    is_linked: bool,
 }
 
 impl Hole {
     fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
-        Self { positions, fate, next_outbox, reported_end: None, named: Vec::new(), is_only_named: false }
+        let (named, is_linked) = (Vec::new(), fate == Fate::Backlog);
+        Self { positions, fate, next_outbox, reported_end: None, named, is_only_named: false, is_linked }
+    }
+
+    /// Whether all that shows it to be lost is that its producer's present disk is done with its positions.
+    fn is_only_passed(&self) -> bool {
+        let is_unexplained = self.named.is_empty() && (self.is_linked || self.reported_end.is_some());
+        is_unexplained && self.next_outbox.is_none() && [Fate::Lost, Fate::Rumoured].contains(&self.fate)
     }
 
     fn lost_for_good(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, u64, Life)> {
@@ -508,6 +517,12 @@ impl Losses {
             let (runs, mut holes) =
                 self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
             holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
+            // A producer is also done with what it has replicated, and the dark archives may be all that have that.
+            if known.are_of_enough_dark() && !self.logs.account_of(producer).has_alert {
+                for hole in holes.iter_mut().filter(|hole| hole.is_only_passed()) {
+                    hole.fate = Fate::Backlog;
+                }
+            }
             let is_at_end = |hole: &Hole| {
                 let start = hole.positions.start;
                 runs.iter().all(|run| run.end <= start || run.start.saturating_sub(start) >= ONE_OUTBOX)
