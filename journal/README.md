@@ -283,6 +283,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W138](bug-W138-put-stops-without-a-word.md) | A `put` whose output was closed stopped part way, without a word |
 | [W139](bug-W139-replicated-data-called-lost-in-a-split.md) | In a split, replicated data is called lost, if its gateway once lost something |
 | [W140](bug-W140-hidden-name-beside-three-dark.md) | A name whose known versions were hidden was "not found" beside three dark archives |
+| [W141](bug-W141-write-off-says-that-nothing-is-lost.md) | `write-off` said that nothing more was lost, as it gave up a replicated file |
 
 ### What a thief can do
 
@@ -449,3 +450,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H102](bug-H102-pushes-that-nobody-needs.md) | A thin line went on sending first copies that their archive already had |
 | [H103](bug-H103-scrub-stuck-at-a-bad-sector.md) | A scrub never got past a bad sector in the midst of a batch |
 | [H104](bug-H104-lab-did-not-wait-for-the-scrub.md) | The lab judged the disks before the scrub had ended |
+| [H105](bug-H105-founding-beside-an-archive-that-never-starts.md) | An archive that never starts stops a mesh that two admins found |

@@ -15,3 +15,5 @@ What is found again is claimed only after a commit. So readers are told of the l
 
 **What is not a bug.** In that script ext4 may also fail an `fsync`, since it cannot read its own tables. The archive then shows `disk_failed`, and stores and claims nothing more until it is restarted, as the alert says.
 A later `fsync` would succeed without having written the same pages, so it cannot just try again.
+
+**Attacked.** The file read again about 2 s after the errors had ended, also with a kill during or after them.

@@ -9,3 +9,5 @@
 **Test.** `the_cap_does_not_keep_out_a_fork_that_an_archive_needs_to_become_whole` and `nor_does_it_wait_for_what_the_cap_keeps_out_because_two_claim_the_end_of_its_run` failed without the fix.
 
 **Cost.** None in room: a position lets one batch past the cap, as before. A suspect branch that lies wholly beside another is still neither taken beyond the cap on two claims, nor waited for.
+
+**Attacked.** In one run, an emptied archive refilled all of a distrusted, forked log of 1.3 GB.

@@ -10,3 +10,5 @@
 **Test.** `the_last_archive_that_knows_of_a_file_is_not_removed_without_force` and `nor_are_the_last_two_once_the_first_has_been_forced_out` each saw the removal succeed without the fix.
 
 **Cost.** To remove an archive that has invented a lack takes `--force`, and so does the removal of a dead one beside it. One that does not answer the question is treated as one that is dark: up to two of those can still be removed.
+
+**Attacked.** `remove` refused with real bad sectors, after a restart, and with another archive dark. That found W141.

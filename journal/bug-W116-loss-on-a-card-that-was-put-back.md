@@ -25,3 +25,5 @@ unless it has heard a batch that followed the loss. A card is sent about 130 byt
 
 **What is left.** Archives keep eight such losses for a gateway, and beyond that take one further on in the same outbox to stand for an earlier one. A build that names no lost object is still judged by positions.
 In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too. A hole that batches show must also be passed by position, as in W47.
+
+**Attacked again.** In 61 random histories and 24 orders of swapping cards, no old version was given in silence. In six of those an old card that was put back gave its old version with only a warning.

@@ -9,3 +9,5 @@
 **Test.** `a_read_that_is_told_of_a_lack_does_not_say_that_it_has_all_that_was_replicated` saw both lines without the fix.
 
 **Cost.** None.
+
+**Attacked.** `get` and `ls` were worded rightly.

@@ -9,3 +9,5 @@
 **Test.** `a_put_whose_output_is_closed_says_that_not_all_may_be_saved` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** All of 24 combinations of flags and closed outputs exited 1 with an error.

@@ -19,3 +19,5 @@ Without step 22, the rot, it says that the object is "still on the way", and pas
 **Cost.** While three archives are dark, a real loss that its gateway has written off and not named, as earlier builds do not, can make `get` warn where it used to refuse. S3 still refuses.
 
 **What is left.** A hole that only dark archives can fill is still counted among the lost while its gateway has such an alert, if it adjoins a named loss, or if it is of an earlier disk. A laptop that reaches no archive at all also goes by the gateway's word.
+
+**Attacked.** The case that was fixed held, and a real loss still exited 3. Two of the cases above still counted one object too many.

@@ -7,6 +7,8 @@
 
 **Fix.** It now has the same rule as a name that is not known (`judge`, in `open.rs`).
 
-**Test.** `a_name_whose_known_versions_are_hidden_is_not_said_to_have_no_other_while_three_archives_are_dark` got exit 1 without the fix. Nobody has attacked the fix.
+**Test.** `a_name_whose_known_versions_are_hidden_is_not_said_to_have_no_other_while_three_archives_are_dark` got exit 1 without the fix.
 
 **Cost.** With three archives dark, such a name exits 3, and S3 gives 503 for it.
+
+**Attacked.** The script found all well. With two archives dark the name gave exit 1 and 404, and with three, exit 3 and 503.
