@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, StatxFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, StatxFlags};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -32,6 +32,12 @@ pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {
     let slices = &mut [io::IoSliceMut::new(&mut buffer)];
     let read = rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT);
     (read == Ok(len)).then_some(buffer)
+}
+
+/// Waits for any write to this file that is under way. The kernel dates a write before it adds the bytes, and holds the
+/// file's lock over both. On ext4, Btrfs and tmpfs a search for data takes that lock too.
+pub fn wait_for_writes(file: &File) {
+    let _ = rustix::fs::seek(file, SeekFrom::Data(0));
 }
 
 /// Gives an empty file this length, and the blocks for it, without writing them.

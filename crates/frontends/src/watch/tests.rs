@@ -612,6 +612,19 @@ fn a_file_that_was_empty_for_a_while_is_no_sign_that_its_logger_appends() {
 }
 
 #[test]
+fn a_write_that_is_listed_between_its_time_and_its_bytes_saves_no_empty_part() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", "1\n");
+    logger.round();
+    File::open(logger.path("a.csv")).unwrap().set_modified(SystemTime::now() + HOUR).unwrap();
+    logger.tracker.look(logger.now);
+    logger.append("a.csv", "2\n");
+    assert!(logger.tracker.new_pieces(0).is_empty());
+    logger.round();
+    assert_eq!((logger.saved.len(), logger.read("a.csv").as_str()), (2, "1\n2\n"));
+}
+
+#[test]
 fn a_file_that_is_replaced_after_it_was_listed_is_not_cut_to_the_length_of_the_last() {
     for (name, is_renamed) in [("latest.jpg", true), ("latest.jpg", false), ("state.txt", true)] {
         let mut logger = Logger::new();

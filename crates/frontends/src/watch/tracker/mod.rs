@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
+use blindmesh_platform::files::wait_for_writes;
 use blindmesh_seal::{Entropy, OsEntropy};
 
 use super::cards::Cards;
@@ -374,7 +375,11 @@ impl Tracker {
         let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
         let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
         let to = from.extend(&file, end)?;
-        if !found.is_still(Stamp::of(&file)?, ends_a_row || end == from.len) {
+        // The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
+        if end == from.len {
+            wait_for_writes(&file);
+        }
+        if !found.is_still(Stamp::of(&file)?, ends_a_row) {
             return Ok(None);
         }
         Ok(to.map(|to| Piece {
