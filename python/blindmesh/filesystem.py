@@ -1,5 +1,6 @@
 """The mesh as an fsspec file system. It only reads, and remembers no listing, so each answer is a fresh one."""
 
+import inspect
 import re
 import sys
 from datetime import datetime, timedelta, timezone
@@ -9,7 +10,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 from fsspec.utils import glob_translate
 
 from .program import NotWhole, Program
-from .queries import Queries
+from .queries import Queries, arrow_handler, first_opened_by
 
 # Each block costs a process and a round trip to the archives, so blocks are large.
 BLOCK_BYTES = 16 << 20
@@ -31,6 +32,8 @@ class FileSystem(AbstractFileSystem):
     # `stale` gains an answer where a read would be refused; there is no figure for that. Off, since a query would then
     # run on short or old files. Turn it on to work with no link. See journal/one-answer.md.
     def __init__(self, dir=None, stale=False, **options):
+        if options.keys() & {"version", "version_id"}:
+            raise TypeError("a version is no option of the file system: use `open(name, version=...)` on that")
         super().__init__(**options)
         self._program = Program(dir, stale)
         self._queries = Queries()
@@ -117,6 +120,8 @@ class FileSystem(AbstractFileSystem):
         return time
 
     def open(self, path, *arguments, **options):
+        if (handler := arrow_handler(inspect.currentframe().f_back)) is not None:
+            return File(self, first_opened_by(handler, self._open(path).details), BLOCK_BYTES, "readahead")
         if "duckdb" not in sys.modules or not _is_url(path) or arguments != ("rb",) or options:
             return super().open(path, *arguments, **options)
         latest = self._open(path).details

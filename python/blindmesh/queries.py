@@ -1,7 +1,9 @@
-"""Keeps each of DuckDB's queries to one version of a name.
+"""Keeps each of DuckDB's queries, and each of pyarrow's reads, to one version of a name.
 
 DuckDB calls `open(url, "rb")`, and then asks for the size and the date by the URL, and not of the open file. It dates only
 the files that it reads in pieces, such as Parquet. It opens those again in each thread, and takes all to be one file.
+
+pyarrow, and so pandas, opens a Parquet file for its footer, closes it, and opens it again for its pages.
 """
 
 import threading
@@ -15,6 +17,19 @@ from .program import Doubt
 def _warn(text):
     """Each time, since the query that was warned a moment ago may have been another."""
     warnings.warn_explicit(text, Doubt, "blindmesh", 0)
+
+
+def arrow_handler(caller):
+    """pyarrow wraps a file system in a new handler for each read or dataset. That is all that ties its openings together."""
+    is_arrow = caller and caller.f_globals.get("__name__") == "pyarrow.fs" and caller.f_code.co_name == "open_input_file"
+    return caller.f_locals.get("self") if is_arrow else None
+
+
+def first_opened_by(handler, latest):
+    first = vars(handler).setdefault("_blindmesh_opened", {}).setdefault(latest["name"], latest)
+    if first["fingerprint"] != latest["fingerprint"]:
+        _warn(f"{latest['name']} was saved again since this read or dataset began. This is the version that it began with.")
+    return first
 
 
 @dataclass

@@ -210,6 +210,33 @@ class Reading(unittest.TestCase):
                     self.assertIn(query(), [(1, 1000), (2, 500)])
                 self.assertEqual(query(), (2, 500))
 
+    def test_pandas_reads_one_version_of_a_parquet_file_that_is_saved_meanwhile(self):
+        import pandas
+
+        def save(first):
+            table = pandas.DataFrame({"level": range(first, first + 100)}, index=range(first, first + 100))
+            return table, self.put("twice-opened.parquet", table.to_parquet(compression=None))
+
+        def open_and_save(mesh, *arguments, really_open=type(self.mesh)._open, **options):
+            opened = really_open(mesh, *arguments, **options)
+            if not later:
+                later.append(save(2000)[0])
+            return opened
+
+        (earlier, name), later = save(1000), []
+        with unittest.mock.patch.object(type(self.mesh), "_open", open_and_save):
+            self.assertTrue(pandas.read_parquet(f"blindmesh://{name}").equals(earlier))
+        for _ in range(2):
+            self.assertTrue(pandas.read_parquet(name, filesystem=self.mesh).equals(later[-1]))
+            later.append(save(3000)[0])
+
+    def test_a_version_among_the_file_systems_options_is_refused(self):
+        import fsspec
+
+        name = self.put("by-option", b"older")
+        with self.assertRaisesRegex(TypeError, "open"):
+            fsspec.open(f"blindmesh://{name}", version=self.mesh.info(name)["version"])
+
     def test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv(self):
         import duckdb
 

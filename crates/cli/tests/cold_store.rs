@@ -317,6 +317,17 @@ fn what_the_bucket_loses_is_found_by_the_scrub_and_put_back() -> Result<()> {
 }
 
 #[test]
+fn verify_looks_at_the_bucket_and_not_at_what_was_lately_read_from_it() -> Result<()> {
+    let mesh = Mesh::start()?;
+    let verify = || mesh.cold().command(["verify"]).output().map(|output| output.status.code());
+    assert_eq!(verify()?, Some(0));
+    let prefix = files(&mesh.server.folder()).remove(0);
+    fs::remove_file(files(&prefix.join("large")).remove(0))?;
+    assert_eq!(verify()?, Some(3));
+    Ok(())
+}
+
+#[test]
 fn a_bucket_cures_a_disk_that_is_full_to_its_last_block() -> Result<()> {
     let (fleet, server) = (field::mesh()?, Server::start());
     let archive = &fleet["archive-0"];

@@ -99,6 +99,10 @@ impl Bucket {
         }
     }
 
+    pub fn drop_cache(&self) {
+        self.0.iter().for_each(|tier| tier.drop_cache());
+    }
+
     pub fn track_outage(&self, alerts: &Alerts) {
         if let Some(tier) = &self.0 {
             alerts.track(Fault::ColdStoreDown, tier.status().outage.map_or(Ok(()), Err));

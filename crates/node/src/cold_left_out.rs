@@ -37,6 +37,8 @@ impl Bucket {
 
     pub async fn follow(self, _: Arc<Driver>) {}
 
+    pub fn drop_cache(&self) {}
+
     pub fn track_outage(&self, _: &Alerts) {}
 }
 

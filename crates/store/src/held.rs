@@ -23,8 +23,9 @@ const GROWTH_BYTES: u64 = 1 << 20;
 
 type Positions = BTreeMap<MachineId, RangeSet<u64>>;
 
+/// The positions that an archive has noted as held.
 #[derive(Default)]
-pub(crate) struct EverHeld {
+pub struct EverHeld {
     positions: Positions,
     /// Where the next note goes. A commit has it while it runs.
     tail: Option<Tail>,
@@ -69,7 +70,7 @@ impl EverHeld {
     }
 
     /// The note of these held runs, if there is anything to write.
-    pub fn begin_note(&mut self, held: &[(MachineId, Vec<Run>)]) -> Option<HeldNote> {
+    pub(crate) fn begin_note(&mut self, held: &[(MachineId, Vec<Run>)]) -> Option<HeldNote> {
         let mut positions = Positions::new();
         for (producer, runs) in held {
             let new = without(&positions_of(runs), self.positions.get(producer).unwrap_or(&RangeSet::new()));
@@ -86,7 +87,7 @@ impl EverHeld {
     }
 
     /// Takes back the note of a commit that has made its runs durable.
-    pub fn end_note(&mut self, note: HeldNote) {
+    pub(crate) fn end_note(&mut self, note: HeldNote) {
         merge(&mut self.positions, note.positions);
         (self.tail, self.is_unsaved) = (note.tail, !note.is_saved);
     }

@@ -3,15 +3,12 @@
 //! The folder may be torn, rotten, or in use. Checksums are checked; signatures and hashes are not.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::path::Path;
 
-use blindmesh_seal::{
-    Batch, BatchRef, Capsule, CapsuleId, MachineId, MeshId, Note, ObjectId, saturating_usize,
-};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MeshId, Note, ObjectId, saturating_usize};
 use bytes::Bytes;
 
-use crate::held::EverHeld;
+pub use crate::held::EverHeld;
 use crate::index::rows::Tag;
 use crate::index::{Index, IndexLocation};
 use crate::key_record::{KEYS, KeyRecord};
@@ -20,7 +17,7 @@ use crate::log_set::Extent;
 use crate::outbox::{self, entry};
 use crate::segment::{Contents, Entries, Entry, SEGMENTS, bodies_offset, large_path, open_large};
 pub use crate::store::files::load as file;
-use crate::{Disk, Error, LargeFile, Result, Run};
+use crate::{Disk, Error, LargeFile, Result};
 
 /// An intact batch. The same one may be found again, with better bodies.
 pub struct Found {
@@ -116,14 +113,6 @@ pub fn lost_segments(disk: &dyn Disk, index: &Path) -> Result<u64> {
 pub fn lost_batches(index: &Path) -> Vec<BatchRef> {
     let Ok(Some(index)) = Index::open(&IndexLocation::File(index.to_owned())) else { return Vec::new() };
     index.values(Tag::Lost.key(&[])).map_while(Result::ok).collect()
-}
-
-/// The positions that an archive has noted as held, and that these runs do not have.
-pub fn no_longer_held<'a>(
-    disk: &dyn Disk,
-    runs: impl Fn(MachineId) -> &'a [Run],
-) -> Vec<(MachineId, Range<u64>)> {
-    EverHeld::load(disk).lacking(runs)
 }
 
 /// Reads every intact capsule and note.

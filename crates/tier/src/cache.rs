@@ -64,6 +64,10 @@ impl Cache {
         self.fetched.retain(|block, (_, used)| used.elapsed() < MAX_IDLE || is_awaited(&block.0));
     }
 
+    pub fn clear(&mut self) {
+        self.fetched.clear();
+    }
+
     /// Drops all that is known of a file that has been replaced.
     pub fn forget(&mut self, path: &str) {
         self.fetched.retain(|block, _| *block.0 != *path);

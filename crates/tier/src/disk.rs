@@ -1,6 +1,6 @@
 //! The [`Disk`] that the store sees: local files, and moved ones that look like them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
@@ -23,6 +23,8 @@ use crate::mover::{self, Queue};
 use crate::{Error, Location, stubs};
 
 const READ_AHEAD_BLOCKS: u64 = 4;
+/// How many blocks that the bucket would not give are remembered.
+const MAX_REFUSED: usize = 64;
 /// How long a failed request keeps its place, so that an outage is not met with a storm.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -44,7 +46,7 @@ pub struct Options {
 pub struct Status {
     /// The finished files that are still local.
     pub local_bytes: u64,
-    /// Why the last request failed, if it did, or else why a file cannot be moved.
+    /// Why the last request failed, if it did, or else why a file cannot be read back, or moved.
     pub outage: Option<String>,
 }
 
@@ -66,6 +68,8 @@ pub(crate) struct Tier {
     /// The same, for readers that do not.
     fetched: Notify,
     outage: Mutex<Option<String>>,
+    /// Blocks whose last read failed, and why. No other request's success shows that they can be read.
+    refused: Mutex<BTreeMap<Block, String>>,
     /// A recovery has waited in vain for the whole bucket, and does not wait again for each file.
     is_given_up: AtomicBool,
     /// Why a recovery last went on without some bytes.
@@ -101,11 +105,13 @@ impl TieredDisk {
             fetch_ended: Condvar::new(),
             fetched: Notify::new(),
             outage: Mutex::default(),
+            refused: Mutex::default(),
             is_given_up: AtomicBool::new(false),
             why_skipped: Mutex::default(),
             runtime: runtime.handle().clone(),
         });
         runtime.spawn(mover::run(tier.clone()));
+        runtime.spawn(tier.clone().retry_refused());
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("tier".into()).spawn(move || {
             // Nothing is ever sent: the sender is dropped.
@@ -140,8 +146,14 @@ impl TieredDisk {
     /// How the bucket is doing.
     pub fn status(&self) -> Status {
         let outage = self.tier.outage.lock().clone();
+        let outage = outage.or_else(|| self.tier.refused.lock().values().next().cloned());
         let queue = self.tier.queue.lock();
         Status { local_bytes: queue.bytes(), outage: outage.or_else(|| queue.trouble()) }
+    }
+
+    /// Forgets what has been fetched, so that a check sees the bucket as it is.
+    pub fn drop_cache(&self) {
+        self.tier.cache.lock().clear();
     }
 
     /// Why some bytes have read as lost though the bucket may have them, if any have. See [`Options::read_timeout`].
@@ -165,6 +177,7 @@ impl TieredDisk {
         let mut queue = self.tier.queue.lock();
         let replaced = replace()?;
         queue.withdraw(path);
+        self.tier.refused.lock().retain(|block, _| *block.0 != *path);
         Ok(replaced)
     }
 }
@@ -267,7 +280,7 @@ impl Tier {
         let start = block.1 * BLOCK_BYTES;
         let range = start..size.min(start + BLOCK_BYTES);
         let bytes = if self.options.read_timeout.is_zero() {
-            self.note(self.bucket.read(&block.0, range).await)
+            self.read(&block, range).await
         } else {
             Some(self.read_or_give_up(&block.0, range).await.unwrap_or_default())
         };
@@ -277,6 +290,31 @@ impl Tier {
         self.cache.lock().end_fetch(block, bytes);
         self.fetch_ended.notify_all();
         self.fetched.notify_one();
+    }
+
+    async fn read(&self, block: &Block, range: Range<u64>) -> Option<Bytes> {
+        let result = self.bucket.read(&block.0, range).await;
+        let mut refused = self.refused.lock();
+        match &result {
+            Ok(_) => drop(refused.remove(block)),
+            Err(_) if refused.len() == MAX_REFUSED => {}
+            Err(error) => drop(refused.insert(block.clone(), error.to_string())),
+        }
+        self.note(result)
+    }
+
+    /// Asks again for what was refused, for ever, since its reader may have given up.
+    async fn retry_refused(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RETRY_AFTER).await;
+            let blocks: Vec<_> = self.refused.lock().keys().cloned().collect();
+            for block in blocks {
+                let start = block.1 * BLOCK_BYTES;
+                if self.read(&block, start..start + 1).await.is_none() {
+                    break;
+                }
+            }
+        }
     }
 
     /// For a recovery, which changes nothing and must go on to what it can read.

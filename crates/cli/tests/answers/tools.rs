@@ -34,6 +34,24 @@ fn a_rescue_does_not_succeed_with_part_of_a_roster() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_rescue_does_not_take_what_a_running_archive_stores_meanwhile_for_damage() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    gateway.start()?;
+    gateway.put_replicated("level", b"1.42")?;
+    std::thread::scope(|scope| {
+        let rescues = scope.spawn(|| (0..30).map(|_| rescue(&mesh, &[])).collect::<Result<Vec<_>>>());
+        while !rescues.is_finished() {
+            gateway.put_replicated("level", b"1.43")?;
+        }
+        for (_, _, said) in rescues.join().expect("it does not panic")? {
+            assert!(!said.contains("damaged"), "{said}");
+        }
+        Ok(())
+    })
+}
+
 /// Every archive has heard that the gateway lost the newest version of a name.
 fn after_a_loss() -> Result<Fleet> {
     let mesh = mesh()?;

@@ -190,6 +190,23 @@ fn a_tar_stream_that_breaks_off_between_files_is_a_failure() {
 }
 
 #[test]
+fn no_file_of_a_second_tar_stream_is_dropped_or_hides_one_of_the_first() {
+    let fleet = lone_gateway();
+    let tar = |name| [tar_entry(name, b"1"), vec![0; 1024]].concat();
+    let put = |paths: &[&str], stream: &[u8]| {
+        let mut put = fleet["gateway-0"].command([&["put", "--tar"], paths].concat());
+        put.current_dir(fleet.root());
+        run(put, stream)
+    };
+    assert_fails(&put(&["-"], &[tar("a"), tar("b")].concat()), "goes on after");
+
+    // Within one stream, a later file replaces an earlier, as it does for tar.
+    fs::write(fleet.root().join("first.tar"), [tar_entry("a", b"0"), tar("a")].concat()).unwrap();
+    assert_fails(&put(&["first.tar", "-"], &tar("a")), "an earlier tar stream");
+    assert!(put(&["first.tar", "-"], &tar("b")).status.success());
+}
+
+#[test]
 fn a_file_that_is_rewritten_as_it_is_put_is_not_saved_and_one_that_grows_is() {
     let fleet = lone_gateway();
     let (gateway, path, old) = (&fleet["gateway-0"], fleet.root().join("survey"), noise_bytes(0, 16 << 20));

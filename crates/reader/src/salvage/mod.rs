@@ -99,6 +99,8 @@ impl Salvage {
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
         let index = copy_of_index(index, scratch.path());
+        // Like the index, this is read ahead of the data, since a running archive adds to both.
+        let ever_held = scan::EverHeld::load(&*disk);
         let lost_segments = scan::lost_segments(&*disk, &index)?;
         let mut salvage = Self {
             seeds: RefCell::default(),
@@ -118,7 +120,7 @@ impl Salvage {
         salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
-        let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
+        let unexplained = ever_held.lacking(|producer| chains.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.damaged += lost_small_files(&*disk, &chains);
         chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);

@@ -7,6 +7,8 @@ mod server;
 use std::fs;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use blindmesh_store::scan::{self, FoundBodies};
@@ -147,6 +149,28 @@ fn an_outage_is_not_rot_and_loses_nothing() {
     archive.log.push(more);
     wait_until(|| archive.local.list("large").unwrap().is_empty() && disk.status().outage.is_none());
     archive.assert_all_readable(&mut store);
+}
+
+#[test]
+fn a_bucket_that_takes_files_and_gives_none_back_is_down_until_it_does() {
+    let (archive, refuses) = (Archive::new(), Arc::new(AtomicBool::new(true)));
+    drop(archive.open_cold());
+    let settings = vec![("aws_endpoint".to_owned(), archive.server.refusing_reads(refuses.clone()))];
+    let disk = archive.disk(Options { local_bytes: Some(0), settings, ..Options::default() });
+    let moved = disk.open(&format!("large/{}", disk.list("large").unwrap()[0])).unwrap();
+    assert_eq!(moved.read_at(0, 1).unwrap_err().kind(), ErrorKind::WouldBlock);
+    wait_until(|| disk.status().outage.is_some());
+
+    // The second moves only once the first one's success has been noted.
+    for path in ["large/first", "large/second"] {
+        disk.create(path).unwrap().write_at(0, &[b"more"]).unwrap();
+        disk.finish(path);
+    }
+    wait_until(|| archive.local.list("large").unwrap().is_empty());
+    assert!(disk.status().outage.is_some());
+
+    refuses.store(false, SeqCst);
+    wait_until(|| disk.status().outage.is_none());
 }
 
 #[test]

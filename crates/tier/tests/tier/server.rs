@@ -3,6 +3,9 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
@@ -62,13 +65,38 @@ impl Server {
     /// Another endpoint for it, which carries only so much each way on each connection.
     #[allow(dead_code, reason = "each test crate uses a different part")]
     pub fn thin_line(&self, bytes_per_s: usize) -> String {
+        self.behind(move |near, far| {
+            trickle(near.try_clone().unwrap(), far.try_clone().unwrap(), bytes_per_s);
+            trickle(far, near, bytes_per_s);
+        })
+    }
+
+    /// Another endpoint for it, which hangs up on each GET while `refuses` is set, and passes on all other requests.
+    #[allow(dead_code, reason = "each test crate uses a different part")]
+    pub fn refusing_reads(&self, refuses: Arc<AtomicBool>) -> String {
+        self.behind(move |mut near, mut far| {
+            trickle(far.try_clone().unwrap(), near.try_clone().unwrap(), 100 << 20);
+            let refuses = refuses.clone();
+            thread::spawn(move || {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(len @ 1..) = near.read(&mut bytes) {
+                    let is_refused = bytes.starts_with(b"GET ") && refuses.load(SeqCst);
+                    if is_refused || far.write_all(&bytes[..len]).is_err() {
+                        break;
+                    }
+                }
+                near.shutdown(Shutdown::Both).ok();
+            });
+        })
+    }
+
+    fn behind(&self, relay: impl Fn(TcpStream, TcpStream) + Send + 'static) -> String {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let (endpoint, server) = (listener.local_addr().unwrap(), self.port.local_addr().unwrap());
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
                 let Ok(far) = TcpStream::connect(server) else { continue };
-                trickle(near.try_clone().unwrap(), far.try_clone().unwrap(), bytes_per_s);
-                trickle(far, near, bytes_per_s);
+                relay(near, far);
             }
         });
         format!("http://{endpoint}")

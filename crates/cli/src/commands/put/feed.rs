@@ -1,9 +1,9 @@
 //! Reading files, folders and tar streams, and sending them to the node.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -39,6 +39,8 @@ struct Feed<'a, 'b> {
     sender: &'a RefCell<&'b mut Sender>,
     progress: &'a ProgressBar,
     chunk: Vec<u8>,
+    /// The names that earlier tar streams have had. `None` if there is only one source, which may never end.
+    tarred: Option<HashSet<String>>,
 }
 
 /// A stream that may go quiet. All that was sent so far leaves before each wait for more.
@@ -94,7 +96,8 @@ pub fn check_names(sources: &[Source]) -> Result<()> {
 /// Sends every source.
 pub fn all(sources: &[Source], is_awaited: bool, sender: &mut Sender, progress: &ProgressBar) -> Result<()> {
     let sender = RefCell::new(sender);
-    let mut feed = Feed { sender: &sender, progress, is_awaited, chunk: vec![0; CHUNK_BYTES] };
+    let tarred = (sources.len() > 1).then(HashSet::new);
+    let mut feed = Feed { sender: &sender, progress, is_awaited, chunk: vec![0; CHUNK_BYTES], tarred };
     sources.iter().try_for_each(|source| feed.source(source))?;
     Ok(sender.into_inner().end()?)
 }
@@ -141,6 +144,7 @@ impl Feed<'_, '_> {
     fn tar(&mut self, stream: impl Read) -> Result<()> {
         let stream = BufReader::with_capacity(CHUNK_BYTES, Live { stream, sender: self.sender });
         let mut archive = tar::Archive::new(Ending { stream, has_ended: false });
+        let mut names = Vec::new();
         for entry in archive.entries()? {
             let mut entry = entry?;
             let kind = entry.header().entry_type();
@@ -151,16 +155,30 @@ impl Feed<'_, '_> {
                     "{name:?} is a sparse file in a form that cannot be read, so it and the files after it are not \
                      saved. Make the stream with `tar --format=gnu`, or put the folder itself"
                 );
+                if let Some(tarred) = &self.tarred {
+                    ensure!(
+                        !tarred.contains(&name),
+                        "{name:?} would hide the file of that name in an earlier tar stream, so it and the files after \
+                         it are not saved. Give one of the two another name"
+                    );
+                    names.push(name.clone());
+                }
                 let written = entry.header().mtime().ok().map(Duration::from_secs);
                 self.object(&name, written, entry, Some(size))?;
             } else if !kind.is_dir() && !kind.is_pax_global_extensions() {
                 self.skip(&entry.path()?);
             }
         }
+        self.tarred.iter_mut().for_each(|tarred| tarred.extend(names.drain(..)));
+        let Ending { stream: rest, has_ended } = archive.into_inner();
         // A whole stream has blocks of zeros after its last file, and the reading stops at the first of them.
         ensure!(
-            !archive.into_inner().has_ended,
+            !has_ended,
             "it breaks off before tar's end marker, so any files after those that are listed are not saved"
+        );
+        ensure!(
+            is_all_zeros(rest)?,
+            "it goes on after tar's end marker, and what follows that is not saved. Put each tar stream on its own"
         );
         Ok(())
     }
@@ -216,6 +234,10 @@ impl<R: Read> Read for Ending<R> {
         self.has_ended |= len == 0 && !buffer.is_empty();
         Ok(len)
     }
+}
+
+fn is_all_zeros(stream: impl BufRead) -> io::Result<bool> {
+    Ok(stream.bytes().find(|byte| !matches!(byte, Ok(0))).transpose()?.is_none())
 }
 
 /// Such an entry looks like a plain file, but it holds a map of the file's holes, and only the bytes between them.
