@@ -11,6 +11,26 @@ and the station read as its first gateway had left it. With two replacements swa
 
 **Cost.** If two admins admit one request at once, only one of them with `--replaces`, `keep` now has to be told the station. A thief can stop the reads of a station that has had a replacement, as it can contest a name, until the gateways in question are kept.
 
-**Still open.** The thief can do the same to a replacement that has since been removed, which takes its successors along. No alert stands. A removed key cannot be admitted again, so no admin could end a doubt about it.
-The cure is a settlement that says whom a gateway replaces, which changes the format, and was not tried. A script in `testing/known` shows it.
-Before a member is kept, a listing of the whole mesh and the Python reader also give the station as the thief left it, while `contested_name` stands.
+## A replacement that has been removed
+
+**How it showed.** The same tester had the thief do it to a replacement that had since been removed, which took its successors along. No alert stood. And before a member was kept, a listing of the whole mesh and the
+Python reader gave the station as the thief had left it.
+
+**Cause.** Only members were in question, since a removed key cannot be admitted again, and so no admin could have ended a doubt about one.
+
+**Fix.** A settlement can now *choose* the true admission of a removed machine, and `keep STATION/NAME` signs that (`roster/choices.rs`). Until then each station that the admissions ask for is in doubt, for reads, listings of any width, rescues and the
+Python reader, and `contested_name` stands. A station that the gateway writes to is in doubt too, unless an admin in office stands behind that. Going by what the admin who removed the gateway had seen was the other choice. But that may have been the stolen laptop too.
+
+A developer found five more ways by reading, and the same rule covers the first four:
+
+- The thief admits the gateway once more, having seen both admissions, and so has "chosen". That now counts only while its author is an admin.
+- An old settlement that only names the gateway hid every rival, even a later one.
+- The thief renames a station's first gateway, whose name a member has taken over, or has a stolen gateway's key ask to be an archive.
+- With no thief: the admin that had kept a gateway at its station leaves, and another admin's plain admission prevails.
+- The thief repeats a replacement's admission on so short a past that it ranks before the gateway that it replaces. A replacement now waits for its predecessor.
+
+**Test.** `a_thief_cannot_take_a_removed_replacement_out_of_its_station_in_silence` read the old version without the fix. `a_station_is_in_doubt_until_an_admin_says_where_a_removed_replacement_belongs` and the four after it came with the rule.
+Seven vectors hold the Python reader to the descriptions. The script now finds a refusal.
+
+**Cost.** A settlement gains a field, which earlier builds ignore, so they go on reading as the thief left it. A thief can put a station in doubt with keys of its own, and each then takes a word in a `keep`, even after it has been removed: nothing else tells it from an honest one.
+A doubt returns when the admin that ended it is removed. `--keep-deeds` prevents that only if the gateway had been removed before it was kept.

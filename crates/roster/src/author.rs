@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, SealingKey, Signer};
+use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, RecordId, SealingKey, Signer};
 
 use crate::graph::Graph;
 use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS, MAX_TIPS_OF_ALL};
@@ -99,6 +99,7 @@ impl Roster {
     }
 
     /// Admits a gateway again, under one of the names that it has been admitted under, and for one of those stations.
+    /// If it has been removed, a settlement chooses that admission instead.
     pub fn give_name(
         &mut self,
         signer: &Signer,
@@ -106,15 +107,29 @@ impl Roster {
         name: &str,
         station: Option<&str>,
     ) -> Result<Vec<Record>, Error> {
-        let graph = self.graph();
+        let (graph, is_removed) = (self.graph(), self.standing(gateway) == Standing::Removed);
         let is_so_named = |profile: &Profile| {
-            (profile.role == Role::Gateway && profile.name == name)
+            ((profile.role == Role::Gateway || is_removed) && profile.name == name)
                 && station.is_none_or(|station| self.station_asked(profile) == station)
         };
         let grants = graph.grants_to(gateway).filter(|grant| is_so_named(graph.profile(grant)));
-        let grant = grants.max_by_key(|grant| graph.rank(grant.profile.0));
-        let profile = graph.profile(grant.ok_or_else(|| Error::UnknownName(name.to_owned()))?).clone();
-        self.sign_all(signer, admissions(vec![profile], false))
+        let grant = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.profile.0)));
+        let grant = grant.ok_or_else(|| Error::UnknownName(name.to_owned()))?;
+        if is_removed {
+            return self.choose(signer, &[(gateway, graph.record(grant.profile.0).id())].into());
+        }
+        self.sign_all(signer, admissions(vec![graph.profile(grant).clone()], false))
+    }
+
+    /// Says which admission of each of these removed machines is true, for as long as the signer is an admin.
+    pub(crate) fn choose(
+        &mut self,
+        signer: &Signer,
+        admissions: &BTreeMap<MachineId, RecordId>,
+    ) -> Result<Vec<Record>, Error> {
+        let choices = admissions.iter().map(|(&machine, &record)| Some(Box::new((machine, record))));
+        let deeds = choices.map(|choice| Deed::Settle { machines: Vec::new(), parted: None, choice });
+        self.sign_all(signer, deeds.collect())
     }
 
     /// Makes an analyst an admin, with a record even if it is one.
@@ -138,8 +153,9 @@ impl Roster {
         parted: &[MachineId],
     ) -> Result<Vec<Record>, Error> {
         let (named, parted) = (ascending(named), ascending(parted));
-        let naming = |ids: &[_]| Deed::Settle { machines: ids.to_vec(), parted: None };
-        let parting = |ids: &[_]| Deed::Settle { machines: Vec::new(), parted: Some(ids.to_vec()) };
+        let naming = |ids: &[_]| Deed::Settle { machines: ids.to_vec(), parted: None, choice: None };
+        let parting =
+            |ids: &[_]| Deed::Settle { machines: Vec::new(), parted: Some(ids.to_vec()), choice: None };
         let deeds = named.chunks(MAX_MEMBERS).map(naming).chain(parted.chunks(MAX_MEMBERS).map(parting));
         self.sign_all(signer, deeds.collect())
     }

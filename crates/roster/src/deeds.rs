@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use blindmesh_seal::{MachineId, ObjectId, Signer};
+use blindmesh_seal::{MachineId, ObjectId, RecordId, Signer};
 
 use crate::account::Machines;
+use crate::choices::choices;
 use crate::past::Past;
 use crate::stations::partings;
 use crate::trust::{Decisions, allowed, statements};
@@ -14,7 +15,7 @@ use crate::{Deed, Error, Roster, Standing, Tip, Trust};
 /// The difference that some admins' records make. New machines are left to [`Roster::plan_removal`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Deeds {
-    /// The objects that only they hide. This ends with them, as do the next six.
+    /// The objects that only they hide. This ends with them, as do the next seven.
     pub retracted: Vec<ObjectId>,
     /// The objects that others hid, and only they show.
     pub restored: Vec<ObjectId>,
@@ -28,6 +29,8 @@ pub struct Deeds {
     pub settled: BTreeSet<MachineId>,
     /// The gateways that lost a station by their settlements.
     pub parted: BTreeSet<MachineId>,
+    /// The removed gateways that were admitted as several, each with the admission that they chose.
+    pub chosen: BTreeMap<MachineId, RecordId>,
     /// The machines that they removed, and that no other admin in office has. This outlasts them, as do the next two.
     pub removed: BTreeSet<MachineId>,
     /// The members that others admitted, and that they made admins or gave another address or site.
@@ -87,6 +90,13 @@ impl Roster {
             deeds.settled.remove(&gateway);
             if authors.contains(&view.graph.record(parting).author()) && self.machine(gateway).is_some() {
                 deeds.parted.insert(gateway);
+            }
+        }
+        let all = choices(view.graph, statements(&view, &(&authors | &with.heeded)));
+        for (machine, theirs) in choices(view.graph, statements(&view, &authors)) {
+            // Another admin may have overruled them, or chosen otherwise at the same time.
+            if all.get(&machine).is_some_and(|all| all.iter().all(|it| it.record == theirs[0].record)) {
+                deeds.chosen.insert(machine, view.graph.record(theirs[0].record).id());
             }
         }
         let (hidden_with, hidden_without) = (with.retracted(&view), without.retracted(&view));
@@ -172,6 +182,7 @@ impl Roster {
             allowances,
             settled,
             parted,
+            chosen,
             removed: _,
             altered: _,
             replacements,
@@ -196,6 +207,7 @@ impl Roster {
         for (producer, &monthly_bytes) in allowances {
             next.allow(signer, producer.as_slice(), monthly_bytes)?;
         }
+        next.choose(signer, chosen)?;
         let [settled, parted] = [settled, parted].map(|ids| Vec::from_iter(ids.iter().copied()));
         next.sign_settlement(signer, &settled, &parted)?;
         let replacements = replacements.iter().copied().filter(|&it| self.member(it).is_some());

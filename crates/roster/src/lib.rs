@@ -12,7 +12,7 @@
 //! | 6: which batches are trusted | `trust.rs` |
 //! | 7: what to take from whom, and what to send | `merge.rs`, `arrivals.rs` |
 //! | 8: no flood hides a removal | `flood.rs`, `appointments.rs` |
-//! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs` |
+//! | 9: a name belongs to its first admission | `rights.rs`, `names.rs`, `stations.rs`, `choices.rs` |
 //!
 //! A removal ends the use of every key that was made before it:
 //!
@@ -46,6 +46,7 @@ mod armor;
 mod arrivals;
 mod author;
 mod cbor;
+mod choices;
 mod cutoffs;
 mod deeds;
 mod error;

@@ -1,8 +1,11 @@
 //! Every machine's description and standing, worked out once for each change of the roster.
 
+use std::collections::BTreeMap;
+
 use blindmesh_seal::MachineId;
 
 use crate::addresses::{Address, addresses};
+use crate::choices::{Choices, Question, choices};
 use crate::graph::Grant;
 use crate::names::Names;
 use crate::view::View;
@@ -13,12 +16,15 @@ pub(crate) struct Entry {
     pub standing: Standing,
     /// The grant that describes it.
     pub grant: Grant,
+    /// Whether a settlement has said so.
+    pub is_chosen: bool,
 }
 
 pub(crate) struct Membership {
     /// Every machine ever admitted, in order of id.
     entries: Vec<Entry>,
     pub names: Names,
+    pub questions: BTreeMap<MachineId, Question>,
     pub addresses: Vec<Address>,
     /// Positions of the current archives and analysts, which are few and often asked for.
     archives: Vec<usize>,
@@ -28,14 +34,24 @@ pub(crate) struct Membership {
 impl Membership {
     pub(crate) fn of(view: &View<'_>) -> Self {
         let mut entries = Vec::with_capacity(view.graph.machines().count());
-        entries.extend(view.graph.machines().filter_map(|machine| describe(view, machine)));
+        let choices = choices(view.graph, view.heeded_settlements());
+        entries.extend(view.graph.machines().filter_map(|machine| describe(view, machine, &choices)));
+        let question = |entry: &Entry| Some((entry.member.id, Question::about(view, entry, &choices)?));
+        let questions = entries.iter().filter_map(question).collect();
         let names = Names::give(view, &mut entries);
         let current = |role: Role| {
             let holds = |entry: &Entry| entry.standing == Standing::Member && entry.member.role == role;
             (0..entries.len()).filter(|&at| holds(&entries[at])).collect()
         };
         let addresses = addresses(view.graph);
-        Self { archives: current(Role::Archive), analysts: current(Role::Analyst), names, addresses, entries }
+        Self {
+            archives: current(Role::Archive),
+            analysts: current(Role::Analyst),
+            names,
+            questions,
+            addresses,
+            entries,
+        }
     }
 
     pub(crate) fn get(&self, machine: MachineId) -> Option<&Entry> {
@@ -72,8 +88,9 @@ pub(crate) fn weight(view: &View<'_>, grant: &Grant) -> (Role, bool) {
     (view.graph.profile(grant).role, view.has_authority(view.graph.admitter(grant)))
 }
 
-fn describe(view: &View<'_>, machine: MachineId) -> Option<Entry> {
-    let (graph, grants) = (view.graph, telling_grants(view, machine));
+/// The one of a machine's telling grants that describes it, unless a settlement has chosen.
+fn prevailing(view: &View<'_>, grants: &[&Grant]) -> Option<Grant> {
+    let graph = view.graph;
     let chosen = grants.iter().max_by_key(|grant| (weight(view, grant), graph.rank(grant.profile.0)))?;
     // One admin may have known whose place a gateway takes, while another did not. Without that, its station would
     // read as the earlier gateway left it.
@@ -87,8 +104,14 @@ fn describe(view: &View<'_>, machine: MachineId) -> Option<Entry> {
         grants.iter().filter(says_more).max_by_key(|grant| graph.rank(grant.profile.0)).unwrap_or(chosen);
     // Later admissions as the same machine may have moved its address.
     let same = grants.iter().filter(|grant| graph.profile(grant).is_same_machine(graph.profile(chosen)));
-    let grant = **same.max_by_key(|grant| graph.rank(grant.profile.0))?;
-    let profile = graph.profile(&grant);
+    same.max_by_key(|grant| graph.rank(grant.profile.0)).map(|grant| **grant)
+}
+
+fn describe(view: &View<'_>, machine: MachineId, choices: &Choices) -> Option<Entry> {
+    let (grants, standing) = (telling_grants(view, machine), view.standing(machine));
+    let choice = choices.get(&machine).filter(|_| standing == Standing::Removed).map(|all| all[0]);
+    let grant = choice.or_else(|| prevailing(view, &grants))?;
+    let profile = view.graph.profile(&grant);
     let member = Member {
         id: machine,
         name: MachineName::new(profile.name.clone()),
@@ -98,5 +121,5 @@ fn describe(view: &View<'_>, machine: MachineId) -> Option<Entry> {
         site: profile.site.clone(),
         sealing_key: profile.sealing_key.clone(),
     };
-    Some(Entry { member, standing: view.standing(machine), grant })
+    Some(Entry { member, standing, grant, is_chosen: choice.is_some() })
 }

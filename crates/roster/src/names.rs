@@ -25,8 +25,6 @@ pub(crate) struct Names {
     /// Each name that machines of more than one station asked for, or that a machine has beside another.
     disputes: BTreeMap<String, Dispute>,
     stations: Stations,
-    /// The gateways that were admitted under several names or in several places, with those admissions, of which none prevails.
-    of_several_names: BTreeMap<usize, Vec<Profile>>,
 }
 
 #[derive(Default)]
@@ -46,7 +44,7 @@ pub(crate) struct Entitlement {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Strength {
     Void,
-    /// A restatement had seen it, and left the machine out. Its history keeps its name.
+    /// A restatement had seen it, and left the machine out; or a settlement has chosen it. Its history keeps its name.
     LeftOut,
     Valid,
 }
@@ -62,7 +60,7 @@ impl Entitlement {
             all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record), Ord::min);
         let (strength, grants) = if !valid.is_empty() {
             (Strength::Valid, valid)
-        } else if all.iter().any(was_seen) {
+        } else if entry.is_chosen || all.iter().any(was_seen) {
             (Strength::LeftOut, all)
         } else {
             (Strength::Void, all)
@@ -94,18 +92,10 @@ impl Names {
         }
         let members = entries.iter().filter(|entry| entry.standing == Standing::Member);
         let in_use = LazyCell::new(|| BTreeSet::from_iter(members.map(|entry| entry.member.name.as_str())));
-        let mut of_several_names = BTreeMap::new();
-        for (at, entry) in entries.iter().enumerate().filter(|(at, _)| !settlements.contains_key(at)) {
-            let rivals = rivals(view, entry);
-            let differs = |it: &&Profile| {
-                entry.member.name != it.name.as_str()
-                    || it.replaces != view.graph.profile(&entry.grant).replaces
-            };
-            if entry.member.role == Role::Gateway && rivals.iter().any(differs) {
-                of_several_names.insert(at, rivals.iter().copied().cloned().collect());
-            }
-            let names = rivals.into_iter().map(|it| it.name.as_str());
-            // A key that is out can never be admitted again to choose, so it must not hold up a member's name.
+        let is_open = |(at, entry): &(usize, &Entry)| !entry.is_chosen && !settlements.contains_key(at);
+        for (at, entry) in entries.iter().enumerate().filter(is_open) {
+            let names = rivals(view, entry).into_iter().map(|it| it.name.as_str());
+            // A key that is out must not hold up a member's name.
             for name in names.filter(|name| entry.standing == Standing::Member || !in_use.contains(name)) {
                 disputes.entry(name.to_owned()).or_default().machines.insert(at);
             }
@@ -134,7 +124,7 @@ impl Names {
                 MachineName::new(suffixed(entries[at].member.name.as_str(), entries, at));
         }
         by_name.sort_by_key(|&at| &entries[at].member.name);
-        Self { by_name, disputes, stations, of_several_names }
+        Self { by_name, disputes, stations }
     }
 }
 
@@ -174,13 +164,10 @@ fn rivals<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a Profile> {
     rivals.into_iter().map(|grant| graph.profile(grant)).collect()
 }
 
-/// A settlement counts only while its author is an admin, or a thief would contest a name and then settle it.
 fn settlements(view: &View<'_>, entries: &[Entry]) -> BTreeMap<usize, Vec<Index>> {
     let mut settlements = BTreeMap::<_, Vec<_>>::new();
-    for (index, record) in view.graph.records() {
-        if let Deed::Settle { machines, .. } = record.deed()
-            && view.has_authority(record.author())
-        {
+    for (index, record) in view.heeded_settlements() {
+        if let Deed::Settle { machines, .. } = record.deed() {
             for at in machines.iter().filter_map(|&machine| position(entries, machine)) {
                 settlements.entry(at).or_default().push(index);
             }
@@ -308,36 +295,6 @@ impl Roster {
     pub fn contestants(&self, name: &str) -> Vec<&Member> {
         let dispute = self.names().disputes.get(name).filter(|dispute| dispute.owner.is_none());
         dispute.into_iter().flat_map(|dispute| &dispute.machines).map(|&at| self.at(at)).collect()
-    }
-
-    /// Whether a gateway was admitted under several names, or for several stations, of which only an admin can
-    /// [choose](Self::give_name) one.
-    pub fn has_several_names(&self, machine: MachineId) -> bool {
-        position(self.state().membership.entries(), machine)
-            .is_some_and(|at| self.names().of_several_names.contains_key(&at))
-    }
-
-    /// The stations among which an admin has to choose for a gateway. Empty unless there are several, by `--replaces`.
-    pub fn possible_stations(&self, machine: MachineId) -> BTreeSet<String> {
-        let at = position(self.state().membership.entries(), machine);
-        let rivals = at.and_then(|at| self.names().of_several_names.get(&at)).map_or(&[][..], Vec::as_slice);
-        let stations = BTreeSet::from_iter(rivals.iter().map(|it| self.station_asked(it)));
-        let are_several = stations.len() > 1 && rivals.iter().any(|it| it.replaces.is_some());
-        if are_several { stations } else { BTreeSet::new() }
-    }
-
-    /// The members that write elsewhere, and may belong to this station.
-    pub fn strays_of(&self, station: &str) -> impl Iterator<Item = &Member> {
-        let members = self.names().of_several_names.keys().filter_map(|&at| self.member(self.at(at).id));
-        members.filter(move |it| {
-            self.station_of(it.id).name.as_str() != station && self.possible_stations(it.id).contains(station)
-        })
-    }
-
-    /// The station that an admission is for.
-    pub(crate) fn station_asked(&self, profile: &Profile) -> String {
-        let old = profile.replaces.as_deref();
-        old.map_or_else(|| profile.name.clone(), |&old| self.station_of(old).name.to_string())
     }
 
     /// A machine's name, or its id if it was never admitted.

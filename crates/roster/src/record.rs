@@ -93,6 +93,9 @@ pub enum Deed {
         /// The gateways that lost a station to another, and go on at stations of their own.
         #[cbor(n(1), decode_with = "ids_or_ignored")]
         parted: Option<Vec<MachineId>>,
+        /// A removed machine that was admitted as several, and the admission that is true.
+        #[cbor(n(2), decode_with = "choice_or_ignored")]
+        choice: Option<Box<(MachineId, RecordId)>>,
     },
     /// Sets how much archives take from a producer.
     #[n(9)]
@@ -249,6 +252,17 @@ fn ids_or_ignored<C>(
 ) -> Result<Option<Vec<MachineId>>, minicbor::decode::Error> {
     let ids = d.probe().decode::<Vec<MachineId>>().ok().map(|ids| ids.into_boxed_slice().into_vec());
     d.skip().map(|()| ids)
+}
+
+/// Likewise.
+fn choice_or_ignored<C>(
+    d: &mut Decoder<'_>,
+    context: &mut C,
+) -> Result<Option<Box<(MachineId, RecordId)>>, minicbor::decode::Error> {
+    Ok(match ids_or_ignored(d, context)?.as_deref() {
+        Some([machine, record]) => Some(Box::new((*machine, RecordId::from_bytes(*record.as_bytes())))),
+        _ => None,
+    })
 }
 
 /// A deed that does nothing but join its parents.

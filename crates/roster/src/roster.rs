@@ -1,6 +1,6 @@
 //! The roster: a set of records, and the state that follows from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
@@ -30,6 +30,8 @@ pub(crate) struct State {
     pub suits_first_release: bool,
     /// Only archives ask, so these are found then.
     pub comebacks: OnceLock<BTreeMap<MachineId, Index>>,
+    /// And only readers ask for these.
+    pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
 }
 
 impl Roster {
@@ -51,6 +53,7 @@ impl Roster {
             decisions,
             suits_first_release,
             comebacks: OnceLock::new(),
+            doubted_stations: OnceLock::new(),
         })))
     }
 

@@ -34,7 +34,7 @@ pub(crate) fn partings<'a>(
     records: impl Iterator<Item = (Index, &'a Record)>,
 ) -> BTreeMap<MachineId, Index> {
     let settlements = records.filter_map(|(index, record)| match record.deed() {
-        Deed::Settle { machines, parted } => Some((index, machines, parted)),
+        Deed::Settle { machines, parted, .. } => Some((index, machines, parted)),
         _ => None,
     });
     let (mut settlements, mut partings) = (Vec::from_iter(settlements), BTreeMap::new());
@@ -50,6 +50,25 @@ pub(crate) fn partings<'a>(
         }
     }
     partings
+}
+
+/// These machines in the order of their ranks, but each after the one that it replaces: a thief can lower a rank.
+fn in_order<Rank: Copy + Ord>(
+    mut left: BTreeSet<(Rank, usize)>,
+    replaced_at: impl Fn(usize) -> Option<usize>,
+) -> Vec<usize> {
+    let mut heirs = BTreeMap::<_, BTreeSet<_>>::new();
+    for &machine in &left {
+        heirs.entry(replaced_at(machine.1)).or_default().insert(machine);
+    }
+    let (mut ready, mut order) = (heirs.remove(&None).unwrap_or_default(), Vec::new());
+    while let Some(machine) = ready.pop_first().or_else(|| left.first().copied()) {
+        if left.remove(&machine) {
+            order.push(machine.1);
+            ready.extend(heirs.remove(&Some(machine.1)).unwrap_or_default());
+        }
+    }
+    order
 }
 
 impl Stations {
@@ -68,17 +87,13 @@ impl Stations {
             let was_seen = |record| view.graph.restatements.iter().any(|&it| view.graph.saw(it, record));
             entitlements[&at].is_void() && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record))
         };
-        let mut successors: Vec<_> =
-            (0..entries.len()).filter(|&at| replaced_at(at).is_some() && !is_usurped(at)).collect();
-        successors.sort_by_key(|&at| admitted(at));
-
-        let heeded = view.graph.records().filter(|(_, record)| {
-            matches!(record.deed(), Deed::Settle { .. }) && view.has_authority(record.author())
-        });
-        let (mut stations, partings) = (Self::default(), partings(view.graph, heeded));
-        for at in successors {
+        let (mut stations, partings) = (Self::default(), partings(view.graph, view.heeded_settlements()));
+        let mut earlier = BTreeSet::new();
+        for at in in_order(entitlements.keys().map(|&at| admitted(at)).collect(), replaced_at) {
             // A thief can make two keys replace each other.
-            let Some(before) = replaced_at(at).filter(|&it| admitted(it) < admitted(at)) else { continue };
+            let before = replaced_at(at).filter(|it| earlier.contains(it) && !is_usurped(at));
+            earlier.insert(at);
+            let Some(before) = before else { continue };
             stations.predecessors.insert(at, before);
             if partings.contains_key(&entries[at].member.id) {
                 stations.parted.insert(at);

@@ -11,7 +11,7 @@ use blindmesh_seal::MachineId;
 use crate::account::Machines;
 use crate::graph::{Grant, Graph};
 use crate::past::{Index, Past};
-use crate::{Deed, Role, Standing};
+use crate::{Deed, Record, Role, Standing};
 
 /// With fewer, nothing can be replicated.
 const FEWEST_ARCHIVES: usize = 3;
@@ -290,6 +290,13 @@ impl<'a> View<'a> {
     /// Whether the key may sign records.
     pub(crate) fn has_authority(&self, key: MachineId) -> bool {
         self.graph.is_recovery_key(key) || !self.is_removed(key) && self.was_appointed(key, self.seen)
+    }
+
+    /// A settlement counts only while its author is an admin, or a thief would contest a name and then settle it.
+    pub(crate) fn heeded_settlements(&self) -> impl Iterator<Item = (Index, &'a Record)> {
+        self.graph.records().filter(|(_, record)| {
+            matches!(record.deed(), Deed::Settle { .. }) && self.has_authority(record.author())
+        })
     }
 
     /// Rule 1: no admission may name a key that was removed, or left out by a restatement, unless a

@@ -76,6 +76,10 @@ class Dataset:
         self._producers = {id for id, machine in self.roster.machines.items() if only in (None, machine.station)}
         if only and not self._producers:
             raise Unreadable(f"no machine is called {only}")
+        for station, gateways in sorted(self.roster.doubted_stations().items()):
+            if only in (None, station):
+                names = " and ".join(sorted(self.roster.machines[id].name for id in gateways))
+                report(station, f"is contested: a thief may have moved {names} into it or out of it")
         self._undecided, self._retracted = self.roster.undecided(), set(self.roster.retracted())
         batches, places = self._read_batches()
         self._report_what_never_came(batches.values())

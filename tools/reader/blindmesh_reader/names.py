@@ -10,13 +10,14 @@ class Names:
 
     def __init__(self, state):
         self._state, self._contested = state, set()
+        self._settlements = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
+        self._choices = {id: chosen for id in state.grants if (chosen := self._chosen(id))}
         self._described = {id: self._describe(id) for id in state.grants}
         self.profiles = {id: record.grants[id].profile for id, record in self._described.items()}
-        self._settlements = [r for r in state.records if r.deed == Deed.SETTLE and state.has_authority(r.author)]
         self._lines = self._find_lines()
         members = {id for id in self.profiles if state.standing(id) == "member"}
         in_use = {self.profiles[id].name for id in members}
-        for id in set(self.profiles).difference(*(record.machines for record in self._settlements)):
+        for id in set(self.profiles).difference(self._choices, *(record.machines for record in self._settlements)):
             self._contested |= self._rival_names(id) - (set() if id in members else in_use)
 
     def name(self, machine):
@@ -32,6 +33,53 @@ class Names:
         asked = self.profiles[first].name
         return asked if any(self.name(other) == asked for other in line) else self.name(first), line.index(machine)
 
+    def doubted_stations(self):
+        """Each that may lack a gateway of its own, or have another's, with those gateways."""
+        doubted = {}
+        for id in self.profiles:
+            others, is_backed = self._in_question(id)
+            asked = [(self.station(it.replaces)[0] if it.replaces in self.profiles else it.name, it) for it in others]
+            for station, profile in asked if len({station for station, _ in asked}) > 1 else []:
+                is_idle = self._state.standing(id) != "member" and not profile.replaces and self._is_a_members(station)
+                if not (is_backed if station == self.station(id)[0] else is_idle):
+                    doubted.setdefault(station, set()).add(id)
+        return doubted
+
+    def _is_a_members(self, station):
+        members = (id for id in self.profiles if self._state.standing(id) == "member")
+        return any(self.name(id) == station == self.station(id)[0] for id in members)
+
+    def _in_question(self, id):
+        """The profiles among which an admin has to choose, and whether one in office stands behind the present one."""
+        state, ours = self._state, self._described[id].grants[id]
+        is_gateway = ours.role == Role.GATEWAY
+        if not is_gateway and state.standing(id) != "removed":
+            return [], True
+        telling = [record.grants[id] for record in self._telling_grants(id)]
+        is_backed = id in self._choices or any(it.profile == ours.profile and self._weight(it)[1] for it in telling)
+        if id in self._choices:
+            grants = [record.grants[id] for record in self._choices[id]]
+        elif is_backed:
+            grants = [
+                it
+                for it in telling
+                if not state.seen(ours.admission, it.admission)
+                and (self._weight(it)[1] or it.profile.replaces and state.seen(it.admission, ours.admission))
+            ]
+        else:
+            grants = [record.grants[id] for record in state.grants[id]]
+        bearing = (it.profile for it in grants if it.profile.replaces or is_gateway and it.role == Role.GATEWAY)
+        return [ours.profile, *bearing], is_backed
+
+    def _chosen(self, id):
+        """The admission that was chosen last, and then those of the choices which that had not seen."""
+        state = self._state
+        admissions = {record.id: record for record in state.grants[id] if record.deed == Deed.ADMIT}
+        choices = [r for r in self._settlements if r.choice and r.choice[0] == id and r.choice[1] in admissions]
+        choices.sort(key=state.rank, reverse=True)
+        chosen = [admissions[record.choice[1]] for record in choices if not state.seen(choices[0], record)]
+        return chosen if state.standing(id) == "removed" else []
+
     def _telling_grants(self, id):
         return self._state.valid_grants(id) or self._state.grants[id]
 
@@ -42,6 +90,8 @@ class Names:
         def rank(record):
             return self._state.rank(record.grants[id].admission)
 
+        if id in self._choices:
+            return self._choices[id][0]
         grants = self._telling_grants(id)
         chosen = max(grants, key=lambda record: (self._weight(record.grants[id]), rank(record))).grants[id]
 
@@ -77,7 +127,8 @@ class Names:
         if valid := self._same(id, state.valid_grants(id)):
             return VALID, valid
         grants = self._same(id, state.grants[id])
-        return LEFT_OUT if any(state.seen(r, grant) for r in state.restatements for grant in grants) else VOID, grants
+        was_seen = any(state.seen(r, grant) for r in state.restatements for grant in grants)
+        return LEFT_OUT if was_seen or id in self._choices else VOID, grants
 
     def _find_lines(self):
         """For each machine, its station's first gateway, and all of that station's in the order of their places."""
@@ -92,8 +143,10 @@ class Names:
             was_seen = any(self._state.seen(r, it) for r in self._state.restatements for it in self._state.grants[id])
             return was_seen and self._claim(id)[0] == VOID
 
-        lines = {}
-        for id in sorted(self.profiles, key=admitted):
+        lines, left = {}, dict.fromkeys(sorted(self.profiles, key=admitted))
+        while left:
+            id = next((it for it in left if self.profiles[it].replaces not in left), next(iter(left)))
+            del left[id]
             before = self.profiles[id].replaces
             joins = before in lines and not is_usurped(id) and not self._is_parted(id)
             lines[id] = lines[before] if joins else (id, [])

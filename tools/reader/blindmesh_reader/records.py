@@ -54,16 +54,16 @@ class Record:
         self.parents = _ids(parents, 1024)
         require(ascending(self.parents), "malformed")
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
-        self.parted = []
-        self._read_deed(*array(deed, 3))
+        self.parted, self.choice = [], None
+        self._read_deed(*array(deed, 4))
         require(self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         if hidden is not None:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")
-            self._read_deed(*array(hidden, 3))
+            self._read_deed(*array(hidden, 4))
             require(self.deed in (Deed.ADMIT, Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
-    def _read_deed(self, kind, first, second):
+    def _read_deed(self, kind, first, second, third):
         self.deed = _one_of(Deed, kind)
         match self.deed:
             case Deed.FOUND | Deed.GENERATION:
@@ -80,8 +80,14 @@ class Record:
                 self.machines = [byte_string(item, 32) for item in typed(first, list)]
                 require(ascending(self.machines), "malformed")
                 require(self.deed == Deed.SETTLE or typed(second, int) >= 0, "malformed")
-                if type(second) is list and all(type(item) is bytes and len(item) == 32 for item in second):
+                if _is_list_of_ids(second):
                     self.parted = second
+                if _is_list_of_ids(third) and len(third) == 2:
+                    self.choice = third
+
+
+def _is_list_of_ids(item):
+    return type(item) is list and all(type(id) is bytes and len(id) == 32 for id in item)
 
 
 def array(item, fields):

@@ -100,8 +100,15 @@ class State:
         return "removed" if self._is_barred(machine) else "void"
 
     @cached_property
+    def _names(self):
+        return Names(self)
+
+    def doubted_stations(self):
+        return self._names.doubted_stations()
+
+    @cached_property
     def machines(self):
-        names = Names(self)
+        names = self._names
         return {
             id: Machine(names.name(id), names.profiles[id].role, self.standing(id), *names.station(id))
             for id in self.grants

@@ -60,7 +60,7 @@ fn a_thief_cannot_take_a_gateways_name_on_an_earlier_past() -> Result<()> {
     let spare = Profile { id, name: "spare".into(), ..fake.clone() };
     let admitted = forger.sign(&before_gateways, Deed::Admit { admin: false, machines: vec![spare] });
     let admitted = forger.sign(&admitted, Deed::Admit { admin: false, machines: vec![fake.clone()] });
-    forger.sign(&admitted, Deed::Settle { machines: vec![fake.id], parted: None });
+    forger.sign(&admitted, Deed::Settle { machines: vec![fake.id], parted: None, choice: None });
     forger.plant();
     mesh["analyst-1"].sync()?;
 
@@ -395,5 +395,47 @@ fn gateways_whose_stations_a_thief_has_changed_are_kept_only_at_the_stations_tha
     }
     admin.json::<Value>(&["keep", "gateway-0/weir", "gateway-1/ford", "--yes"])?;
     assert_eq!([admin.get("gateway-0/level")?, admin.get("gateway-1/level")?], [b"weir", b"ford"]);
+    Ok(())
+}
+
+#[test]
+fn a_thief_cannot_take_a_removed_replacement_out_of_its_station_in_silence() -> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 2)?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    mesh["gateway-1"].put_replicated("level", b"other")?;
+    mesh["analyst-1"].sync()?;
+    mesh["analyst-1"].remove("gateway-0", &[])?;
+    let early = roster_of(&mesh["analyst-1"]).heads().clone();
+    let second = enrol_as(&mut mesh, "analyst-1", "second", &["--replaces", "gateway-0"])?;
+    mesh["analyst-1"].remove("second", &[])?;
+    mesh["analyst-0"].sync()?;
+    enrol_as(&mut mesh, "analyst-0", "third", &["--replaces", "second"])?.put_replicated("level", b"new")?;
+    let mut forger = Forger::stealing(&mesh["analyst-1"]);
+    let id = Folder::new(second.dir()).machine_key().unwrap().id();
+    let machines = vec![Profile { id, ..made_up(Role::Gateway, "second") }];
+    let past = forger.sign(&early, Deed::Admit { admin: false, machines });
+    let targets = vec![Trust { machine: forger.signer.id(), tips: [].into() }];
+    forger.sign(&past, Deed::Remove { targets });
+    forger.plant();
+    let admin = &mesh["analyst-0"];
+    wait_until("the forgery to arrive", || {
+        mesh["analyst-1"].command(["sync", "--timeout=2s"]).output()?;
+        Ok(out(admin)?.contains("analyst-1"))
+    })?;
+    admin.remove("analyst-1", &["--keep-deeds"])?;
+
+    for words in [&["get", "gateway-0/level"][..], &["ls"], &["ls", "gate*/level"]] {
+        let read = attempt(admin, words)?;
+        assert_eq!(read.status.code(), Some(UNHEALTHY), "{read:?}");
+        assert!(String::from_utf8_lossy(&read.stderr).contains("gateway-0 is contested"), "{read:?}");
+    }
+    assert_eq!(admin.get("gateway-1/level")?, b"other");
+    let is_alerted =
+        || -> Result<bool> { Ok(admin.json::<Value>(&["status"])?.to_string().contains("contested_name")) };
+    assert!(is_alerted()?);
+    assert!(!attempt(admin, &["keep", "second", "--yes"])?.status.success());
+    admin.json::<Value>(&["keep", "gateway-0/second", "--yes"])?;
+    assert_eq!(admin.get("gateway-0/level")?, b"new");
+    assert!(!is_alerted()? && out(admin)?.contains("second"));
     Ok(())
 }

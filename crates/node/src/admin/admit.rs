@@ -109,6 +109,9 @@ impl Admin {
             };
             roster.readmit(&this.cx.signer, &machines, admin)?;
             for Chosen { gateway, name, station } in chosen {
+                if roster.standing(gateway) == Standing::Removed {
+                    return Err(blindmesh_roster::Error::Barred(name).into());
+                }
                 roster.give_name(&this.cx.signer, gateway, &name, station.as_deref())?;
             }
             this.authority.enact(&roster)?;

@@ -28,6 +28,9 @@ pub struct DeedsOutline {
     /// The gateways that lost a station by their settlements.
     #[serde(default)]
     pub parted: Vec<String>,
+    /// The removed gateways whose names and stations they chose.
+    #[serde(default)]
+    pub chosen: Vec<String>,
     /// The machines that they removed, and that stay out, with what will be trusted of each.
     pub removed: Vec<Tally>,
     /// The members that they made admins, or gave another address or site, and that stay so.
@@ -81,6 +84,7 @@ impl Admin {
             allowances,
             settled,
             parted,
+            chosen,
             removed,
             altered,
             replacements,
@@ -94,6 +98,7 @@ impl Admin {
             allowances: allowances.iter().map(|(producer, &bytes)| (producer.map(name), bytes)).collect(),
             settled: names_of(roster, settled.iter().copied()),
             parted: names_of(roster, parted.iter().copied()),
+            chosen: names_of(roster, chosen.keys().copied()),
             removed: Vec::new(),
             altered: names_of(roster, altered.iter().copied()),
             replacements: replacements

@@ -42,7 +42,8 @@ impl Admin {
         let (mut admitted_again, out): (Vec<_>, Vec<_>) = named
             .into_iter()
             .partition(|id| roster.standing(*id) == Standing::Member || doubted.contains(id));
-        if let Some(&machine) = out.iter().find(|id| !given_names.contains(id)) {
+        let has_a_choice = |id| roster.has_several_names(id) && roster.standing(id) == Standing::Removed;
+        if let Some(&machine) = out.iter().find(|&&id| !given_names.contains(&id) && !has_a_choice(id)) {
             return Err(AdminError::NotKeepable(roster.name_of(machine)).into());
         }
         admitted_again.extend(self.left_by(&roster, &keeping.admitted_by)?);

@@ -20,7 +20,7 @@ mod trust;
 
 use std::sync::Arc;
 
-use blindmesh_roster::{Role, Roster, Standing};
+use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{MachineId, Signer};
 use serde::{Deserialize, Serialize};
 
@@ -126,7 +126,7 @@ fn names_chosen(roster: &Roster, words: &[String]) -> Result<Vec<Chosen>> {
     let mut chosen = Vec::new();
     for (machine, word) in find_at_stations(roster, words)?.into_iter().zip(words) {
         let (station, word) = word.split_once('/').map_or((None, &word[..]), |(it, name)| (Some(it), name));
-        if roster.has_several_names(machine) && roster.standing(machine) != Standing::Removed {
+        if roster.has_several_names(machine) {
             let stations = roster.possible_stations(machine);
             if !stations.is_empty() && station.is_none_or(|it| !stations.contains(it)) {
                 let stations = Vec::from_iter(stations).join(" and ");

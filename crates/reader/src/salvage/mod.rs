@@ -138,7 +138,7 @@ impl Salvage {
     /// What the folder lacks of the names that start with `prefix`.
     pub fn check(&self, prefix: &str) -> Doubts {
         let mut doubts = self.doubts.under(&[prefix]);
-        doubts.extend(crate::whole::contest_over(&self.roster, prefix));
+        doubts.extend(crate::whole::contests_under(&self.roster, prefix));
         doubts
     }
 

@@ -44,6 +44,13 @@ pub enum Doubt {
     },
     /// A store's files have this many places that cannot be read, and nothing says what lay there.
     Damaged(u64),
+    /// Gateways were admitted both for this station and otherwise, so it may lack their objects, or have them wrongly.
+    Moved {
+        /// The station.
+        station: StationName,
+        /// What some of those gateways go by.
+        gateways: Vec<String>,
+    },
 }
 
 /// Objects whose names this node cannot know.
@@ -142,6 +149,14 @@ impl Doubt {
         (!names.is_empty()).then_some(Self::Dark(names))
     }
 
+    /// The only station that it bears on.
+    fn folder(&self) -> Option<&StationName> {
+        match self {
+            Self::Absent(Absent { folder, .. }) | Self::Moved { station: folder, .. } => Some(folder),
+            _ => None,
+        }
+    }
+
     /// Whether this node knows that it lacks something, or cannot know anything. If not, it is only a warning.
     pub fn is_lack(&self) -> bool {
         !matches!(
@@ -194,7 +209,7 @@ impl Doubt {
             | Self::NoArchives
             | Self::Dark(_)
             | Self::Unindexed(_) => "behind",
-            Self::Contested { .. } => "contested",
+            Self::Contested { .. } | Self::Moved { .. } => "contested",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
@@ -383,13 +398,13 @@ impl Doubts {
     /// Those that bear on the names that start with any of these prefixes.
     pub fn under(&self, prefixes: &[impl AsRef<str>]) -> Self {
         let is_asked = |folder: &StationName| prefixes.iter().any(|prefix| folder.may_hold(prefix.as_ref()));
-        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if !is_asked(&absent.folder)))
+        self.only(|doubt| doubt.folder().is_none_or(is_asked))
     }
 
     /// Those that bear on one name.
     pub(crate) fn about(&self, name: &str) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
-        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.folder.as_str() != folder))
+        self.only(|doubt| doubt.folder().is_none_or(|it| it.as_str() == folder))
     }
 }
 
@@ -466,6 +481,11 @@ impl Display for Doubt {
                 f,
                 "The name {name} is contested: two machines were given it. Until an admin settles that with `blindmesh keep`, read under {}.",
                 spell_out(machines, " or ")
+            ),
+            Self::Moved { station, gateways } => write!(
+                f,
+                "The station {station} is contested: a thief may have moved {} into it or out of it. An admin settles that with `blindmesh keep STATION/NAME`, even for a gateway that has been removed.",
+                spell_out(gateways, " and ")
             ),
             Self::Damaged(places) => write!(
                 f,

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use blindmesh_roster::{Role, Roster, Standing};
+use blindmesh_roster::{Role, Roster, Standing, StationName};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_sync::Reach;
 use futures_util::future::join;
@@ -143,7 +143,7 @@ impl Checker {
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         doubts.extend(self.losses.holes(&producers, accounts, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
-        doubts.extend(contest_over(&self.store.roster(), prefix));
+        doubts.extend(contests_under(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
         Ok(doubts)
     }
@@ -311,13 +311,23 @@ pub(crate) fn producers_under(roster: &Roster, prefix: &str) -> BTreeSet<Machine
     writers.map(|machine| machine.id).filter(may_match).collect()
 }
 
+/// A thief can put thousands of gateways in question.
+const MOVED_NAMED: usize = 8;
+
+/// The doubts about whose objects the names that start with `prefix` are.
+pub(crate) fn contests_under(roster: &Roster, prefix: &str) -> Vec<Doubt> {
+    let moved = roster.doubted_stations().iter().filter_map(|(name, gateways)| {
+        let station = StationName::from_stored(name.clone());
+        let gateways = gateways.iter().map(|&it| roster.name_of(it).to_string());
+        (station.may_hold(prefix) && roster.contestants(name).is_empty())
+            .then(|| Doubt::Moved { station, gateways: gateways.take(MOVED_NAMED).collect() })
+    });
+    moved.chain(contest_over(roster, prefix)).collect()
+}
+
 /// A wider listing shows each contestant's objects under a name of its own, and so lacks nothing.
 pub(crate) fn contest_over(roster: &Roster, prefix: &str) -> Option<Doubt> {
     let (name, _) = prefix.split_once('/')?;
-    let mut machines =
-        Vec::from_iter(roster.contestants(name).iter().map(|machine| machine.name.to_string()));
-    if machines.is_empty() {
-        machines.extend(roster.strays_of(name).map(|it| roster.station_of(it.id).name.to_string()));
-    }
+    let machines: Vec<_> = roster.contestants(name).iter().map(|machine| machine.name.to_string()).collect();
     (!machines.is_empty()).then(|| Doubt::Contested { name: name.to_owned(), machines })
 }

@@ -35,8 +35,9 @@ fn a_record_names_a_bounded_number_of_objects_and_runs() {
 #[test]
 fn a_record_names_machines_once_each_and_in_order() {
     let (low, high) = (id("c").min(id("d")), id("c").max(id("d")));
-    let settle =
-        |machines: [_; 2]| offer(&founded(), Deed::Settle { machines: machines.to_vec(), parted: None });
+    let settle = |machines: [_; 2]| {
+        offer(&founded(), Deed::Settle { machines: machines.to_vec(), parted: None, choice: None })
+    };
     assert_eq!(settle([low, high]), Ok(1));
     assert!(settle([high, low]).is_err() && settle([low, low]).is_err());
 }

@@ -219,3 +219,84 @@ fn a_gateway_that_two_admins_admitted_at_once_replaces_whom_either_said() {
     let plain = before.mints("b").enrols("b", Role::Gateway, "new");
     assert_eq!(replacing.and(&plain).station_of(id("new")).name.prefix(), "gauge/");
 }
+
+/// `b` has put `second` in the place of `gauge`, and `a` has put `third` in that one's. `weir` has no gateway.
+fn thrice_manned() -> (Roster, Roster) {
+    let early = founded().enrols("b", Role::Gateway, "gauge weir").removes("a", "gauge").removes("a", "weir");
+    let second = replaces(&early, "b", ("second", "second"), "gauge");
+    (replaces(&second.removes("a", "second"), "a", ("third", "third"), "second"), early)
+}
+
+fn doubted(roster: &Roster) -> Vec<&str> {
+    roster.doubted_stations().keys().map(String::as_str).collect()
+}
+
+fn chooses(roster: &Roster, admin: &str, station: &str) -> Roster {
+    roster.then(|it| it.give_name(&signer(admin), id("second"), "second", Some(station)))
+}
+
+#[test]
+fn a_station_is_in_doubt_until_an_admin_says_where_a_removed_replacement_belongs() {
+    let (honest, early) = thrice_manned();
+    let (plain, moved) =
+        (names(&early, "b", "second", "second"), replaces(&early, "b", ("second", "second"), "weir"));
+    let insisted = moved.and(&replaces(&early, "b", ("second", "second"), "gauge"));
+    let insisted = insisted.then(|it| it.give_name(&signer("b"), id("second"), "second", Some("weir")));
+    for (forged, other) in [
+        (plain.removes("b", "b"), "second"),
+        (moved.removes("b", "b"), "weir"),
+        (early.enrols("b", Role::Archive, "second").removes("b", "b"), "second"),
+        (insisted, "weir"),
+        (chooses(&honest.and(&moved), "b", "weir"), "weir"),
+    ] {
+        // A settlement that only names it has chosen nothing.
+        let roster = settles(&honest, "a", "second").and(&forged).expels("a", "b");
+        for roster in [roster.restates_on("a", "b"), roster] {
+            assert_eq!(doubted(&roster), ["gauge", other]);
+            let kept = chooses(&roster, "a", "gauge");
+            assert_eq!(doubted(&kept), [""; 0]);
+            assert_eq!(prefixes(&kept, ["gauge", "second", "third"]), ["gauge/"; 3]);
+        }
+    }
+}
+
+#[test]
+fn a_choice_is_opposed_overruled_and_adopted_as_any_settlement_is() {
+    let (honest, early) = thrice_manned();
+    let open = honest.and(&replaces(&early, "b", ("second", "second"), "weir")).expels("a", "b");
+    let (right, wrong) = (chooses(&open, "c", "gauge"), chooses(&open, "d", "weir"));
+    assert_eq!(doubted(&right.and(&wrong)).len(), 1);
+    assert_eq!(doubted(&right.expels("a", "c")), ["gauge", "weir"]);
+    for (before, leaving) in [(right, "c"), (chooses(&wrong, "c", "gauge"), "d")] {
+        let (deeds, mut kept) = (before.deeds_of(&[id(leaving)]), before.expels("a", leaving));
+        kept.adopt(&signer("a"), &deeds).unwrap();
+        assert_eq!((doubted(&kept), prefixes(&kept, ["third"])), (vec![], ["gauge/".into()]));
+    }
+}
+
+#[test]
+fn a_station_is_in_doubt_if_a_thief_renames_the_first_gateway_whose_name_a_member_has() {
+    let first = founded().enrols("b", Role::Gateway, "gauge").removes("a", "gauge");
+    let renamed = names(&founded(), "b", "gauge", "other").removes("b", "b");
+    let roster = replaces(&first, "a", ("heir", "gauge"), "gauge").and(&renamed).expels("a", "b");
+    assert!(doubted(&roster).contains(&"gauge"));
+    let kept = roster.then(|it| it.give_name(&signer("a"), id("gauge"), "gauge", None));
+    assert_eq!((doubted(&kept), prefixes(&kept, ["heir"])), (vec![], ["gauge/".into()]));
+}
+
+#[test]
+fn a_thief_cannot_part_a_replacement_from_its_station_by_admitting_it_earlier() {
+    let late = (0..4).fold(founded(), |roster, _| roster.mints("a")).enrols("a", Role::Gateway, "gauge");
+    let honest = replaces(&late.removes("a", "gauge"), "a", ("new", "new"), "gauge");
+    let early = names(&founded(), "b", "gauge", "other").removes("b", "gauge");
+    let roster = honest.expels("a", "b").and(&replaces(&early, "b", ("new", "new"), "gauge"));
+    assert_eq!(prefixes(&roster, ["gauge", "new"]), ["gauge/"; 2]);
+}
+
+#[test]
+fn a_station_is_in_doubt_once_the_admin_that_put_its_gateway_there_has_left() {
+    let before = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let both = replaces(&before, "b", ("new", "new"), "gauge").and(&names(&before, "a", "new", "new"));
+    let kept = both.then(|it| it.give_name(&signer("b"), id("new"), "new", Some("gauge")));
+    assert_eq!((doubted(&kept), doubted(&kept.expels("a", "b"))), (vec![], vec!["gauge"]));
+}

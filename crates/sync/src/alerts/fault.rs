@@ -166,7 +166,7 @@ faults! {
         "For each, run `blindmesh remove NAME` if it should be out, or `blindmesh keep NAME` if not. They may be out until you do. `blindmesh keep --doubted` keeps all the gateways and archives that are left.";
     ContestedName = 48, "contested_name",
         "two machines were given the same name, so nothing can be read under it",
-        "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`.";
+        "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`. If a gateway may belong to a station, give its true one with `blindmesh keep STATION/NAME~ID`, even if it has been removed.";
     BudgetSpent = 6, "budget_spent",
         "this month's budget for the link is spent, so no data is sent until next month",
         "Saving goes on. To send sooner, raise `monthly-budget` and restart the node.";

@@ -19,6 +19,14 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
         let is_open = owner.is_none() && machines.iter().any(|&id| roster.member(id).is_some());
         is_open.then(|| Vec::from_iter(machines.into_iter().map(with_admitter)).join(" and "))
     });
+    let moved = roster.doubted_stations().iter().flat_map(|(station, gateways)| {
+        let is_member = |id| roster.member(id).is_some();
+        // A contest is listed above, unless it is among machines that are out. Those may have a successor.
+        let has_heir = move |id| !is_member(id) && roster.station_mates(id).iter().any(|it| is_member(it.id));
+        let is_uncontested = roster.contestants(station).is_empty();
+        let open = gateways.iter().filter(move |&&id| is_uncontested || has_heir(id));
+        open.map(move |&id| format!("{} may belong to {station}", with_admitter(id)))
+    });
     let mut unaccounted = roster.unaccounted(me);
     // Analysts first: they can read, and the list may be cut short.
     unaccounted.sort_by_key(|&id| std::cmp::Reverse(roster.machine(id).map(|machine| machine.role)));
@@ -27,7 +35,7 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
         (Fault::VoidMembers, list(void.map(name))),
         (Fault::UnaccountedMembers, list(unaccounted.into_iter().map(with_admitter))),
         (Fault::DoubtedRemoval, list(doubted.iter().copied().map(name))),
-        (Fault::ContestedName, list(contested)),
+        (Fault::ContestedName, list(contested.chain(moved))),
     ];
     lists
         .into_iter()

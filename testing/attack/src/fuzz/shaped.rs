@@ -87,7 +87,7 @@ fn deed(kind: u8, whom: u8, other: u8) -> Deed {
         7 => Deed::Vouch { trusted },
         8 => Deed::Retract { objects: objects.into() },
         9 => Deed::Restore { objects: objects.into() },
-        10 => Deed::Settle { machines: vec![machine], parted: Some(vec![machine]) },
+        10 => Deed::Settle { machines: vec![machine], parted: Some(vec![machine]), choice: None },
         11 => Deed::Allow { producers: vec![machine], monthly_bytes: *pick(&EXTREMES, other) },
         _ => Deed::Date { runs: trusted },
     }

@@ -96,7 +96,7 @@ impl Thief {
             ),
             8 => admit(request(anyone).profile(), MACHINES[anyone].1 == Role::Analyst),
             9..13 => Deed::Remove { targets: vec![Trust { machine: target, tips: [].into() }] },
-            13 => Deed::Settle { machines: vec![target], parted: None },
+            13 => Deed::Settle { machines: vec![target], parted: None, choice: None },
             _ => Deed::Generation { key: CAST.sealing_key.clone() },
         }
     }

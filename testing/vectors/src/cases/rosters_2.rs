@@ -18,6 +18,7 @@ pub(super) fn rosters() -> Cases {
     add_ended_deeds(&founded, &mut cases);
     let heir = founded.mesh.machine();
     add_settled_stations(&founded, &newcomers, &heir, &mut cases);
+    add_choices(&founded, &newcomers, &mut cases);
     add_voided_name(&founded, &heir, &mut cases);
     cases
 }
@@ -36,7 +37,11 @@ fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
     let by_ada = sign(ada, &[last], admit(one, Role::Gateway, "gauge-8"));
     let by_bob = sign(bob, &[last], admit(other, Role::Gateway, "gauge-8"));
     let settle = |author, machine: &Signer| {
-        sign(author, &[&by_ada, &by_bob], Deed::Settle { machines: vec![machine.id()], parted: None })
+        sign(
+            author,
+            &[&by_ada, &by_bob],
+            Deed::Settle { machines: vec![machine.id()], parted: None, choice: None },
+        )
     };
     let (for_one, for_other) = (settle(ada, one), settle(bob, other));
     let bob_out = sign(ada, &[&for_other], remove(bob));
@@ -113,7 +118,8 @@ fn add_backdated_names(founded: &Founded, decoy: &Signer, cases: &mut Cases) {
     cases.accept("version 1 after version 2", founded.with(&[&newer, &older]));
     let hidden = Record::sign_hidden(bob, Heads::new([last.id()]), remove(bob)).expect("a small record");
     cases.refuse("malformed", "a removal that the first release would not see", founded.with(&[&hidden]));
-    let settled = sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()], parted: None });
+    let settled =
+        sign_version_1(bob, last, Deed::Settle { machines: vec![bob.id()], parted: None, choice: None });
     cases.refuse("malformed", "a settlement of version 1", founded.with(&[&settled]));
 }
 
@@ -139,7 +145,11 @@ fn add_settled_stations(founded: &Founded, [one, other]: &[Signer; 2], heir: &Si
     let by_ada = sign(ada, &[&stolen], replace(one, "gauge-8", &mesh.gateway));
     let by_bob = sign(bob, &[&stolen], replace(other, "gauge-9", &mesh.gateway));
     let settle = |author, parents: &[&Record], winner: &Signer, loser: &Signer| {
-        sign(author, parents, Deed::Settle { machines: vec![winner.id()], parted: Some(vec![loser.id()]) })
+        sign(
+            author,
+            parents,
+            Deed::Settle { machines: vec![winner.id()], parted: Some(vec![loser.id()]), choice: None },
+        )
     };
     let mut accept = |name, more: &[&Record]| {
         cases.accept(name, founded.with(&[&[&stolen, &by_ada, &by_bob], more].concat()));
@@ -157,6 +167,50 @@ fn add_settled_stations(founded: &Founded, [one, other]: &[Signer; 2], heir: &Si
     let loser_out = sign(ada, &[&for_one], remove(other));
     let replaced = sign(ada, &[&loser_out], replace(heir, "gauge-10", other));
     accept("the loser of a station replaced", &[&for_one, &loser_out, &replaced]);
+}
+
+fn add_choices(founded: &Founded, [second, third]: &[Signer; 2], cases: &mut Cases) {
+    let Founded { mesh, ada, bob, records } = founded;
+    let stolen = sign(ada, &[&records[records.len() - 1]], remove(&mesh.gateway));
+    let true_one = sign(bob, &[&stolen], replace(second, "gauge-8", &mesh.gateway));
+    let out = sign(ada, &[&true_one], remove(second));
+    let heir = sign(ada, &[&out], replace(third, "gauge-9", second));
+    let forged = sign(bob, &[&stolen], admit(second, Role::Gateway, "gauge-8"));
+    let voiding = sign(bob, &[&forged], remove(bob));
+    let choose = |author, parents: &[&Record], admission: &Record| {
+        let choice = Some(Box::new((second.id(), admission.id())));
+        sign(author, parents, Deed::Settle { machines: Vec::new(), parted: None, choice })
+    };
+    let mut accept = |name, more: &[&Record]| {
+        cases.accept(
+            name,
+            founded.with(&[&[&stolen, &true_one, &out, &heir, &forged, &voiding], more].concat()),
+        );
+    };
+    let (right, wrong) =
+        (choose(ada, &[&heir, &voiding], &true_one), choose(ada, &[&heir, &voiding], &forged));
+    accept("a removed replacement that a thief has moved", &[]);
+    accept("its true admission chosen", &[&right]);
+    accept("one admission chosen and then the other", &[&wrong, &choose(ada, &[&wrong], &true_one)]);
+    accept("both admissions chosen at once", &[&right, &wrong]);
+    accept("an admission chosen by an admin since removed", &[&choose(bob, &[&heir], &true_one)]);
+    accept("a choice of a record that does not admit it", &[&choose(ada, &[&heir, &voiding], &heir)]);
+
+    let last = &records[records.len() - 1];
+    let late = (0..3).fold(vec![stolen.clone()], |mut line, _| {
+        line.push(sign(ada, &[&line[line.len() - 1]], Deed::Vouch { trusted: Vec::new() }));
+        line
+    });
+    let first = sign(ada, &[&late[3]], admit(second, Role::Gateway, "gauge-8"));
+    let first_out = sign(ada, &[&first], remove(second));
+    let next = sign(ada, &[&first_out], replace(third, "gauge-9", second));
+    let bob_out = sign(ada, &[&next], remove(bob));
+    let renamed = sign(bob, &[last], admit(second, Role::Gateway, "spare"));
+    let renamed_out = sign(bob, &[&renamed], remove(second));
+    let early = sign(bob, &[&renamed_out], replace(third, "gauge-9", second));
+    let rest = [&first, &first_out, &next, &bob_out, &renamed, &renamed_out, &early];
+    let all = Vec::from_iter(late.iter().chain(rest));
+    cases.accept("a replacement that a thief has admitted earlier", founded.with(&all));
 }
 
 fn add_stations(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {

@@ -51,7 +51,8 @@ pub fn show_deeds(out: &mut dyn Write, deeds: &DeedsOutline) -> io::Result<()> {
 
 /// A line for each decision that counts only while its author is an admin.
 fn decisions(deeds: &DeedsOutline) -> io::Result<Vec<u8>> {
-    let DeedsOutline { are_kept, retracted, restored, trust, allowances, settled, parted, .. } = deeds;
+    let DeedsOutline { are_kept, retracted, restored, trust, allowances, settled, parted, chosen, .. } =
+        deeds;
     let mut lines = Vec::new();
     show_objects(&mut lines, "retracted", "read by name again, with a warning", retracted, *are_kept)?;
     show_objects(&mut lines, "brought back", "hidden again, with a warning", restored, *are_kept)?;
@@ -68,6 +69,9 @@ fn decisions(deeds: &DeedsOutline) -> io::Result<Vec<u8>> {
     }
     if !parted.is_empty() {
         writeln!(lines, "  They settled a contested station against {}.", parted.join(", "))?;
+    }
+    if !chosen.is_empty() {
+        writeln!(lines, "  They chose the name and the station of {}.", chosen.join(", "))?;
     }
     Ok(lines)
 }
