@@ -20,7 +20,9 @@ pub enum Error {
         "this machine has not joined a mesh: have its request admitted, then run `blindmesh join TICKET`"
     )]
     NotJoined,
-    #[error("{0} is damaged: restore it from a backup, or enrol this machine again in an empty folder")]
+    #[error(
+        "{0} is damaged: if there is a `.spare` beside it, copy that over it. If not, restore it from a backup, or enrol this machine again in an empty folder"
+    )]
     DamagedIdentity(PathBuf),
     #[error(
         "the disk cannot read {0}. Try again, in case that passes. If not, copy the whole disk, and then run `fsck` on it, which may leave the files in `lost+found`: put them back before this machine runs again"

@@ -172,7 +172,7 @@ mod tests {
     #[test]
     fn no_key_is_left_in_the_clear() {
         let (_dir, folder, keys) = analyst();
-        folder.keep_spares(&Default::default());
+        folder.keep_spares(&Default::default(), || true);
         folder.set_passphrase(Some("heron")).unwrap();
         for entry in fs::read_dir(folder.identity_dir()).unwrap() {
             let bytes = fs::read(entry.unwrap().path()).unwrap();

@@ -30,10 +30,7 @@ impl LazyReader {
         if let Some(reader) = &*started {
             return Ok(reader.clone());
         }
-        let (key, roster) = (folder.opening_key()?, self.host.driver.roster());
-        if roster.machine(signer.id()).and_then(|it| it.sealing_key.as_ref()) != Some(&key.sealing_key()) {
-            return Err(folder.damaged(IdentityFile::OpeningKey));
-        }
+        let key = folder.admitted_opening_key(&self.host.driver.roster(), signer.id())?;
         let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir());
         let reader = reader.demanding(self.demand);
         tasks.spawn(reader.run());

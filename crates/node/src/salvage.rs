@@ -22,14 +22,15 @@ const WITH_SPARES: [IdentityFile; 4] =
 
 impl Folder {
     /// Brings the spares up to date, and says so if one is standing in. Each has its file's stored bytes, and so is under
-    /// the same passphrase.
-    pub(crate) fn keep_spares(&self, alerts: &Alerts) {
+    /// the same passphrase. The start has checked all but the opening key.
+    pub(crate) fn keep_spares(&self, alerts: &Alerts, is_opening_key_sound: impl Fn() -> bool) {
         for file in WITH_SPARES.into_iter().filter(|&file| is_there(&self.identity_path(file))) {
             let (read, spare) =
                 (fs::read(self.identity_path(file)).map(Zeroizing::new), self.spare_path(file));
             if let Some(bytes) =
                 alerts.track_about(Fault::DiskErrors, &format!("reading identity/{}", file.name()), read)
                 && !fs::read(&spare).map(Zeroizing::new).is_ok_and(|kept| kept == bytes)
+                && (file != IdentityFile::OpeningKey || is_opening_key_sound())
                 && let Err(error) = replace_file(&spare, &bytes)
             {
                 tracing::debug!(%error, file = file.name(), "no spare could be made; the next start tries again");

@@ -38,6 +38,8 @@ pub(crate) struct Choice<'a> {
     flaws: Vec<Flaw>,
     /// Whether its name is known to have no other object, as most names have none.
     is_alone: bool,
+    /// The last parts of later versions, which it is read in place of.
+    passed_over: Vec<Object>,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -96,7 +98,7 @@ fn latest_shown<'a>(
         flaws.push(Flaw::RetractedParts);
     }
     let parts = Parts::new(last, snapshot, visibility);
-    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone }))
+    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone, passed_over: Vec::new() }))
 }
 
 fn version<'a>(
@@ -119,6 +121,7 @@ fn version<'a>(
         which: Which::Version(id),
         flaws,
         is_alone: false,
+        passed_over: Vec::new(),
     }))
 }
 
@@ -128,10 +131,12 @@ impl<'a> Choice<'a> {
     fn or_last_finished(mut self) -> Result<Self> {
         let Some(worth_bytes) = self.yields_to()? else { return Ok(self) };
         let Parts { last, snapshot, visibility, .. } = &self.parts;
-        let mut finished = None;
+        let (mut finished, mut later) = (None, vec![last.clone()]);
         each_version(&last.key.name, snapshot, visibility, |other| {
             if other.key != last.key && !other.is_unfinished() && !visibility.is_hidden(&other) {
                 finished = Some(other);
+            } else if other.is_unfinished() {
+                later.push(other);
             }
             Ok(finished.is_none())
         })?;
@@ -141,7 +146,7 @@ impl<'a> Choice<'a> {
         let layout = earlier.layout()?;
         if layout.stat.size >= worth_bytes && layout.gaps().next().is_none() {
             self.flaws.push(Flaw::LaterUnfinished(last.key.id));
-            self.parts = earlier;
+            (self.parts, self.passed_over) = (earlier, later);
         }
         Ok(self)
     }
@@ -254,7 +259,14 @@ impl<'a> Choice<'a> {
         let mut doubts = Doubts::default();
         if self.which == Which::Latest {
             let rivals = Rivals { latest: last, is_alone: self.is_alone, snapshot, visibility };
-            doubts.extend(rivals.conflicts(&self.parts)?.into_iter().map(Doubt::Conflict));
+            let mut conflicts = rivals.conflicts(&self.parts)?;
+            // A flaw tells of these, and they are no rivals.
+            for later in &self.passed_over {
+                let offsets = 0..=later.part_end().unwrap_or_default();
+                snapshot
+                    .parts_beside(later, offsets, |part| conflicts.retain(|it| it.version != part.key.id))?;
+            }
+            doubts.extend(conflicts.into_iter().map(Doubt::Conflict));
         }
         let unfinished = last.is_unfinished().then_some(Flaw::Unfinished);
         let flaws = self.flaws.iter().cloned().chain(unfinished).chain(self.parts.flaws());

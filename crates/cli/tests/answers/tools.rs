@@ -52,6 +52,20 @@ fn a_rescue_does_not_take_what_a_running_archive_stores_meanwhile_for_damage() -
     })
 }
 
+#[test]
+fn a_key_that_has_rotted_does_not_replace_its_spare_which_the_error_names() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, key) = (&mesh["analyst-0"], mesh["analyst-0"].dir().join("identity/opening.key"));
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.stop();
+    rot(&key, 25)?;
+    let said = String::from_utf8_lossy(&attempt(analyst, &["get", "gateway-0/level"])?.stderr).into_owned();
+    fs::copy(key.with_added_extension("spare"), key)?;
+    assert_eq!(attempt(analyst, &["get", "gateway-0/level"])?.stdout, b"1.42");
+    assert!(said.contains(".spare"), "{said}");
+    Ok(())
+}
+
 /// Every archive has heard that the gateway lost the newest version of a name.
 fn after_a_loss() -> Result<Fleet> {
     let mesh = mesh()?;

@@ -655,6 +655,27 @@ fn a_log_that_its_logger_empties_while_the_gateway_restarts_reads_as_the_new_fil
 }
 
 #[test]
+fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_conflict() -> Result<()> {
+    let (station, row) = (Station::new()?, "0000,1.5\n");
+    let old = row.repeat(2_000_000);
+    fs::write(station.logger.join("level.csv"), &old)?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", &old)?;
+    // Its first part ends before its last line, which waits for its ending.
+    let draft = station.logger.with_file_name("draft");
+    fs::write(&draft, format!("head\n{}a row that has not ended", row.repeat((16 << 20) / row.len() - 1)))?;
+    fs::rename(draft, station.logger.join("level.csv"))?;
+    let mut said = String::new();
+    wait_until("the start to arrive", || {
+        let read = attempt(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
+        said = String::from_utf8_lossy(&read.stderr).into_owned();
+        Ok(said.contains("has not all arrived") && read.stdout == old.as_bytes())
+    })?;
+    assert!(!said.contains("conflict"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_gateway_goes_on_saving_when_its_cursors_have_a_bad_inode() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;

@@ -71,6 +71,17 @@ impl Lair {
         name: &str,
         then: impl FnOnce() + Send,
     ) -> Output {
+        self.claim_and_answer(changes, analyst, name, then, denial)
+    }
+
+    fn claim_and_answer(
+        &self,
+        changes: Vec<ProducerRuns>,
+        analyst: &Node,
+        name: &str,
+        then: impl FnOnce() + Send,
+        answer: impl Fn(Query) -> Reply,
+    ) -> Output {
         let (id, mut then) = (key_of(analyst).id(), Some(then));
         let mut get = analyst.plain_command(["get", name]);
         let get = get.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -87,22 +98,9 @@ impl Lair {
         };
         thread::scope(|scope| {
             while let Ok((number, query)) = line.hear(question) {
-                let Query::Runs(asked, _) = query else {
-                    _ = line.say(Message::Reply { number, reply: Reply::Missing });
-                    continue;
-                };
-                let runs =
-                    asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-                let reply = Reply::Runs {
-                    runs,
-                    is_whole: true,
-                    is_indexing: false,
-                    signed: None,
-                    unkeyed: None,
-                    lacking: None,
-                };
-                _ = line.say(Message::Reply { number, reply });
-                then.take().map(|then| scope.spawn(then));
+                let is_roll_call = matches!(query, Query::Runs(..));
+                _ = line.say(Message::Reply { number, reply: answer(query) });
+                then.take_if(|_| is_roll_call).map(|then| scope.spawn(then));
             }
         });
         get.wait_with_output().unwrap()
@@ -111,6 +109,12 @@ impl Lair {
     fn signer(&self) -> Signer {
         Signer::new(self.key.clone(), self.roster.mesh())
     }
+}
+
+fn denial(query: Query) -> Reply {
+    let Query::Runs(asked, _) = query else { return Reply::Missing };
+    let runs = asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
+    Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None, unkeyed: None, lacking: None }
 }
 
 /// Each may end with the victim hanging up.
@@ -494,6 +498,27 @@ fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
     let get = Lair::seize(&fleet).claim_and_deny(claims, &fleet["analyst-0"], "gateway-0/level", resume);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
     assert!(String::from_utf8_lossy(&get.stderr).contains("archive-0"), "{get:?}");
+}
+
+#[test]
+fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() {
+    let fleet = mesh_with_news(5);
+    let (lair, gateway) = (Lair::seize(&fleet), key_of(&fleet["gateway-0"]).id());
+    let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
+    let answer = |query| match (denial(Query::clone(&query)), query) {
+        (_, Query::Batches { .. }) => Reply::Batches(vec![own.bytes().clone()]),
+        (Reply::Runs { runs, is_whole, is_indexing, signed, lacking, .. }, _) => {
+            let unkeyed = Some(vec![(gateway, made_up(1 << 61, (1 << 61) + 1, 0))]);
+            Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking }
+        }
+        (reply, _) => reply,
+    };
+    // The read has to hear us before it can hear the others.
+    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
+    others().for_each(Node::pause);
+    let resume = || others().for_each(Node::resume);
+    let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
+    assert_eq!(get.stdout, b"1.42", "{get:?}");
 }
 
 #[test]

@@ -467,3 +467,21 @@ fn an_archives_import_waits_for_its_own_disk() -> Result<()> {
     assert_eq!(problems(&import(archive, &file)?), []);
     Ok(())
 }
+
+#[test]
+fn receipts_of_a_retired_archive_are_no_problem_once_later_ones_cover_their_objects() -> Result<()> {
+    let mut fleet = enrolled(1, 3)?;
+    start_all_but_gateways(&fleet)?;
+    fleet["gateway-0"].put("first", b"1")?;
+    import(&fleet["analyst-0"], &export(&fleet, "gateway-0", &[])?)?;
+    fleet.enrol(Role::Archive, 1)?;
+    fleet["archive-3"].start()?;
+    fleet["analyst-0"].sync()?;
+    fleet["archive-3"].sync()?;
+    fleet["analyst-0"].remove("archive-0", &[])?;
+    fleet["archive-0"].stop();
+    import(&fleet["gateway-0"], &export(&fleet, "analyst-0", &[])?)?;
+    fleet["gateway-0"].put("second", b"2")?;
+    assert_eq!(round_trip(&fleet, "analyst-0")?.1["unreplicated"], 0);
+    Ok(())
+}

@@ -264,4 +264,12 @@ impl Folder {
         let seed = <[u8; 32]>::try_from(&bytes[..]).map_err(|_| self.damaged(IdentityFile::OpeningKey))?;
         Ok(OpeningKey::from_seed(seed))
     }
+
+    /// The same, if it is the one with which this machine was admitted. Any seed makes some key.
+    pub(crate) fn admitted_opening_key(&self, roster: &Roster, me: MachineId) -> Result<OpeningKey> {
+        let key = self.opening_key()?;
+        let is_admitted =
+            roster.machine(me).and_then(|it| it.sealing_key.as_ref()) == Some(&key.sealing_key());
+        is_admitted.then_some(key).ok_or_else(|| self.damaged(IdentityFile::OpeningKey))
+    }
 }

@@ -180,10 +180,8 @@ impl Import {
             }
             return self.courier.driver.with_engine(|engine, now| engine.take_frontier(now, &batch));
         }
-        match self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts)) {
-            Ok(objects) => self.tally.replicated += objects,
-            Err(Rejection::OutOfTurn) => self.tally.out_of_turn += u64::from(batch.count()),
-            Err(rejection) => self.tally.doubt(batch.count().into(), rejection),
-        }
+        let taken =
+            self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts));
+        self.tally.note_proof(batch.reference().positions(), taken);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use blindmesh_sync::courier::{Entry, Found, Rejection};
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -59,7 +60,9 @@ pub(super) struct Tally {
     unlisted_damage: u64,
     /// Objects, by whose they are and why.
     refused: BTreeMap<(String, Rejection), u64>,
-    doubted: BTreeMap<Rejection, u64>,
+    /// The positions whose receipts were refused, and those whose receipts were good. A file may have both for one object.
+    doubted: RangeMap<u64, Rejection>,
+    proved: RangeSet<u64>,
 }
 
 impl Tally {
@@ -91,8 +94,15 @@ impl Tally {
         *self.refused.entry((producer.to_owned(), rejection)).or_default() += objects;
     }
 
-    pub fn doubt(&mut self, objects: u64, rejection: Rejection) {
-        *self.doubted.entry(rejection).or_default() += objects;
+    pub fn note_proof(&mut self, positions: Range<u64>, taken: Result<u64, Rejection>) {
+        match taken {
+            Ok(objects) => {
+                self.replicated += objects;
+                self.proved.insert(positions);
+            }
+            Err(Rejection::OutOfTurn) => self.out_of_turn += positions.end - positions.start,
+            Err(rejection) => self.doubted.insert(positions, rejection),
+        }
     }
 
     pub fn report(&self, delivered: u64, unreplicated: u64) -> Result<Imported> {
@@ -158,7 +168,13 @@ impl Tally {
             undelivered,
             "did not reach three archives: see `blindmesh status`, and import again",
         );
-        for (rejection, &objects) in &self.doubted {
+        let mut doubted = BTreeMap::<_, u64>::new();
+        for (positions, rejection) in self.doubted.iter() {
+            self.proved
+                .gaps(positions)
+                .for_each(|it| *doubted.entry(rejection).or_default() += it.end - it.start);
+        }
+        for (rejection, objects) in doubted {
             add("receipts_refused", objects, &format!("will wait here still: {rejection}"));
         }
         problems

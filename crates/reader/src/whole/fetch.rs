@@ -171,7 +171,7 @@ impl Fetcher {
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
             let logs = self.logs.clone();
-            let is_sound = blocking(move || list_batches(&*logs, batches)).await?;
+            let is_sound = blocking(move || list_batches(&*logs, producer, batches)).await?;
             if !is_sound
                 || self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end)
             {
@@ -199,11 +199,13 @@ impl Fetcher {
     }
 }
 
-/// False if one is not a batch with a good signature.
-fn list_batches(logs: &dyn Logs, batches: Vec<Bytes>) -> Result<bool, Unlisted> {
+/// False if one is not a batch that this producer has signed.
+fn list_batches(logs: &dyn Logs, producer: MachineId, batches: Vec<Bytes>) -> Result<bool, Unlisted> {
     let mesh = logs.roster().mesh();
     for bytes in batches {
-        let Ok(batch) = Batch::verify(mesh, bytes) else { return Ok(false) };
+        let Some(batch) = Batch::verify(mesh, bytes).ok().filter(|it| it.producer() == producer) else {
+            return Ok(false);
+        };
         logs.list_batch(&batch)?;
     }
     Ok(true)
