@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 
 use crate::context::Context;
 use crate::replica::ReaderHost;
-use crate::{Error, IdentityFile, Result, Role};
+use crate::{Error, Result, Role};
 
 pub(crate) struct LazyReader {
     started: Mutex<Option<Reader>>,
