@@ -1,12 +1,12 @@
-# H76: with two archives dark, one crash of a third stops S3 until they are back
+# H76: with two archives dark, one restart of a third stops S3 until they are back
 
 **This bug is open.**
 
 **How it showed.** A tester who checked the promises found it, on real processes. Two of seven archives were dead, and a third was killed and started on its own disk. S3 gave 503 for every key, and `get` said that three were dark. P34 says that two dark archives cost no answer.
 
-**Cause.** The fix of [W02](bug-W02-archives-vouch-without-proof.md). An archive that starts is whole only once it has heard all but one of the others, or has the note of a clean stop.
+**Cause.** The fix of [W02](bug-W02-archives-vouch-without-proof.md). An archive that starts is whole only once it has heard all but one of the others.
 
-**No fix is possible** after a reboot. In one history the archive has its own disk. In another it has an image from before a write that it shared with just the two dark ones. Every machine in reach has the same state in both, and P32 forbids an answer in the second.
-After a kill with no reboot, a note that is kept current in memory could tell them apart. It would have to be written ahead of each receipt, and it would widen [W106](bug-W106-parting-note-on-the-old-host.md), so it was not built.
+**No fix is possible.** In one history the archive has its own disk. In another it has an image from before a write that it shared with just the two dark ones. Every machine in reach has the same state in both, and P32 forbids an answer in the second.
+A note in the host's memory cannot tell them apart, even after a clean stop with no reboot, since the folder may have run on another host meanwhile. There was such a note, and it gave a wrong answer ([W106](bug-W106-parting-note-on-the-old-host.md)).
 
 **Test.** Its script in `testing/known`.

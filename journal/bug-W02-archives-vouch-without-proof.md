@@ -9,16 +9,16 @@ that I ever signed for".
 **Fix.** An archive is *whole* once it has fetched what every other archive claimed, or what all but one claimed if each of those was whole.
 At most two of an object's three signers lose their disks, so that is proof. Heartbeats carry the sender's footing, and signed ones stamp it
 on the list's hash. Readers count an archive that is not whole as dark, unless every archive answers. Rot ends being whole until it is
-mended. A clean stop leaves a note in `/run/blindmesh`, so that an upgrade costs nothing. `cannot_vouch` names the dark archives that are
+mended. A clean stop left a note, so that an upgrade cost nothing, until [W106](bug-W106-parting-note-on-the-old-host.md) showed that to be unsound. `cannot_vouch` names the dark archives that are
 waited for. A simpler rule, that a whole peer vouches for an archive whose list has not changed, is unsound: the peer may have been paused
 while the archive signed for a write and was put back.
 
 **Test.** `two_archives_that_are_restored_do_not_vouch_for_each_other` got "was not found" and exit 1 from the earlier program.
-`vouching.rs` in `testing/attack` has the alert and its cure, the note, and a restart beside one dead archive.
+`vouching.rs` in `testing/attack` has the alert and its cure, and a restart beside one dead archive.
 
-**Cost.** Availability. If all archives reboot or crash together while one is dead, or even one does while two are dead, `get` and
-`ls` warn, a missing name exits 3, S3 gives 503 and an archive's `sync` waits, until the dead return or are removed. Writes go on. A stop
-and a start with no reboot cost nothing where `/run/blindmesh` exists. A new archive's `sync` waits until all but one of the other new ones
+**Cost.** Availability. If all archives restart together while one is dead, or even one does while two are dead, `get` and
+`ls` warn, a missing name exits 3, S3 gives 503 and an archive's `sync` waits, until the dead return or are removed. Writes go on.
+A new archive's `sync` waits until all but one of the other new ones
 have been started. On the wire, `Pong` and the reply to `Runs` gain trailing fields.
 
 **Attacked.** Two holes, both mended.

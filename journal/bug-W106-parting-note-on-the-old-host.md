@@ -1,17 +1,21 @@
 # W106: the parting note on an archive's old host vouched for its old disk
 
-**This bug is open, in part.**
-
 **How it showed.** A tester of the core found it, on real processes. An archive was stopped, copied to a new host, and signed for a write there. That host died, and the old one was started again, with no reboot between. It was whole at once.
 With a second archive emptied and the third dark, a read gave the older version, and vouched for it.
 
 **Cause.** The note shows that no start on this host came between, and not that none did anywhere.
 
-**Fix, in part.** A note lapses after five minutes, which is enough for a restart or an upgrade. The handbook says to delete it when an archive is moved.
+**The first fix** let a note lapse after five minutes. An archive that was moved, and moved back within those, still gave the wrong answer.
 
-**Test.** `a_note_lapses`, which a checker saw fail without the lapse. The script in `testing/known` moves the archive and moves it back within those minutes.
+**No note is sound.** The old host has the same disk and memory as if its archive had only been stopped, and the only archives that know better are emptied or dark. Nor can two that have notes vouch for each other, since both may have been moved.
+A note could be a lease. But then every start without one would have to sign nothing for as long as a note lasts, since it could be from any backup. That stops writes after each reboot, and rests on clocks.
 
-**No fix is possible** of that, but to do without notes. The old host has the same disk and memory as if its archive had only been stopped, and the only archives that know better are emptied or dark.
-Without notes, every clean restart beside two dark archives would stop S3, as a crash does ([H76](bug-H76-one-restart-beside-two-dark.md)).
+**Fix.** The note is deleted, and so is the package's `/run/blindmesh`. Every start is now the same, and is the one that the simulator, the workloads and the recorded check have always played.
 
-**Cost.** A stop of more than five minutes counts as a reboot does.
+**Test.** `an_archive_that_is_started_again_on_its_old_host_does_not_vouch_for_its_old_disk` was told that it had all that was replicated, without the fix. The note's own three tests went with it.
+
+One other test needed the note. `a_pin_only_warns_of_an_object_whose_one_copy_is_gone` restarted two archives beside a dead third, and expected a pin to take their word. That is this bug's history, with both of them moved.
+It now cuts them off, and asserts all that it did. `a_pin_fails_for_an_object_that_two_restarted_archives_may_have_signed_for` keeps the restarts, and expects exit 3.
+
+**Cost.** A clean restart or an upgrade costs what a reboot does. Beside two dark archives it makes `get` warn and S3 refuse, until one of those is back or removed ([H76](bug-H76-one-restart-beside-two-dark.md)).
+So does a restart of all archives together beside one that is dead. Restarts one at a time beside one dead archive cost nothing, and writes always go on.

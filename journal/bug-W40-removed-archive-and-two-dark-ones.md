@@ -6,7 +6,7 @@ two dark archives, gave older versions or "not found", and said that nothing rep
 **Cause.** Readers trust that fewer than three dark archives hide nothing. A removal took one of an object's three out of that count before any other archive had the object.
 `remove` counted only the unheard archives that were leaving, and could not miss an object that it had never been told of.
 
-**Fix.** `remove` of an unheard archive also counts the unheard ones that stay. A whole archive that learns of an archive's removal no longer tells readers that it is whole, and leaves no parting
+**Fix.** `remove` of an unheard archive also counts the unheard ones that stay. A whole archive that learns of an archive's removal no longer tells readers that it is whole, and left no parting
 note, until it has fetched afresh from all the others, or from so many whole ones that the rest and the removed are fewer than three (`follower/wholeness.rs`). That holds after `--force` too.
 Removing the last of the dead ends it.
 

@@ -12,3 +12,5 @@ The stopped ones joined a later ticket, started, and were whole at once. Reads v
 **Cost.** Such a start is like one after a reboot. So is the first after this upgrade, in a mesh that has ever removed an archive.
 
 **Attacked.** A tester ran the script again, and it found all well. Nothing else was tried.
+
+**Since then** the note has been deleted, and this test with it ([W106](bug-W106-parting-note-on-the-old-host.md)). No start is whole at once.

@@ -84,7 +84,7 @@ A recovery seal in the store is never overwritten, even if it has rotted.
 | `frontends/s3/multipart/` | Parts of uploads that ended, or that a restart cut off | Their keys ended with them. The object is confirmed only when the upload is completed. |
 | `node/courier/dir.rs` | Receipts that a gateway's letter shows it has, and the working copy of a large object | Importing again. |
 | `store/store/files.rs`; `node/folder.rs`: `replace_file` | Small files of state, and the room reserved for them | Nothing: each is replaced by a durable rename. |
-| `store/outbox/written_off.rs`, `node/parting.rs`, `cli/copies.rs`, `cli/local/socket.rs` | Notes, and the socket's address | An alert comes back, an archive hears the others again, or a file is fetched again. |
+| `store/outbox/written_off.rs`, `cli/copies.rs`, `cli/local/socket.rs` | Notes, and the socket's address | An alert comes back, or a file is fetched again. |
 | `cli/demo/` | The demo's own made-up files | Nothing. |
 
 ## Files that the user names

@@ -159,9 +159,8 @@ fn empty_lists_from_different_times_are_no_proof_of_being_whole() -> Result<(), 
     meet((slow, first), &[slow, first])?;
     meet((first, second), &[])?;
     meet((slow, second), &[second])?;
-    let is_whole = |world: &mut World| {
-        world.call(world.process(slow).expect("it runs"), |engine, _| engine.parting_note().is_some())
-    };
+    let is_whole =
+        |world: &mut World| world.call(world.process(slow).expect("it runs"), |engine, _| engine.is_whole());
     assert_eq!((world.held_by(first), is_whole(&mut world)), (1, false));
 
     world.network.severed.clear();

@@ -139,6 +139,39 @@ fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
 }
 
 #[test]
+fn an_archive_that_is_started_again_on_its_old_host_does_not_vouch_for_its_old_disk() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, moved, emptied) = (&mesh["analyst-0"], &mesh["archive-0"], &mesh["archive-1"]);
+    let start_on = |host: &str| {
+        // A folder in the host's memory, as systemd would give it.
+        fs::create_dir_all(mesh.root().join(host))?;
+        moved.set_env("RUNTIME_DIRECTORY", &mesh.root().join(host).to_string_lossy());
+        moved.start()
+    };
+    moved.stop();
+    start_on("old-host")?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    moved.sync()?;
+    moved.stop();
+    let old_disk = Image::of(moved)?;
+    start_on("new-host")?;
+    mesh["gateway-0"].put_replicated("level", b"new")?;
+
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    old_disk.restore(moved)?;
+    emptied.wipe()?;
+    start_on("old-host")?;
+    emptied.start()?;
+    wait_until("the emptied one to refill", || Ok(emptied.status()?.objects.held == 1))?;
+    let (_, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(warning.contains("3 archives are dark"), "{warning}");
+
+    mesh["archive-2"].start()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "new");
+    Ok(())
+}
+
+#[test]
 fn a_slow_link_still_brings_what_only_two_archives_are_left_to_claim() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());

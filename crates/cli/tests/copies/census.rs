@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use blindmesh_lab::harness::Role;
+use blindmesh_lab::harness::{Role, wait_until};
 
 use crate::Result;
 use crate::mesh::*;
@@ -169,4 +169,28 @@ fn archives_that_cannot_reach_each_other_count_each_other_until_one_dies() -> Re
         witnesses.iter().try_for_each(|witness| wait_for_copies(witness, &ids, 2))?;
         Ok(mesh["archive-1"].start()?)
     })
+}
+
+#[test]
+fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
+    let mesh = Mesh::running(0, 3)?;
+    let (gateway, analyst, others) = (&mesh["gateway-0"], &mesh["analyst-0"], ["archive-1", "archive-2"]);
+    gateway.put_replicated("level", b"replicated")?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    // They are cut off, and not stopped. After a start they could not vouch for their disks while the third is dead.
+    mesh.separate(&["gateway-0", "archive-0"], &others);
+    gateway.put("rain", b"on one archive")?;
+    wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
+    gateway.kill();
+    mesh["archive-0"].kill();
+    analyst.wait_for("the other two", |status| status.holders.live == 2)?;
+
+    let pinned = analyst.plain_command(["pin", "gateway-0/"]).output()?;
+    let said = String::from_utf8(pinned.stderr)?;
+    assert!(pinned.status.success() && said.contains("1 object of gateway-0 is not kept yet"), "{said}");
+    analyst.stop();
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    analyst.start()?;
+    assert_eq!(analyst.output(analyst.plain_command(["get", "--stale", "gateway-0/level"]))?, b"replicated");
+    Ok(())
 }

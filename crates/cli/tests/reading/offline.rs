@@ -150,19 +150,12 @@ fn a_pinned_name_that_was_listed_just_before_the_link_went_reads_as_it_was_kept(
 }
 
 #[test]
-fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
+fn a_pin_fails_for_an_object_that_two_restarted_archives_may_have_signed_for() -> Result {
     let fleet = mesh(1, 3, 1)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
-    // As under systemd. Without their parting notes, the two could not vouch for their disks while the third is dead.
-    let returning = [&fleet["archive-1"], &fleet["archive-2"]];
-    for archive in returning {
-        archive.stop();
-        archive.set_env("RUNTIME_DIRECTORY", &fleet.root().to_string_lossy());
-        archive.start()?;
-        archive.sync()?;
-    }
     gateway.put_replicated("level", b"replicated")?;
-    returning.iter().for_each(|archive| _ = archive.stop());
+    fleet["archive-1"].stop();
+    fleet["archive-2"].stop();
     gateway.put("rain", b"on one archive")?;
     wait_until("it to be listed", || Ok(analyst.ls()?.len() == 2))?;
     gateway.kill();
@@ -171,9 +164,9 @@ fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     fleet["archive-2"].start()?;
     analyst.wait_for("the other two", |status| status.holders.live == 2)?;
 
+    // For all that anybody in reach knows, it was replicated, and these two are back with old disks.
     let pinned = analyst.plain_command(["pin", "gateway-0/"]).output()?;
-    let said = String::from_utf8(pinned.stderr)?;
-    assert!(pinned.status.success() && said.contains("1 object of gateway-0 is not kept yet"), "{said}");
+    assert_eq!(pinned.status.code(), Some(3), "{pinned:?}");
     board_the_train(&fleet)?;
     assert_eq!(at_hand(analyst, "gateway-0/level"), Some(b"replicated".into()));
     Ok(())

@@ -613,8 +613,7 @@ fn rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes() {
     let (mut scene, producer) = (Scene::new(), id(GATEWAYS[0]));
     let Scene { kit, follower, .. } = &mut scene;
     follower.on_committed(&mut kit.cx(), vec![(producer, runs(10))]);
-    let digest = follower.claims().list_of(id(ARCHIVES[0])).unwrap().digest();
-    follower.resume(&kit.cx(), digest);
+    follower.become_whole(&kit.cx());
     let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
     for (held, footing) in [(runs(12), Footing::Whole), (with_hole, Footing::Partial)] {
         follower.on_committed(&mut kit.cx(), vec![(producer, held)]);

@@ -100,24 +100,6 @@ fn one_dead_archive_does_not_keep_another_that_restarts_from_vouching() {
     assert!(vouches(&mut ring, EMPTIED));
 }
 
-#[test]
-fn a_parting_note_holds_only_for_the_disk_that_it_was_written_of() {
-    for is_emptied in [false, true] {
-        let mut ring = with_one_object();
-        let note = ring.engine(EMPTIED).parting_note().expect("it is whole");
-        ARCHIVES.into_iter().for_each(|archive| ring.stop(archive));
-        if is_emptied {
-            ring.start(EMPTIED, |_| {});
-        } else {
-            ring.restart(EMPTIED);
-        }
-        ring.engine(EMPTIED).resume(note);
-        ARCHIVES[1..3].iter().for_each(|&archive| ring.start(archive, |_| {}));
-        ring.run_for(10 * SECOND);
-        assert_eq!(vouches(&mut ring, EMPTIED), !is_emptied);
-    }
-}
-
 /// Only the last archive has a batch, and it is more than the others would take.
 fn with_a_declined_batch() -> Ring {
     let (mut ring, mut roster) = (Ring::of([ARCHIVES[3]], |_| {}), CAST.roster.clone());
@@ -258,7 +240,7 @@ fn an_archive_that_answers_requests_with_nothing_is_not_taken_for_one_that_has_l
     emptied.into_iter().for_each(|archive| ring.start(archive, |_| {}));
     for _ in 0..30 {
         ring.run_for(10 * SECOND);
-        assert!(ring.engine(EMPTIED).parting_note().is_none(), "it is whole after {:?}", ring.now);
+        assert!(!ring.engine(EMPTIED).is_whole(), "it is whole after {:?}", ring.now);
     }
     mend_links(&mut ring);
     ring.run_for(120 * SECOND);
@@ -280,7 +262,7 @@ fn an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk()
     for _ in 0..60 {
         ring.run_for(10 * SECOND);
         let now = ring.now;
-        assert!(ring.engine(EMPTIED).parting_note().is_none(), "it is whole after {now:?}");
+        assert!(!ring.engine(EMPTIED).is_whole(), "it is whole after {now:?}");
         is_named |= ring.engine(EMPTIED).status(now).alerts.iter().any(|alert| alert.code == "cannot_vouch");
     }
     assert!(is_named);
@@ -535,17 +517,6 @@ fn an_archive_that_keeps_sending_and_answers_no_ping_is_named_within_30_s() {
         let mut said = status.alerts.into_iter().map(|alert| alert.message).chain(status.unsure);
         assert!(second < 30 || said.any(|it| it.contains(CAST.requests[liar].name())), "after {second} s");
     }
-}
-
-#[test]
-fn a_parting_note_does_not_answer_for_a_removal_that_came_during_the_stop() {
-    let mut ring = with_one_object();
-    let note = ring.engine(EMPTIED).parting_note().expect("it is whole");
-    ARCHIVES.into_iter().for_each(|archive| ring.stop(archive));
-    ring.restart(EMPTIED);
-    remove(&mut ring, ARCHIVES[3], [EMPTIED]);
-    ring.engine(EMPTIED).resume(note);
-    assert!(ring.engine(EMPTIED).parting_note().is_none());
 }
 
 /// The last archive was admitted after the other three, and the first is off.

@@ -16,7 +16,7 @@
 //! 3. If it was whole until some were removed: from so many that are at least doubting, that the rest and those removed
 //!    are fewer than three. Then one signer is among them.
 //!
-//! No lost connection and no timeout stands in for that.
+//! No lost connection and no timeout stands in for that. Nor does a clean stop: the folder may have run elsewhere since.
 
 #[cfg(test)]
 mod model;
@@ -181,7 +181,7 @@ impl Follower {
             .collect()
     }
 
-    pub(super) fn footing(&self, roster: &Roster, store: &Store) -> Footing {
+    pub fn footing(&self, roster: &Roster, store: &Store) -> Footing {
         if store.is_indexing() {
             Footing::Indexing
         } else if !self.wholeness.has_own {
@@ -193,29 +193,7 @@ impl Follower {
         }
     }
 
-    /// What a whole archive leaves for its next start, where no backup reaches.
-    pub fn parting_note(&self, me: MachineId, roster: &Roster, store: &Store) -> Option<[u8; 32]> {
-        self.note_of(me, roster).filter(|_| self.footing(roster, store) == Footing::Whole)
-    }
-
-    /// It names the removed archives too, since a ticket can bring a removal while we are stopped.
-    fn note_of(&self, me: MachineId, roster: &Roster) -> Option<[u8; 32]> {
-        let add = |note, archive: MachineId| *blake3::keyed_hash(&note, archive.as_bytes()).as_bytes();
-        Some(
-            BTreeSet::from_iter(roster.lost_archives())
-                .into_iter()
-                .fold(self.claims.list_of(me)?.digest(), add),
-        )
-    }
-
-    /// We were whole when we last stopped. If we hold just the same now, and answer for no more, we still are.
-    pub fn resume(&mut self, cx: &Cx, note: [u8; 32]) {
-        if !cx.store.is_indexing() && self.note_of(cx.me(), cx.roster) == Some(note) {
-            self.become_whole(cx);
-        }
-    }
-
-    fn become_whole(&mut self, cx: &Cx) {
+    pub(super) fn become_whole(&mut self, cx: &Cx) {
         let removed = cx.roster.lost_archives().collect();
         self.wholeness = Wholeness { has_own: true, removed, ..Wholeness::default() };
     }
