@@ -1,11 +1,13 @@
 # W141: `write-off` said that nothing more was lost, as it gave up a replicated file
 
-**This bug is open.**
-
 **How it showed.** A tester who attacked the fix of L27 found it, on real processes. Two holders of a file were emptied, and the third had lost its copy. `write-off` there printed "Nothing more is lost." Reads, which had exited 3, then said "not found".
 
-**Cause,** by reading. The command counts only the change in the census's lost objects, but it also gives up what that archive once held (`census/lost.rs`).
+**Cause.** The command counted only the change in the census's lost objects, but it also gave up what that archive once held (`census/lost.rs`).
 
-**Fix.** None has been tried.
+**Fix.** Those count among `objects.lost` too, for as long as no archive claims them. And a stretch that a live archive has is no longer given up, so a later loss of it is not hidden.
+
+**Test.** `a_write_off_counts_the_file_that_only_its_archive_knew_of` was told "Nothing more is lost." without the fix.
+
+**Cost.** None.
 
 The same tester saw that while that third archive is stopped, reads say "not found", and `remove` takes it without `--force`. All three holders have then failed, and nobody in reach knows of the file.

@@ -1084,6 +1084,21 @@ fn the_last_archive_that_knows_of_a_file_is_not_removed_without_force() -> Resul
 }
 
 #[test]
+fn a_write_off_counts_the_file_that_only_its_archive_knew_of() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let (last, mut said) = (&mesh["archive-0"], Vec::new());
+    wait_until("it to hear every archive", || {
+        let output = attempt(last, &["write-off"])?;
+        said = output.stdout;
+        Ok(output.status.success())
+    })?;
+    assert!(said.starts_with(b"1 object"), "{}", String::from_utf8_lossy(&said));
+    assert_eq!(last.json::<serde_json::Value>(&["status"])?["objects"]["lost"], 1);
+    assert_eq!(answer(last, &["write-off"])?.0, "Nothing more is lost.\n");
+    Ok(())
+}
+
+#[test]
 fn a_read_that_is_told_of_a_lack_does_not_say_that_it_has_all_that_was_replicated() -> Result<()> {
     let mesh = with_a_file_that_only_one_archive_knows_of()?;
     let (analyst, folder) = (&mesh["analyst-0"], mesh.root().join("copy"));

@@ -23,7 +23,7 @@ pub(crate) struct Lost {
     /// The listed runs that have been written off, by producer.
     runs: BTreeMap<MachineId, Vec<Run>>,
     unlisted: UnlistedObjects,
-    /// What this archive once held and lacked at the last write-off. It may not list that any more.
+    /// What this archive once held and at the last write-off neither had nor could fetch. It may not list that any more.
     given_up: Vec<(MachineId, Range<u64>)>,
 }
 
@@ -59,6 +59,7 @@ impl Lost {
         cx.save_state(LOST_FILE, &self.runs);
         self.unlisted.write_off(cx, claims);
         self.given_up = cx.store.no_longer_held();
+        self.given_up.retain(|(producer, gone)| !claims.has_live_copies(*producer, gone));
         cx.save_state_if_changed(GIVEN_UP_FILE, &self.given_up);
     }
 
@@ -79,12 +80,25 @@ impl Snapshot<'_> {
     /// How many objects are written off, listed or not.
     pub fn written_off_objects(&self) -> u64 {
         let of = |producer| {
-            let unlisted = self.vanished(producer).written_off.into_iter();
-            unlisted
+            let mut unlisted = self.vanished(producer).written_off;
+            unlisted.extend(self.given_up_unlisted(producer));
+            (unlisted.into_iter())
                 .map(|range| range.end - range.start)
                 .fold(self.lost_objects(producer), u64::saturating_add)
         };
         producers(self.roster).map(of).fold(0, u64::saturating_add)
+    }
+
+    /// What this archive has given up of all that it once held, and that nobody lists or claims any more.
+    fn given_up_unlisted(&self, producer: MachineId) -> RangeSet<u64> {
+        let given_up = self.lost.given_up.iter().filter(|(of, it)| *of == producer && !it.is_empty());
+        let mut positions = RangeSet::from_iter(given_up.map(|(_, it)| it.clone()));
+        if !positions.is_empty() {
+            let known =
+                self.store.runs(Shelf::Listed, producer).iter().chain(self.claims.believed_runs(producer));
+            known.for_each(|run| positions.remove(run.positions()));
+        }
+        positions
     }
 
     /// The listed parts that nobody has, and that are not written off yet.
