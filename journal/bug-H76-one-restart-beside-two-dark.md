@@ -9,4 +9,6 @@
 **No fix is possible.** In one history the archive has its own disk. In another it has an image from before a write that it shared with just the two dark ones. Every machine in reach has the same state in both, and P32 forbids an answer in the second.
 A note in the host's memory cannot tell them apart, even after a clean stop with no reboot, since the folder may have run on another host meanwhile. There was such a note, and it gave a wrong answer ([W106](bug-W106-parting-note-on-the-old-host.md)).
 
+A clock that is put forward, or a pause of over a minute, counts as a restart ([W130](bug-W130-snapshot-of-a-running-archive.md)).
+
 **Test.** Its script in `testing/known`.

@@ -1,15 +1,20 @@
 # W130: an archive that is put back with its memory vouches for its old disk
 
-**This bug is open.**
+**This bug is open, in part.**
 
 **How it showed.** A developer who went through the known limits showed it on real processes, with a frozen process for the snapshot. An archive signed for a write, and was put back to before that. The write's other two holders were dark.
 A read gave the older version, and said that it had all that was replicated. That breaks B15 and P34.
 
 **Cause.** An archive [proves that its disk lacks nothing](bug-W02-archives-vouch-without-proof.md) at each start, and here there is none.
 
-**No fix is possible,** but to let every pause cost what [a crash does](bug-H76-one-restart-beside-two-dark.md). The process has the same memory, disk and clocks as one that was only paused, and the only archives that know better are dark.
-A reader that hears either of those gets the right answer.
+**Fix, in part.** Such a process often sees that time has passed without it. Either its clock is put forward against the time since boot, or its host moves both on. So before each call of its engine an archive looks at both (`node/clock.rs`).
+After a jump forward of more than a second, or a standstill of more than a minute, it is no longer whole, and needs the same proof as after a start. Its earlier receipts are doubted, as after rot.
 
-**Meanwhile,** stop an archive before taking a snapshot, or reboot it after putting one back.
+**Test.** `an_archive_that_finds_that_it_woke_in_the_past_vouches_only_once_it_has_heard_the_others` was told "not found", and that it had all that was replicated, without the fix. `clock.rs` tests the standstill.
 
-**Test.** Its script in `testing/known`.
+**Cost.** Such a jump or pause costs what [a restart does](bug-H76-one-restart-beside-two-dark.md): a round of heartbeats, or S3's answers while two other archives are dark. An archive reads its clocks four more times for each event.
+
+**What is left.** It still vouches from its waking until its clock is put right, and for good if that is never done, or only by slewing. **No fix is possible** of that. The process has the same memory, disk and clocks as one whose two fellows have just died, and P34 says that this one must answer.
+Its connections are dead in both, and fresh random bytes tell it nothing. A reader that hears either of the other holders gets the right answer.
+
+**Meanwhile,** stop an archive before taking a snapshot, or restart it after putting one back. The script in `testing/known` shows what is left.

@@ -23,7 +23,7 @@ An image that sends what its original lost publishes the same. A read now warns 
 `a_version_that_only_a_later_card_sends_is_a_conflict_though_its_link_is_the_earlier` got a plain answer without it. It costs a conflict for each name that an image sends late, and one more look for each name that has several versions.
 `a_backlog_that_a_clone_sends_in_a_greater_era_does_not_replace_what_its_life_saved_next` had just those batches, and expected no warning. It now expects the same version with that one conflict, and that this one ends once the original's own batch has come.
 
-**The copy can often tell.** It wakes in the past, and then its clock is put right, by the hypervisor or by NTP. So a save now begins a new life if the clock has moved by more than a second against the time since boot (`save/clock.rs`).
+**The copy can often tell.** It wakes in the past, and then its clock is put right, by the hypervisor or by NTP. So a save now begins a new life if the clock has moved by more than a second against the time since boot (`node/clock.rs`).
 The copy then uses none of its original's links, whatever either of them loses and however it publishes, and the read warns. No format changes, and no honest backlog warns.
 `a_snapshot_whose_clock_is_put_right_saves_nothing_that_passes_for_earlier_than_its_originals` got the older version, with no word, without it. The script had stopped the clock for one save and then let it jump. It now lets it run on, so that it shows what is left.
 

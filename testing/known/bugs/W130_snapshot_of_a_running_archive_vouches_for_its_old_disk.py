@@ -3,6 +3,7 @@ holders are dark. It vouches for its old disk, and a read gives the older versio
 
 Right: the read does not say so, as it does not if the archive starts from the old disk alone (--control).
 A frozen process stands for the snapshot here, and a process on a copy of its folder for the archive that went on.
+It is frozen for only seconds, and its clock is not set, so it has nothing to tell that by.
 """
 
 import signal

@@ -55,6 +55,22 @@ pub fn set_clock(node: &Node, time: &str) {
     node.set_env("NO_FAKE_STAT", "1");
 }
 
+/// Gives a node's later processes the clock that this file has, from moment to moment.
+pub fn set_clock_by_file(node: &Node, file: &Path, time: &str) -> Result<()> {
+    set_clock(node, "");
+    node.unset_env("FAKETIME");
+    node.set_env("FAKETIME_TIMESTAMP_FILE", file.to_str().unwrap());
+    node.set_env("FAKETIME_NO_CACHE", "1");
+    move_clock(file, time)
+}
+
+/// No process sees that file half written.
+pub fn move_clock(file: &Path, time: &str) -> Result<()> {
+    let next = file.with_extension("next");
+    fs::write(&next, time)?;
+    Ok(fs::rename(next, file)?)
+}
+
 /// Undoes [`set_clock`].
 pub fn mend_clock(node: &Node) {
     node.unset_env("LD_PRELOAD");

@@ -172,6 +172,31 @@ fn an_archive_that_is_started_again_on_its_old_host_does_not_vouch_for_its_old_d
 }
 
 #[test]
+fn an_archive_that_finds_that_it_woke_in_the_past_vouches_only_once_it_has_heard_the_others() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, woken, clock) = (&mesh["analyst-0"], &mesh["archive-0"], mesh.root().join("clock"));
+    let others = [&mesh["archive-1"], &mesh["archive-2"]];
+    woken.stop();
+    set_clock_by_file(woken, &clock, "-600")?;
+    woken.start()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    woken.sync()?;
+    others.iter().for_each(|archive| archive.kill());
+    let is_vouched = || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.contains("You still have all"));
+    wait_until("its word to do", is_vouched)?;
+
+    // That is all that it would see of having been put back from a snapshot.
+    move_clock(&clock, "+0")?;
+    assert_not_whole(analyst, &["get", "gateway-0/flood"], "3 archives are dark")?;
+    wait_for_alert(woken, "cannot_vouch")?;
+
+    others.iter().try_for_each(|archive| archive.start())?;
+    woken.sync()?;
+    others.iter().for_each(|archive| archive.kill());
+    wait_until("its word to do again", is_vouched)
+}
+
+#[test]
 fn a_slow_link_still_brings_what_only_two_archives_are_left_to_claim() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());

@@ -6,7 +6,6 @@ mod field;
 mod webhook;
 
 use std::fs;
-use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use field::*;
@@ -32,15 +31,6 @@ fn station(node: &Node, name: &str) -> Result<Value> {
 /// Waits until the monitor has made its first look.
 fn wait_until_watching(node: &Node) -> Result<()> {
     wait_until("a first look", || Ok(node.dir().join("monitor/stations.json").exists()))
-}
-
-/// Gives a node's later processes the clock that this file has, from moment to moment.
-fn set_clock_by_file(node: &Node, file: &Path, time: &str) -> Result<()> {
-    set_clock(node, "");
-    node.unset_env("FAKETIME");
-    node.set_env("FAKETIME_TIMESTAMP_FILE", file.to_str().unwrap());
-    node.set_env("FAKETIME_NO_CACHE", "1");
-    Ok(fs::write(file, time)?)
 }
 
 /// What a command that must fail says.
@@ -153,7 +143,7 @@ fn a_laptop_that_wakes_asks_the_archives_before_it_blames_a_station() -> Result<
     mesh["gateway-1"].put_replicated("level.csv", b"1.42")?;
     // As under a shut lid, days pass and no heartbeat expires. The monitor's next look is due as it wakes.
     std::thread::sleep(Duration::from_secs(4));
-    fs::write(&clock, "+4d")?;
+    move_clock(&clock, "+4d")?;
     laptop.resume();
     let mut blamed = String::new();
     wait_until("an alert", || {
@@ -306,8 +296,7 @@ fn assert_a_clock_that_is_put_right_is_no_silence(name: &str, is_restarted: bool
         node.stop();
         node.start()?;
     }
-    fs::write(clock.with_extension("new"), "+0d")?;
-    fs::rename(clock.with_extension("new"), clock)?;
+    move_clock(&clock, "+0d")?;
     wait_until("a look by the right clock", || {
         let saved: Value = serde_json::from_slice(&fs::read(node.dir().join("monitor/stations.json"))?)?;
         Ok(saved["looked_at"].as_u64() > Some(UNIX_EPOCH.elapsed().unwrap().as_secs() - 86_400))

@@ -3,7 +3,6 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
-mod clock;
 mod held;
 mod marks;
 mod packer;

@@ -48,8 +48,8 @@ pub(super) struct Wholeness {
     sources: Sources,
     /// If we had our own until rot took something: what we held of its producer at each rot since. To have that again will do.
     before_rot: BTreeSet<(MachineId, Run)>,
-    /// A list that was asked for before this may be older than what rot took.
-    rotted_at: Now,
+    /// A list that was asked for before this may be older than what we have lost.
+    lost_at: Now,
     /// What was fetched counts only once it is on the disk.
     fetched_through: Option<WriteNumber>,
     /// The archives that were out of the mesh when we last looked.
@@ -96,14 +96,17 @@ impl Wholeness {
 
     /// We no longer hold all of these runs of a producer.
     pub fn on_rot(&mut self, cx: &mut Cx, producer: MachineId, held: &[Run]) {
-        if cx.role == Role::Archive {
-            cx.send_all(&cx.conns.archives_from_revision(3), &Message::Refilling);
-        }
-        self.rotted_at = cx.now;
         if self.has_own || !self.before_rot.is_empty() {
             self.before_rot.extend(held.iter().map(|&run| (producer, run)));
         }
-        self.has_own = false;
+        self.on_loss(cx);
+    }
+
+    fn on_loss(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive {
+            cx.send_all(&cx.conns.archives_from_revision(3), &Message::Refilling);
+        }
+        (self.has_own, self.lost_at) = (false, cx.now);
         self.begin_again();
     }
 
@@ -193,6 +196,13 @@ impl Follower {
         }
     }
 
+    /// Unlike rot, that does not tell us what we may have lost. So only the others' lists can end it.
+    pub fn on_absence(&mut self, cx: &mut Cx) {
+        self.wholeness.before_rot.clear();
+        self.wholeness.on_loss(cx);
+        self.ping_all(cx);
+    }
+
     pub(super) fn become_whole(&mut self, cx: &Cx) {
         let removed = cx.roster.lost_archives().collect();
         self.wholeness = Wholeness { has_own: true, removed, ..Wholeness::default() };
@@ -237,7 +247,7 @@ impl Follower {
             return;
         }
         let Some(list) = self.claims.list_of(archive) else { return };
-        let is_proof = !self.wholeness.is_settled() && asked_at >= self.wholeness.rotted_at;
+        let is_proof = !self.wholeness.is_settled() && asked_at >= self.wholeness.lost_at;
         let proof = is_proof.then_some(&mut self.wholeness.sources);
         for sources in proof.into_iter().chain(self.rounds.sources_for(asked_at)) {
             sources.aim_at(cx, archive, list, footing, heads);
