@@ -13,11 +13,11 @@ removed earlier among the three.
 
 **Test.** Each failed without the fix: `objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants` (nothing was at risk),
 `archives_that_took_the_only_copies_meanwhile_are_not_removed`, `a_removal_is_refused_if_another_has_meanwhile_left_too_few_archives` and
-`a_laptop_that_cannot_count_does_not_retire_three_archives_one_by_one` (the removals went ahead), and
+`a_laptop_that_cannot_count_retires_no_archive_without_force` (the removals went ahead), and
 `no_record_retires_three_archives_at_once`.
 
 **Cost.** Removing an archive waits for its heartbeat twice, for at most `--sync-timeout` each time. Removing more than two mints a
-generation for each pair, and can stop after a pair, which it then says. Offline, the third archive in a mesh's life takes `--force`.
+generation for each pair, and can stop after a pair, which it then says. Offline it takes `--force` ([L28](bug-L28-offline-remove-of-the-last-holder.md)).
 
 **Attacked.** Four of seven archives were removed while a gateway wrote, and the command was killed after the first pair. Run again, it
 finished, and with those four off every replicated file was read.

@@ -32,9 +32,9 @@ A heartbeat, or an answer to a reader, counts only if its archive had heard of e
 
 **Test.** `wholeness/model.rs` plays 600 random histories of restarts, lost disks, removals and meetings on five real followers, and checks after each step that no reader could be misled. It fails if a doubting archive says that it is whole.
 So does `an_emptied_archive_does_not_end_the_doubt_of_what_it_shared_with_a_removed_and_a_dark_one`, on real processes. `an_archive_that_has_not_heard_of_anothers_removal_is_not_taken_for_whole` and
-`a_laptop_that_cannot_count_does_not_retire_three_archives_one_by_one`, which now refuses the second, failed without their parts too. The read that asks again has no test of its own.
+`a_laptop_that_cannot_count_retires_no_archive_without_force` failed without their parts too. The read that asks again has no test of its own.
 
-**Cost.** Availability: if one archive is dark, and another restarts before the rest have settled a removal, all doubt until the dark one is back or removed. An offline laptop needs `--force` for any archive but the first that the mesh ever removes.
+**Cost.** Availability: if one archive is dark, and another restarts before the rest have settled a removal, all doubt until the dark one is back or removed. An offline laptop needs `--force` for any archive but the first that the mesh ever removes, and since [L28](bug-L28-offline-remove-of-the-last-holder.md) for that too.
 On the wire, `Pong` gains footing 3, which an earlier build reads as partial. An earlier build still says "whole" while it doubts one removal, so upgrade every archive.
 
 **Limits.** The proof needs one signer that stays, and keeps its disk, while that proof is gathered.

@@ -42,17 +42,20 @@ impl Admin {
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
         let dark =
             if unheard.is_empty() { Vec::new() } else { self.hear_whole_lists(&staying, timeout).await.0 };
+        // A thief can admit any number that never answer, and they must not hold up its removal.
+        let unaccounted = roster.unaccounted(self.id());
+        let may_be_a_thiefs = |id: &MachineId| {
+            unaccounted.contains(id) || roster.admitted_by(*id).is_some_and(|admin| leaving.contains(&admin))
+        };
         if self.check_copies(&archives, timeout).await? == Counted::Yes {
-            // A thief can admit any number that never answer, and they must not hold up its removal.
-            let unaccounted = roster.unaccounted(self.id());
-            let goes_with_its_admin =
-                |id| roster.admitted_by(id).is_some_and(|admin| leaving.contains(&admin));
-            unheard.retain(|&id| !unaccounted.contains(&id) && !goes_with_its_admin(id));
+            unheard.retain(|id| !may_be_a_thiefs(id));
             gone += dark.iter().filter(|id| !unaccounted.contains(id)).count();
-        } else {
+        } else if archives.iter().all(may_be_a_thiefs) {
             // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on,
             // nor that an object's last holder is still there.
             gone = roster.lost_archives().count() + 1;
+        } else {
+            return Err(AdminError::UncountedCopies.into());
         }
         if !unheard.is_empty() && unheard.len() + gone >= COPIES {
             return Err(AdminError::UncountedCopies.into());
