@@ -10,7 +10,10 @@ store. Only the store's roster has a checksum, so an intact `identity/roster` do
 
 **Tests.** `a_rescue_does_not_succeed_with_part_of_a_roster` and `a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted` found exit 0 without the fix.
 
-**Cost.** A rescue that is in fact whole exits 3, if the store's roster is gone. A file of reports that has been deleted still looks like one that was never written.
+**Cost.** A rescue that is in fact whole exits 3, if the store's roster is gone.
 
 **Attacked.** After a reported loss, the store's roster and the file of reports were each emptied, halved, zeroed, spoiled in one copy, and deleted. The rescue exited 3 in nine cases.
-With the reports deleted it gave the older version and exited 0, as said above.
+With the reports deleted it gave the older version and exited 0, since that looked like a file that was never written.
+
+**Second fix.** An archive that has heard of a signed loss also keeps `files/had-losses`. If that is there and the reports are not, both readers call the folder damaged.
+`nor_does_it_if_they_have_been_deleted` found exit 0 without it. A folder that has lost both files is, byte for byte, that of an archive which had yet to hear of the loss.

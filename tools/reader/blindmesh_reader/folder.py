@@ -37,8 +37,10 @@ class Folder:
 
     def reports(self):
         """The contents of each file of the gateways' reports."""
-        paths = (folder / name for folder in self._folders("files") for name in ("gateway-reports", "gateway-reports.2"))
-        return filter(None, map(self._small_file, filter(os.path.exists, paths)))
+        paths = self._small_files("gateway-reports")
+        if not paths and self._small_files("had-losses"):
+            self.report(self.data / "files/gateway-reports", "is missing or damaged")
+        return filter(None, map(self._small_file, paths))
 
     def capsules(self):
         return (payload for kind, payload, _ in self._entries("keys") if kind == _CAPSULE)
@@ -59,6 +61,11 @@ class Folder:
         """A folder and its stand-ins, the latest first."""
         names = [f"{name}.{number}" for number in range(9, 1, -1)] + [name]
         return [self.data / name for name in names if os.path.isdir(self.data / name)]
+
+    def _small_files(self, name):
+        """A small file and its stand-ins, as far as they are there."""
+        paths = (folder / each for folder in self._folders("files") for each in (name, f"{name}.2"))
+        return list(filter(os.path.exists, paths))
 
     def _roster_file(self):
         paths = (folder / name for folder in self._folders("files") for name in ("roster.2", "roster"))

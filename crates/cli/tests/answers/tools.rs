@@ -55,6 +55,16 @@ fn a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted() -> Result<()
 }
 
 #[test]
+fn nor_does_it_if_they_have_been_deleted() -> Result<()> {
+    let mesh = after_a_loss()?;
+    mesh["archive-0"].stop();
+    fs::remove_file(mesh["archive-0"].data_dir().join("files/gateway-reports"))?;
+    let (code, _, said) = rescue(&mesh, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is damaged"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
 fn an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses() -> Result<()> {
     let mesh = after_a_loss()?;
     let archive = &mesh["archive-0"];

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::{CutBodies, Disk, Run, scan};
-use blindmesh_sync::{REPORTS_FILE, ROSTER_FILE};
+use blindmesh_sync::{HAD_LOSSES_FILE, REPORTS_FILE, ROSTER_FILE};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -344,7 +344,9 @@ impl Salvage {
 /// at the end of a log shows. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
 fn lost_small_files(disk: &dyn Disk, chains: &Chains) -> u64 {
     let lacks_roster = scan::file(disk, ROSTER_FILE).map_or(true, |it| it.is_none() && chains.has_any());
-    u64::from(lacks_roster) + u64::from(scan::file(disk, REPORTS_FILE).is_err())
+    let had_losses = || !matches!(scan::file(disk, HAD_LOSSES_FILE), Ok(None));
+    let lacks_reports = scan::file(disk, REPORTS_FILE).map_or(true, |it| it.is_none() && had_losses());
+    u64::from(lacks_roster) + u64::from(lacks_reports)
 }
 
 /// SQLite changes a database when it opens it. The folder is read all the same if its index cannot be.

@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, Now, REPORTS_FILE};
+use crate::{ConnId, HAD_LOSSES_FILE, Now, REPORTS_FILE};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -256,6 +256,11 @@ impl Visits {
         Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
     }
 
+    /// Whether it has ever signed for a loss.
+    fn has_losses(&self) -> bool {
+        !self.losses.is_empty() || self.lost.relayed().next().is_some()
+    }
+
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
         let passed_on = self.all().filter(|heard| heard.may_pass_on());
         let passed_on =
@@ -267,6 +272,8 @@ impl Visits {
 impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
+        // So that it is written only if it is missing.
+        cx.load_state::<bool>(HAD_LOSSES_FILE);
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
             if self.take_word(cx, &visit) {
                 continue;
@@ -277,6 +284,7 @@ impl Reports {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
         (self.unrelayed, self.unsaved_since, self.has_unsaved_loss) = Default::default();
+        self.mark_losses(cx);
         self.on_roster_changed(cx);
     }
 
@@ -567,7 +575,7 @@ impl Reports {
     /// Tells a laptop that follows nobody of these producers, ahead of their runs, if they have ever signed for a loss.
     pub fn share_losses(&self, cx: &mut Cx, conn: ConnId, producers: &[MachineId]) {
         let asked = BTreeSet::from_iter(producers).into_iter().filter_map(|it| self.gateways.get(it));
-        send(cx, &[conn], asked.filter(|it| !it.losses.is_empty() || it.lost.relayed().next().is_some()));
+        send(cx, &[conn], asked.filter(|it| it.has_losses()));
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -577,6 +585,13 @@ impl Reports {
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
             visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
+            self.mark_losses(cx);
+        }
+    }
+
+    fn mark_losses(&self, cx: &mut Cx) {
+        if cx.role == Role::Archive && self.gateways.values().any(Visits::has_losses) {
+            cx.save_state_if_changed(HAD_LOSSES_FILE, &true);
         }
     }
 
