@@ -1,6 +1,6 @@
 # W139: in a split, replicated data is called lost, if its gateway once lost something
 
-A tester of the recorded check found it in the last half hour of the round.
+A tester of the recorded check found it.
 
 **Promise.** B14 and P20: no false alarm. No wrong bytes are given. It is not new: 73729c09 fails alike.
 
@@ -18,6 +18,7 @@ Without step 22, the rot, it says that the object is "still on the way", and pas
 
 **Cost.** While three archives are dark, a real loss that its gateway has written off and not named, as earlier builds do not, can make `get` warn where it used to refuse. S3 still refuses.
 
-**What is left.** A hole that only dark archives can fill is still counted among the lost while its gateway has such an alert, if it adjoins a named loss, or if it is of an earlier disk. A laptop that reaches no archive at all also goes by the gateway's word.
+**Attacked.** The case that was fixed held, and a real loss still exited 3. But a hole that only dark archives can fill was still counted among the lost while its gateway had such an alert, if it adjoined a named loss, or if it was of an earlier disk. So it was on a laptop that reached no archive at all.
 
-**Attacked.** The case that was fixed held, and a real loss still exited 3. Two of the cases above still counted one object too many.
+**Second fix.** A read that has not heard enough archives counts as lost only what is proved to be: each object that its gateway has named, and one before each batch that names none before it. A hole that has no such object is "either lost, or on archives that are not in reach", and no `write-off` is advised.
+Either stops the same reads as before, since it may be a loss. The same test now goes on with no link, and with a second loss. It was told of one lost object too many without the fix.

@@ -46,6 +46,7 @@ WORDS = {
     "on the way from it": [SENDING],
     "it was removed or wiped": [ABANDONED],
     "damaged them": [ROTTED],
+    "or on archives that are not in reach": [PARTED, OFFLINE],
     "lost, and written off": [ABANDONED, ROTTED],
     "has a gap": [GAP],
     "has suspect parts": [GAP],

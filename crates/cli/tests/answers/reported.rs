@@ -382,5 +382,22 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     assert!(said.contains("archives are dark") && !said.contains("lost"), "{said}");
     // The one that rotted still stops reads of what is older.
     assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+
+    // Nor is it counted as lost beside a loss that has yet to be written off, or by a laptop that reaches nobody.
+    let assert_counts = |args: &[&str], lost: &str| -> Result<()> {
+        let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
+        assert!(said.contains(&format!("At least {lost} lost: its disk")), "{said}");
+        assert!(said.contains("At least 1 object of gateway-0 is either lost, or on archives"), "{said}");
+        Ok(())
+    };
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    assert_counts(&["get", "--stale", "gateway-0/level"], "1 object of gateway-0 is")?;
+    analyst.stop();
+    gateway.stop();
+    lose(gateway, "flow")?;
+    attempt(gateway, &["sync", "--timeout", "2s"])?;
+    wait_for_alert(&east[0], "gateway_saved_lost")?;
+    assert_counts(&["get", "gateway-0/level"], "1 object of gateway-0 is")?;
     Ok(())
 }

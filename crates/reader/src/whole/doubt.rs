@@ -53,6 +53,8 @@ pub struct Absent {
     pub folder: StationName,
     /// How many there are, at least.
     pub objects: u64,
+    /// How many of those could be on archives that were not heard, and so are not to be called lost.
+    pub(super) perhaps_replicated: u64,
     /// Why they are absent.
     pub why: Absence,
     producer: MachineId,
@@ -225,6 +227,7 @@ impl Absent {
         Self {
             folder,
             objects: 0,
+            perhaps_replicated: 0,
             why,
             producer,
             successors,
@@ -478,10 +481,16 @@ impl Display for Doubt {
 
 impl Display for Absent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { folder, objects, why, .. } = self;
-        let (noun, are) = if *objects == 1 { ("object", "is") } else { ("objects", "are") };
+        let Self { folder, why, .. } = self;
+        let sure = self.objects.saturating_sub(self.perhaps_replicated);
+        let objects = if sure == 0 { self.objects } else { sure };
+        let (noun, are) = if objects == 1 { ("object", "is") } else { ("objects", "are") };
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         f.write_str(match why {
+            _ if sure == 0 => {
+                "either lost, or on archives that are not in reach. Any of its older files may be short, or an old \
+                 version, so read again when those are back."
+            }
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
             Absence::HeldUp | Absence::ReportedHeldUp => {
                 "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \

@@ -42,18 +42,35 @@ pub(crate) struct Hole {
     is_only_named: bool,
     /// Whether the batch after it names one before it, as after a backlog.
     is_linked: bool,
+    /// Whether archives that were not heard could have some of it, whatever its fate.
+    may_be_on_the_dark: bool,
 }
 
 impl Hole {
     fn new(positions: Range<u64>, fate: Fate, next_outbox: Option<u64>) -> Self {
         let (named, is_linked) = (Vec::new(), fate == Fate::Backlog);
-        Self { positions, fate, next_outbox, reported_end: None, named, is_only_named: false, is_linked }
+        Self {
+            positions,
+            fate,
+            next_outbox,
+            reported_end: None,
+            named,
+            is_only_named: false,
+            is_linked,
+            may_be_on_the_dark: false,
+        }
     }
 
     /// Whether all that shows it to be lost is that its producer's present disk is done with its positions.
     fn is_only_passed(&self) -> bool {
         let is_unexplained = self.named.is_empty() && (self.is_linked || self.reported_end.is_some());
         is_unexplained && self.next_outbox.is_none() && [Fate::Lost, Fate::Rumoured].contains(&self.fate)
+    }
+
+    /// How many of its objects are known not to be on any archive. The rest may have been replicated.
+    fn surely_unsent(&self) -> u64 {
+        let is_after_a_loss = !self.is_linked && self.reported_end.is_none() && self.fate == Fate::Lost;
+        (self.named.len() as u64).max(u64::from(is_after_a_loss || self.is_only_named))
     }
 
     fn lost_for_good(&self, producer: MachineId) -> impl Iterator<Item = (MachineId, u64, Life)> {
@@ -545,6 +562,13 @@ impl Losses {
                 Fate::Lost if is_at_end(hole) => Absence::Reported,
                 Fate::Lost => Absence::Lost,
             };
+            if known.are_of_enough_dark() || known.is_cut_off() {
+                let is_called_lost =
+                    |hole: &Hole| matches!(why(hole), Absence::Lost | Absence::Reported | Absence::Abandoned);
+                for hole in holes.iter_mut().filter(|hole| is_called_lost(hole)) {
+                    hole.may_be_on_the_dark = true;
+                }
+            }
             if !holes.is_empty() {
                 doubts.extend(doubts_about(&self.logs.roster(), producer, &runs, &holes, why));
             }
@@ -643,8 +667,12 @@ pub(crate) fn doubts_about(
 ) -> Vec<Doubt> {
     let mut absent = BTreeMap::new();
     for hole in holes {
-        let entry = absent.entry(why(hole)).or_insert_with(|| Absent::new(roster, producer, why(hole)));
+        let sure = hole.may_be_on_the_dark.then(|| hole.surely_unsent());
+        let entry = absent.entry((why(hole), sure == Some(0)));
+        let entry = entry.or_insert_with(|| Absent::new(roster, producer, why(hole)));
         entry.add_named(&hole.named);
+        entry.perhaps_replicated +=
+            sure.map_or(0, |sure| (hole.positions.end - hole.positions.start).saturating_sub(sure));
         if hole.is_only_named {
             entry.objects += 1;
         } else {
