@@ -9,6 +9,6 @@
 
 **Test.** `the_last_archive_that_knows_of_a_file_is_not_removed_without_force` and `nor_are_the_last_two_once_the_first_has_been_forced_out` each saw the removal succeed without the fix.
 
-**Cost.** To remove an archive that has invented a lack takes `--force`, and so does the removal of a dead one beside it. One that does not answer the question is treated as one that is dark: up to two of those can still be removed.
+**Cost.** To remove an archive that has invented a lack takes `--force`, and so does the removal of a dead one beside it. One that does not answer the question is treated as one that is dark: up to two of those can still be removed, unless they had told the others of a lack.
 
-**Attacked.** `remove` refused with real bad sectors, after a restart, and with another archive dark. That found W141.
+**Attacked.** `remove` refused with real bad sectors, after a restart, and with another archive dark. That found [W141](bug-W141-write-off-says-that-nothing-is-lost.md) and [W155](bug-W155-last-archive-that-knows-is-stopped.md).

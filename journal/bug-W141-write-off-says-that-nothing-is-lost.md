@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-The same tester saw that while that third archive is stopped, reads say "not found", and `remove` takes it without `--force`. All three holders have then failed, and nobody in reach knows of the file.
+The same tester found [W155](bug-W155-last-archive-that-knows-is-stopped.md).

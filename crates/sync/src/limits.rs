@@ -246,6 +246,8 @@ pub const STAMPS_PER_PRODUCER: usize = 64;
 pub const UNKEYED_EACH: usize = 4;
 /// See [`UNKEYED_EACH`].
 pub const UNKEYED_RUNS: usize = 1024;
+/// How many stretches that it lacks an archive tells the others of, and about how many of theirs it tells a reader of.
+pub const PASSED_ON_LACKS: usize = 256;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
 pub const RELAYED_ENVELOPES: usize = 64;

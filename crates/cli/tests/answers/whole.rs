@@ -1109,6 +1109,26 @@ fn the_last_archive_that_knows_of_a_file_is_not_removed_without_force() -> Resul
 }
 
 #[test]
+fn what_only_one_archive_knows_of_is_not_forgotten_while_that_is_stopped() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let (analyst, last, get) = (&mesh["analyst-0"], &mesh["archive-0"], ["get", "gateway-0/level"]);
+    last.stop();
+    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    for name in ["archive-1", "archive-2", "archive-3"] {
+        mesh[name].stop();
+        mesh[name].start()?;
+        mesh[name].sync()?;
+    }
+    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
+    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+
+    // It may have made that up, so its removal ends it.
+    analyst.remove("archive-0", &["--force"])?;
+    wait_until("it to be forgotten", || Ok(exit_code(analyst, &get)? == 1))
+}
+
+#[test]
 fn a_write_off_counts_the_file_that_only_its_archive_knew_of() -> Result<()> {
     let mesh = with_a_file_that_only_one_archive_knows_of()?;
     let (last, mut said) = (&mesh["archive-0"], Vec::new());

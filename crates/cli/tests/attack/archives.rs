@@ -100,6 +100,7 @@ impl Lair {
                     signed: None,
                     unkeyed: None,
                     lacking: None,
+                    others_lack: None,
                 };
                 _ = line.say(Message::Reply { number, reply });
                 then.take().map(|then| scope.spawn(then));

@@ -63,25 +63,32 @@ impl Admin {
         // What one that stays knows of may be on one that is unheard.
         let mut witnesses = if unheard.is_empty() { archives } else { [archives, staying].concat() };
         self.driver.with_engine(|engine, _| witnesses.retain(|&id| engine.is_heard_since(id, began)));
-        self.check_lacks(&witnesses, timeout).await?;
+        self.check_lacks(&witnesses, &unheard, timeout).await?;
         self.check_what_is_left(&self.driver.roster(), leaving)?;
         Ok([unheard, heard].concat())
     }
 
     /// Refuses if one of these archives knows of objects that no live archive has. A disk that fails its reads may have
-    /// their last copy, and that archive's word is all that warns readers.
-    async fn check_lacks(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
+    /// their last copy, and that archive's word is all that warns readers. For the `unheard`, that is what they last told these.
+    async fn check_lacks(
+        &self,
+        archives: &[MachineId],
+        unheard: &[MachineId],
+        timeout: Duration,
+    ) -> Result<(), AdminError> {
         let ask = |archive| async move {
             let reply = self.driver.ask(archive, Query::Runs(Vec::new(), None));
             (archive, tokio::time::timeout(timeout.max(LEAST_WAIT), reply).await)
         };
         for (archive, reply) in join_all(archives.iter().copied().map(ask)).await {
-            let Ok(Some(Reply::Runs { lacking: Some(lacking), .. })) = reply else { continue };
-            let is_elsewhere = |(producer, positions): &(_, _)| {
-                self.driver.with_engine(|engine, _| engine.has_live_copies(*producer, positions))
-            };
-            if !lacking.iter().take(UNKEYED_RUNS).all(is_elsewhere) {
-                return Err(AdminError::LastToKnow(self.driver.roster().name_of(archive).to_string()));
+            let Ok(Some(Reply::Runs { lacking, others_lack, .. })) = reply else { continue };
+            let own = lacking.into_iter().flatten().take(UNKEYED_RUNS).map(|lack| (archive, lack));
+            let passed_on = others_lack.into_iter().flatten().take(UNKEYED_RUNS);
+            for (knower, (producer, positions)) in own.chain(passed_on.filter(|(id, _)| unheard.contains(id)))
+            {
+                if !self.driver.with_engine(|engine, _| engine.has_live_copies(producer, &positions)) {
+                    return Err(AdminError::LastToKnow(self.driver.roster().name_of(knower).to_string()));
+                }
             }
         }
         Ok(())

@@ -425,7 +425,7 @@ fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
     scene.follower.on_ping(&mut scene.kit.cx(), conn, 7);
     let sent = scene.kit.sent(conn);
     assert!(
-        matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7, _)] if changes[0].runs == runs(3))
+        matches!(&sent[..], [Message::Have { changes, .. }, Message::Pong(7, ..)] if changes[0].runs == runs(3))
     );
     assert!(!scene.run_for(4 * STEP).iter().any(|(_, message)| matches!(message, Message::Have { .. })));
 }

@@ -297,6 +297,7 @@ mod tests {
                 signed: None,
                 unkeyed: None,
                 lacking: None,
+                others_lack: None,
             };
             queries.on_reply(&mut kit.cx(), conn, number, reply);
             let whole = kit.take_actions(|it| {
