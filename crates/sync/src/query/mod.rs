@@ -19,7 +19,7 @@ use crate::limits::{FRAME_BYTES, PASSED_ON_QUERIES, QUERY_SILENCE, QUERY_TIMEOUT
 use crate::news::News;
 use crate::refusal::Handled;
 use crate::statement::prefix;
-use crate::wire::{Message, ProducerRuns, Query, Reply};
+use crate::wire::{Message, Query, Reply};
 use crate::{Action, ConnId, Nonce, Now, QueryId, Refusal};
 
 /// Our queries that await a reply.
@@ -231,9 +231,12 @@ impl Queries {
     }
 }
 
-/// What an archive signs of a reply about runs.
-fn digest_of(runs: &[ProducerRuns], is_whole: bool, is_indexing: bool) -> [u8; 32] {
-    let mut bytes = vec![is_whole.into(), is_indexing.into()];
+/// What an archive signs of a reply about runs. One that tells of no lack is signed as earlier builds sign it.
+fn digest_of(reply: &Reply) -> Option<[u8; 32]> {
+    let Reply::Runs { runs, is_whole, is_indexing, signed: _, unkeyed, lacking, others_lack } = reply else {
+        return None;
+    };
+    let mut bytes = vec![u8::from(*is_whole), u8::from(*is_indexing)];
     for entry in runs {
         bytes.extend(entry.producer.as_bytes());
         bytes.extend((entry.runs.len() as u64).to_le_bytes());
@@ -242,15 +245,19 @@ fn digest_of(runs: &[ProducerRuns], is_whole: bool, is_indexing: bool) -> [u8; 3
             bytes.extend(run.tip.as_bytes());
         }
     }
-    blake3::derive_key("blindmesh 1 runs", &bytes)
+    let digest = blake3::derive_key("blindmesh 1 runs", &bytes);
+    if unkeyed.is_none() && lacking.is_none() && others_lack.is_none() {
+        return Some(digest);
+    }
+    let lacks = minicbor::to_vec((unkeyed, lacking, others_lack)).expect("a Vec takes any write");
+    Some(blake3::derive_key("blindmesh 1 runs, and lacks", &[&digest[..], &lacks].concat()))
 }
 
 /// Whether a reply about runs is this archive's own answer to this nonce. Unless we know its roster too, it may
 /// have producers that we did not ask about.
 fn is_signed_by(cx: &Cx, reply: &Reply, archive: MachineId, nonce: Nonce) -> bool {
-    let Reply::Runs { runs, is_whole, is_indexing, signed: Some(answer), .. } = reply else { return false };
-    (answer.signer, answer.nonce, answer.list)
-        == (archive, nonce, Some(digest_of(runs, *is_whole, *is_indexing)))
+    let Reply::Runs { signed: Some(answer), .. } = reply else { return false };
+    (answer.signer, answer.nonce, answer.list) == (archive, nonce, digest_of(reply))
         && answer.is_signed(cx.roster.mesh())
         && cx.roster.knows(&answer.heads)
 }
@@ -259,6 +266,36 @@ fn is_signed_by(cx: &Cx, reply: &Reply, archive: MachineId, nonce: Nonce) -> boo
 mod tests {
     use super::*;
     use crate::kit::{ADMIN, ARCHIVES, Kit, id};
+
+    #[test]
+    fn a_go_between_can_neither_add_a_lack_to_an_answer_nor_take_one_out() {
+        let (mut kit, mut archive) = (Kit::new(ADMIN), Kit::new(ARCHIVES[0]));
+        let (nonce, lack) = (kit.cx().nonce(), (id(ADMIN), 0..1));
+        let run = blindmesh_store::Run {
+            start: 0,
+            end: 1,
+            base: None,
+            tip: blindmesh_seal::BatchId::from_bytes([0; 32]),
+        };
+        let reply = |kind, signed| Reply::Runs {
+            runs: Vec::new(),
+            is_whole: true,
+            is_indexing: false,
+            signed,
+            unkeyed: (kind == 1).then(|| vec![(id(ADMIN), run)]),
+            lacking: (kind == 2).then(|| vec![lack.clone()]),
+            others_lack: (kind == 3).then(|| vec![(id(ARCHIVES[1]), lack.clone())]),
+        };
+        for sent in 0..4 {
+            let cx = archive.cx();
+            let answer =
+                crate::Answer::sign(cx.signer, nonce, cx.roster.heads(), digest_of(&reply(sent, None)));
+            for passed_on in 0..4 {
+                let reply = reply(passed_on, Some(Box::new(answer.clone())));
+                assert_eq!(is_signed_by(&kit.cx(), &reply, id(ARCHIVES[0]), nonce), sent == passed_on);
+            }
+        }
+    }
 
     #[test]
     fn a_query_gets_one_reply_whether_its_archive_answers_falls_silent_or_hangs_up() {
