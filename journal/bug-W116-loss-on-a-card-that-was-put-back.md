@@ -1,5 +1,7 @@
 # W116: a loss on a card that was put back gave the older version in silence
 
+**This bug is open, in part.**
+
 **How it showed.** A tester of the operator's tools found it. A gateway's card was put back from an image, and saved a name. That rotted, and was reported. `get` gave the version that the original card had saved after the image was taken, with no warning.
 In a second form, another image was put back after the loss. It sent an older save of that name, at a later position, and that was given.
 
@@ -23,7 +25,14 @@ Seed 960363 of `testing/together`, in which `recover read` called a clone's late
 A new card's did too at first, which `a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves` caught. It is now given with a warning, and S3 refuses it. That takes eras to show that the card is the later one. At first it did not, and so an older card passed for later than one that had only exported, which `the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next` caught. For a card that never imports, or that runs an earlier build, that is all that it saves,
 unless it has heard a batch that followed the loss. A card is sent about 130 bytes for each such loss, once and whenever its other runs change, and then begins a new capsule.
 
-**What is left.** Archives keep eight such losses for a gateway, and beyond that take one further on in the same outbox to stand for an earlier one. A build that names no lost object is still judged by positions.
-In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too. A hole that batches show must also be passed by position, as in W47.
-
 **Attacked again.** In 61 random histories and 24 orders of swapping cards, no old version was given in silence. In six of those an old card that was put back gave its old version with only a warning.
+
+**A ninth loss.** Archives keep eight such losses for a gateway, and took one further on in the same outbox to stand for the first. An image's loss has an early position, so after eight of its original's it was dropped as it came.
+A developer showed that on real processes, and the read was silent. Each now has a stamp, and the oldest goes. Cards that reported the later ones had been shown it by then. The furthest in each outbox is still never dropped for its age, so a false stamp cannot end that doubt.
+`what_an_image_loses_is_not_forgotten_for_eight_earlier_losses_of_its_original` got the older version without that. It costs 8 bytes for each loss that is passed on.
+
+**What is left.** The read is still silent if eight losses further on are first heard of after the image's, from a card that had not been shown it, as when couriers' files come late. A script in `testing/known` shows that.
+A greater bound only moves it, and with none a stolen gateway could fill every archive's memory. To warn for good once any had been dropped would stop S3 for each station that has ever had nine losses.
+
+A build that names no lost object is still judged by positions, since it says nothing else. In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too.
+A hole that batches show must also be passed by position, as in W47, since the card that left it may have lost more than it named. That warns of a true loss, and `write-off` ends it.

@@ -355,6 +355,26 @@ fn the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next() -
 }
 
 #[test]
+fn what_an_image_loses_is_not_forgotten_for_eight_earlier_losses_of_its_original() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    let lose_for_good = |name: &str| -> Result<()> {
+        lose(gateway, name)?;
+        assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+        gateway.sync().map(drop)
+    };
+    gateway.put_replicated("first", b"1.42")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("second", b"1.43")?;
+    (0..8).try_for_each(|number| lose_for_good(&format!("photo-{number}")))?;
+    gateway.put_replicated("rating.txt", b"older")?;
+
+    image.restore(gateway)?;
+    lose_for_good("rating.txt")?;
+    wait_until("the report", || Ok(exit_code(&mesh["analyst-0"], &GET)? == UNHEALTHY))
+}
+
+#[test]
 fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Result<()> {
     let mut fleet = Fleet::found(BINARY)?;
     let archives = fleet.enrol(Role::Archive, 6)?;

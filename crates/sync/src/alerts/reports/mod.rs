@@ -330,7 +330,7 @@ impl Reports {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         for lost in report.into_iter().flat_map(Report::lost_objects) {
-            self.take_lost(cx, gateway, lost);
+            self.take_lost(cx, gateway, lost, None);
         }
         let Report { faults, alarm, .. } = report.unwrap_or_default();
         alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
@@ -362,7 +362,7 @@ impl Reports {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
         }
-        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost)).count();
+        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost, None)).count();
         if is_taken || news > 0 {
             self.save(cx);
             let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
@@ -526,7 +526,10 @@ impl Reports {
 
     /// Takes what a gateway has signed apart from any report. False if this stands for a visit instead.
     fn take_word(&mut self, cx: &Cx, relayed: &RelayedReport) -> bool {
-        relayed.lost.into_iter().for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost));
+        relayed
+            .lost
+            .into_iter()
+            .for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost, Some(relayed.stamp_ms)));
         relayed.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, relayed.gateway, alarm));
         relayed.lost.is_some() || relayed.alarm.is_some()
     }
@@ -544,10 +547,12 @@ impl Reports {
         }
     }
 
-    /// Says whether it is news.
-    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
-        let is_news = is_producer(cx.roster, gateway)
-            && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
+    /// Says whether it is news. It has no stamp if it comes from its gateway.
+    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject, stamp_ms: Option<u64>) -> bool {
+        let is_news = is_producer(cx.roster, gateway) && {
+            let known = &mut self.gateways.entry(gateway).or_default().lost;
+            known.note(cx.roster.mesh(), gateway, lost, stamp_ms.unwrap_or(known.next_stamp(clock_ms(cx))))
+        };
         if is_news {
             (self.next_relay, self.has_unsaved_loss) = (cx.now, true);
             self.unsaved_since.get_or_insert(cx.now);
@@ -667,7 +672,12 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
     for mut visit in minicbor::decode::<Vec<RelayedReport>>(&saved).unwrap_or_default() {
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
-            reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
+            reports.gateways.entry(visit.gateway).or_default().lost.note(
+                roster.mesh(),
+                visit.gateway,
+                lost,
+                visit.stamp_ms,
+            );
         } else if let Some(alarm) = visit.alarm {
             let is_signed = alarm.is_signed_by(roster.mesh(), visit.gateway);
             reports.gateways.entry(visit.gateway).or_default().alarm = is_signed.then_some(visit);
