@@ -139,6 +139,64 @@ fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
 }
 
 #[test]
+fn an_archive_that_is_started_again_on_its_old_host_does_not_vouch_for_its_old_disk() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, moved, emptied) = (&mesh["analyst-0"], &mesh["archive-0"], &mesh["archive-1"]);
+    let start_on = |host: &str| {
+        // A folder in the host's memory, as systemd would give it.
+        fs::create_dir_all(mesh.root().join(host))?;
+        moved.set_env("RUNTIME_DIRECTORY", &mesh.root().join(host).to_string_lossy());
+        moved.start()
+    };
+    moved.stop();
+    start_on("old-host")?;
+    mesh["gateway-0"].put_replicated("level", b"old")?;
+    moved.sync()?;
+    moved.stop();
+    let old_disk = Image::of(moved)?;
+    start_on("new-host")?;
+    mesh["gateway-0"].put_replicated("level", b"new")?;
+
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    old_disk.restore(moved)?;
+    emptied.wipe()?;
+    start_on("old-host")?;
+    emptied.start()?;
+    wait_until("the emptied one to refill", || Ok(emptied.status()?.objects.held == 1))?;
+    let (_, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(warning.contains("3 archives are dark"), "{warning}");
+
+    mesh["archive-2"].start()?;
+    assert_eq!(sure(analyst, "gateway-0/level")?, "new");
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_finds_that_it_woke_in_the_past_vouches_only_once_it_has_heard_the_others() -> Result<()> {
+    let mesh = mesh()?;
+    let (analyst, woken, clock) = (&mesh["analyst-0"], &mesh["archive-0"], mesh.root().join("clock"));
+    let others = [&mesh["archive-1"], &mesh["archive-2"]];
+    woken.stop();
+    set_clock_by_file(woken, &clock, "-600")?;
+    woken.start()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    woken.sync()?;
+    others.iter().for_each(|archive| archive.kill());
+    let is_vouched = || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.contains("You still have all"));
+    wait_until("its word to do", is_vouched)?;
+
+    // That is all that it would see of having been put back from a snapshot.
+    move_clock(&clock, "+0")?;
+    assert_not_whole(analyst, &["get", "gateway-0/flood"], "3 archives are dark")?;
+    wait_for_alert(woken, "cannot_vouch")?;
+
+    others.iter().try_for_each(|archive| archive.start())?;
+    woken.sync()?;
+    others.iter().for_each(|archive| archive.kill());
+    wait_until("its word to do again", is_vouched)
+}
+
+#[test]
 fn a_slow_link_still_brings_what_only_two_archives_are_left_to_claim() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (gateway, analyst, link) = (&mesh["gateway-0"], &mesh["analyst-0"], network.add_node().unwrap());
@@ -1048,6 +1106,41 @@ fn the_last_archive_that_knows_of_a_file_is_not_removed_without_force() -> Resul
     assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
     assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive (archive-0)")?;
     analyst.remove("archive-3", &["--sync-timeout=60s"]).map(drop)
+}
+
+#[test]
+fn what_only_one_archive_knows_of_is_not_forgotten_while_that_is_stopped() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let (analyst, last, get) = (&mesh["analyst-0"], &mesh["archive-0"], ["get", "gateway-0/level"]);
+    last.stop();
+    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    for name in ["archive-1", "archive-2", "archive-3"] {
+        mesh[name].stop();
+        mesh[name].start()?;
+        mesh[name].sync()?;
+    }
+    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
+    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+
+    // It may have made that up, so its removal ends it.
+    analyst.remove("archive-0", &["--force"])?;
+    wait_until("it to be forgotten", || Ok(exit_code(analyst, &get)? == 1))
+}
+
+#[test]
+fn a_write_off_counts_the_file_that_only_its_archive_knew_of() -> Result<()> {
+    let mesh = with_a_file_that_only_one_archive_knows_of()?;
+    let (last, mut said) = (&mesh["archive-0"], Vec::new());
+    wait_until("it to hear every archive", || {
+        let output = attempt(last, &["write-off"])?;
+        said = output.stdout;
+        Ok(output.status.success())
+    })?;
+    assert!(said.starts_with(b"1 object"), "{}", String::from_utf8_lossy(&said));
+    assert_eq!(last.json::<serde_json::Value>(&["status"])?["objects"]["lost"], 1);
+    assert_eq!(answer(last, &["write-off"])?.0, "Nothing more is lost.\n");
+    Ok(())
 }
 
 #[test]
