@@ -34,3 +34,9 @@ Seven vectors hold the Python reader to the descriptions. The script now finds a
 
 **Cost.** A settlement gains a field, which earlier builds ignore, so they go on reading as the thief left it. A thief can put a station in doubt with keys of its own, and each then takes a word in a `keep`, even after it has been removed: nothing else tells it from an honest one.
 A doubt returns when the admin that ended it is removed. `--keep-deeds` prevents that only if the gateway had been removed before it was kept.
+
+**Attacked.** A tester reran the script, also with archives of `313f794`, which pass a choice on, and with a restatement after it. The Python reader warned, and then read the right version. A laptop of `313f794` read the old one throughout.
+20,000 random rosters, with a thief's admissions, removals, settlements and choices before and after a removal or a restatement, showed [T32](bug-T32-thief-takes-a-removed-gateways-name.md), [T33](bug-T33-keep-chooses-the-thiefs-admission.md) and one more way.
+Behind a restatement, the thief admits a removed replacement under another name, with the true `--replaces`. That admission joins no station, and yet both ask for the same, so the real programs gave the old version with no alert.
+Such a station is now in doubt too: `a_station_is_in_doubt_if_a_thief_renames_a_removed_replacement_behind_a_restatement` failed without that.
+In six of those rosters a station still lacks a gateway while its reads do not say so. Each has a void, unaccounted or contested machine, for which an alert stands.

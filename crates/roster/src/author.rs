@@ -110,7 +110,7 @@ impl Roster {
         let (graph, is_removed) = (self.graph(), self.standing(gateway) == Standing::Removed);
         let is_so_named = |profile: &Profile| {
             ((profile.role == Role::Gateway || is_removed) && profile.name == name)
-                && station.is_none_or(|station| self.station_asked(profile) == station)
+                && station.is_none_or(|station| self.station_offered(profile) == station)
         };
         let grants = graph.grants_to(gateway).filter(|grant| is_so_named(graph.profile(grant)));
         let grant = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.profile.0)));

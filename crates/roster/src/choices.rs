@@ -9,6 +9,7 @@ use blindmesh_seal::{MachineId, RecordId};
 
 use crate::graph::{Grant, Graph};
 use crate::membership::{Entry, telling_grants};
+use crate::names::SUFFIX_DIGITS;
 use crate::past::Index;
 use crate::view::View;
 use crate::{Deed, Profile, Record, Role, Roster, Standing};
@@ -86,7 +87,7 @@ impl Roster {
     /// The stations among which an admin has to choose for a gateway. Empty unless there are several, by `--replaces`.
     pub fn possible_stations(&self, machine: MachineId) -> BTreeSet<String> {
         let profiles = self.questions().get(&machine).map_or(&[][..], |it| &it.profiles);
-        let stations = BTreeSet::from_iter(profiles.iter().map(|it| self.station_asked(it)));
+        let stations = BTreeSet::from_iter(profiles.iter().map(|it| self.station_offered(it)));
         let are_several = stations.len() > 1 && profiles.iter().any(|it| it.replaces.is_some());
         if are_several { stations } else { BTreeSet::new() }
     }
@@ -106,10 +107,12 @@ impl Roster {
 
     fn stations_doubted_for(&self, gateway: MachineId, question: &Question) -> Vec<String> {
         let mut asked = Vec::from_iter(question.profiles.iter().map(|it| (self.station_asked(it), it)));
-        if asked.iter().all(|(station, _)| *station == asked[0].0) {
+        let (own, is_out) = (self.station_of(gateway).name, self.member(gateway).is_none());
+        // An admission that comes after a restatement joins no station, even the one that the true admission asks for.
+        let is_astray = asked[0].0 != own.as_str() && asked.iter().any(|(_, it)| it.replaces.is_some());
+        if !is_astray && asked.iter().all(|(station, _)| *station == asked[0].0) {
             return Vec::new();
         }
-        let (own, is_out) = (self.station_of(gateway).name, self.member(gateway).is_none());
         // By asking for its name alone, a key that is out does not hold up a member's station.
         let is_a_members = |name: &str| {
             let owner = self.find(name).and_then(|it| self.member(it.id));
@@ -125,8 +128,21 @@ impl Roster {
         asked.into_iter().map(|(station, _)| station).collect()
     }
 
+    /// What an admin calls the station of an admission, in choosing. The plain name will not do for a station of its own,
+    /// if it may have replaced a gateway of that name: an admin who says that would mean the other.
+    pub(crate) fn station_offered(&self, profile: &Profile) -> String {
+        let mut rivals = self.questions().get(&profile.id).into_iter().flat_map(|it| &it.profiles);
+        let is_namesake = |it: &Profile| {
+            it.replaces.is_some() && self.station_asked(it).split('~').next() == Some(&profile.name)
+        };
+        if profile.replaces.is_none() && rivals.any(is_namesake) {
+            return format!("{}~{}", profile.name, &profile.id.to_string()[..SUFFIX_DIGITS]);
+        }
+        self.station_asked(profile)
+    }
+
     /// The station that an admission is for.
-    pub(crate) fn station_asked(&self, profile: &Profile) -> String {
+    fn station_asked(&self, profile: &Profile) -> String {
         let old = profile.replaces.as_deref();
         old.map_or_else(|| profile.name.clone(), |&old| self.station_of(old).name.to_string())
     }

@@ -16,7 +16,7 @@ use crate::view::View;
 use crate::{Deed, Error, MachineName, Member, Profile, Role, Roster, Standing, Station, StationName};
 
 /// How many digits of its id follow a name that a machine does not own.
-const SUFFIX_DIGITS: usize = 8;
+pub(crate) const SUFFIX_DIGITS: usize = 8;
 
 /// Machines are given by their places among the entries.
 pub(crate) struct Names {
@@ -184,7 +184,10 @@ impl Ownership<'_> {
             _ if namesakes.iter().any(|at| self.settlements.contains_key(at)) => {
                 self.by_settlement(namesakes)?
             }
-            _ => self.by_first_admission(namesakes).or_else(|| self.as_in_version_1(namesakes))?,
+            _ => self
+                .by_first_admission(namesakes)
+                .filter(|&winner| !self.may_be_usurper(winner, namesakes))
+                .or_else(|| self.as_in_version_1(namesakes))?,
         };
         let at_station =
             namesakes.iter().filter(|&&at| self.stations.first(at) == self.stations.first(winner));
@@ -213,6 +216,23 @@ impl Ownership<'_> {
         grants
             .all(|(other, at)| self.are_one_station(at, winner) || self.view.graph.saw(other, first))
             .then_some(winner)
+    }
+
+    /// Whether no admin in office stands behind the winner, and another station's gateway of that name was removed by one
+    /// who knew nothing of it. A thief can weaken the true claim, and a removed key cannot be admitted again to mend that.
+    fn may_be_usurper(&self, winner: usize, namesakes: &[usize]) -> bool {
+        let (view, graph, entry) = (self.view, self.view.graph, &self.entries[winner]);
+        let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&entry.grant));
+        let grants = Vec::from_iter(view.grants_to(entry.member.id).filter(is_same));
+        if !graph.has_version_2 || grants.iter().any(|it| view.has_authority(graph.admitter(it))) {
+            return false;
+        }
+        let others = namesakes.iter().filter(|&&at| !self.are_one_station(at, winner));
+        others
+            .map(|&at| &self.entries[at])
+            .filter(|it| it.member.role == Role::Gateway && it.standing == Standing::Removed)
+            .flat_map(|it| view.removals_of(it.member.id))
+            .any(|removal| !grants.iter().any(|it| graph.saw(removal, it.record)))
     }
 
     /// A roster that has only records of version 1 reads as it did: a member wins, and then the lower rank.

@@ -39,7 +39,10 @@ class Names:
         for id in self.profiles:
             others, is_backed = self._in_question(id)
             asked = [(self.station(it.replaces)[0] if it.replaces in self.profiles else it.name, it) for it in others]
-            for station, profile in asked if len({station for station, _ in asked}) > 1 else []:
+            stations = {station for station, _ in asked}
+            if len(set(others)) > 1 and any(it.replaces for it in others):
+                stations.add(self.station(id)[0])
+            for station, profile in asked if len(stations) > 1 else []:
                 is_idle = self._state.standing(id) != "member" and not profile.replaces and self._is_a_members(station)
                 if not (is_backed if station == self.station(id)[0] else is_idle):
                     doubted.setdefault(station, set()).add(id)
@@ -185,9 +188,18 @@ class Names:
         best = max(strength for strength, _ in claims.values())
         grants = [(grant, id) for id, (strength, grants) in claims.items() if strength == best for grant in grants]
         first, winner = min(grants, key=lambda pair: state.rank(pair[0]))
-        if beats(winner, grants, lambda other: state.seen(other, first)):
+        if beats(winner, grants, lambda other: state.seen(other, first)) and not self._may_be_usurper(winner, namesakes):
             return winner
         if all(record.version == 1 for record in state.records):
             admission = {id: self._described[id].grants[id].admission for id in namesakes}
             return min(namesakes, key=lambda id: (state.standing(id) != "member", state.rank(admission[id])))
         return None
+
+    def _may_be_usurper(self, winner, namesakes):
+        state, grants = self._state, self._same(winner, self._state.grants[winner])
+        if all(it.version == 1 for it in state.records) or any(self._weight(it.grants[winner])[1] for it in grants):
+            return False
+        others = (id for id in namesakes if self._lines[id][0] != self._lines[winner][0])
+        out = {id for id in others if self.profiles[id].role == Role.GATEWAY and state.standing(id) == "removed"}
+        removals = (removal for removal in state.removals if not out.isdisjoint(removal.trusts))
+        return any(not any(state.seen(removal, grant) for grant in grants) for removal in removals)

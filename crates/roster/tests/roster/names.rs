@@ -300,3 +300,40 @@ fn a_station_is_in_doubt_once_the_admin_that_put_its_gateway_there_has_left() {
     let kept = both.then(|it| it.give_name(&signer("b"), id("new"), "new", Some("gauge")));
     assert_eq!((doubted(&kept), doubted(&kept.expels("a", "b"))), (vec![], vec!["gauge"]));
 }
+
+#[test]
+fn a_thiefs_key_cannot_take_the_name_of_a_station_whose_first_gateway_has_been_removed() {
+    let first = founded().enrols("b", Role::Gateway, "gauge").removes("a", "gauge");
+    let (honest, forged) =
+        (replaces(&first, "a", ("heir", "heir"), "gauge"), names(&founded(), "b", "fake", "gauge"));
+    let voided = honest.and(&forged.removes("b", "b")).expels("a", "b");
+    let restated = honest.and(&forged).restates_on("a", "b");
+    for roster in [voided, restated] {
+        for roster in [roster.removes("a", "fake"), roster] {
+            assert!(!is_owner(&roster, "gauge", "fake") && roster.contestants("gauge").len() == 2);
+            assert_eq!(prefixes(&settles(&roster, "a", "gauge"), ["gauge", "heir"]), ["gauge/"; 2]);
+        }
+    }
+}
+
+#[test]
+fn the_plain_name_of_a_station_never_chooses_an_admission_that_parts_a_namesake_from_it() {
+    let first = founded().enrols("a", Role::Gateway, "gauge").removes("a", "gauge");
+    let forged = names(&founded(), "b", "heir", "gauge").removes("b", "b");
+    let roster = replaces(&first, "b", ("heir", "gauge"), "gauge").and(&forged).expels("a", "b");
+    let (stations, old) = (roster.possible_stations(id("heir")), roster.station_of(id("gauge")).name);
+    let own = format!("gauge~{}", &id("heir").to_string()[..8]);
+    assert_eq!(stations, [old.to_string(), own].into());
+    let kept = roster.then(|it| it.give_name(&signer("a"), id("heir"), "gauge", Some(old.as_str())));
+    assert_eq!(prefixes(&kept, ["gauge", "heir"]), ["gauge/"; 2]);
+}
+
+#[test]
+fn a_station_is_in_doubt_if_a_thief_renames_a_removed_replacement_behind_a_restatement() {
+    let (honest, early) = thrice_manned();
+    let renamed = replaces(&early.mints("b").mints("b"), "b", ("second", "other"), "gauge");
+    let roster = honest.restates_on("a", "b").and(&renamed);
+    assert_eq!(doubted(&roster), ["gauge"]);
+    let kept = roster.then(|it| it.give_name(&signer("a"), id("second"), "second", None));
+    assert_eq!((doubted(&kept), prefixes(&kept, ["third"])), (vec![], ["gauge/".into()]));
+}

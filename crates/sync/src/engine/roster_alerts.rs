@@ -16,7 +16,9 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
     let void =
         roster.with_standing(Standing::Void).map(|machine| machine.id).filter(|id| !doubted.contains(id));
     let contested = roster.disputed_names().filter_map(|(_, owner, machines)| {
-        let is_open = owner.is_none() && machines.iter().any(|&id| roster.member(id).is_some());
+        let is_member = |id| roster.member(id).is_some();
+        let is_manned = |&id: &_| is_member(id) || roster.station_mates(id).iter().any(|it| is_member(it.id));
+        let is_open = owner.is_none() && machines.iter().any(is_manned);
         is_open.then(|| Vec::from_iter(machines.into_iter().map(with_admitter)).join(" and "))
     });
     let moved = roster.doubted_stations().iter().flat_map(|(station, gateways)| {
