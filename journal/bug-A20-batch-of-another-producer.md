@@ -10,3 +10,5 @@ If that gateway had been removed, the read gave the older version, and left out 
 **Test.** `a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug. With the gateway removed, eight reads of a laptop, stopped and then running, all warned of the suspect version. The same function had [A21](bug-A21-mute-claimer.md).

@@ -14,3 +14,5 @@ A write that really adds no row is treated as before.
 Without it, a second `stat` still lacked the bytes in 1,278 of 1,360 such sightings on ext4, and in 100 of 1,263 on tmpfs. With it, that was so in none of 621 and none of 1,353.
 
 **Cost.** One more call for each part with no bytes. On a file system that does not wait, such as FAT or a share, the gap is only narrower. Such a part costs some radio, and never a right answer.
+
+**Attacked.** A tester read the change, and found nothing. It was not tried on real processes.

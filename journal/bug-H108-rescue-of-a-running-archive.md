@@ -9,3 +9,5 @@
 **Test.** `a_rescue_does_not_take_what_a_running_archive_stores_meanwhile_for_damage` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug.

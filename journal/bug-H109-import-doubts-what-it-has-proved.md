@@ -9,3 +9,5 @@
 **Test.** `receipts_of_a_retired_archive_are_no_problem_once_later_ones_cover_their_objects` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug.

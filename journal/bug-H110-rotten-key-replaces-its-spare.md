@@ -9,3 +9,5 @@
 **Test.** `a_key_that_has_rotted_does_not_replace_its_spare_which_the_error_names` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug. The spare outlasted `sync`, `status` and `run`, and copying it back mended the laptop. A rotten `machine.key` left its spare alone too.

@@ -9,3 +9,5 @@
 **Test.** `a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_conflict` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug.

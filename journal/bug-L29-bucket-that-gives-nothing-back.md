@@ -10,3 +10,5 @@
 **Test.** `a_bucket_that_takes_files_and_gives_none_back_is_down_until_it_does` failed without the fix.
 
 **Cost.** Three requests a second while a bucket refuses. After a restart, as before the first failed read, the archive finds that out by its next audit, scrub or reader.
+
+**Attacked.** A tester reran the first script, which did not show the bug. The alert ended by itself once the bucket gave the data again. A restart forgets what was refused, so the alert is gone until the archive next reads there, as it is before the first such read.

@@ -9,3 +9,5 @@
 **Test.** `test_pandas_reads_one_version_of_a_parquet_file_that_is_saved_meanwhile` failed without the fix.
 
 **Cost.** A dataset, or a `PyFileSystem` that is made by hand, goes on reading the version that it began with. It warns once there is a later one.
+
+**Attacked.** A tester reran the first script, which did not show the bug. Nor did 80 reads through `pyarrow.parquet.read_table` while the name was being saved.

@@ -9,3 +9,5 @@
 **Test.** `no_file_of_a_second_tar_stream_is_dropped_or_hides_one_of_the_first` failed without the fix.
 
 **Cost.** With several streams, their names are kept in memory. `put --tar -` reads its input to the end, as `tar` does, so its writer must close the pipe.
+
+**Attacked.** A tester reran the first script, which did not show the bug. A name written as `./NAME` in the second stream, and one stream given twice, are refused. A stream with a megabyte of padding is taken.

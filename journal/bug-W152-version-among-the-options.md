@@ -9,3 +9,5 @@
 **Test.** `test_a_version_among_the_file_systems_options_is_refused` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the first script, which did not show the bug.

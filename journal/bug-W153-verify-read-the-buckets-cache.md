@@ -9,3 +9,5 @@
 **Test.** `verify_looks_at_the_bucket_and_not_at_what_was_lately_read_from_it` failed without the fix.
 
 **Cost.** Up to 64 MiB is fetched again.
+
+**Attacked.** A tester reran the first script, which did not show the bug. One flipped bit in the bucket, just after a `verify`, was found by the next.
