@@ -98,6 +98,15 @@ class History:
                 own = self._past(dots, False)
                 yield other
 
+    def on_the_disk_of(self, version):
+        """A test of whether this version reaches another with no heard dot."""
+        own = self._past([version.dot], False)
+        return lambda other: bool(other.dot) and self._is_in(own, other)
+
+    def share_a_past(self, one, other):
+        ours, theirs = self._past([one.dot], False), self._past([other.dot], False)
+        return any(end and theirs.get(life) for life, end in ours.items())
+
     def is_proved_later(self, one, other):
         if not (one.dot and other.dot):
             return False

@@ -182,7 +182,7 @@ class Dataset:
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, withdrawn, settled, begins_with)
-        lost = [*self._cut_off(latest), *self._taken_over(latest), *self._begun_since_its_image(latest)]
+        lost = [*self._cut_off(latest), *self._taken_over(latest), *self._left_on_other_disks(latest)]
         cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
         return [other for other in found if not self._is_settled(other)]
@@ -206,15 +206,36 @@ class Dataset:
                 yield last, max(self._parts[part.producer, part.label.part.file], key=Object.end)
                 yield from self._cut_off(last)
 
-    def _begun_since_its_image(self, latest):
-        """The same, for each file that another disk began after this one."""
-        ours = latest.label.part and self._start_of(latest)
-        versions = self._versions[latest.producer, latest.label.name] if ours else []
-        for other in self._histories[latest.producer].last_of_other_disks(latest, versions):
-            theirs = other.label.part and self._start_of(other)
-            is_younger = theirs and self._lateness(theirs) > self._lateness(ours)
-            if is_younger and self._has_dropped_out(other, not self._had_grown(latest)):
-                yield other, latest
+    def _left_on_other_disks(self, latest):
+        """The same, for each file that another disk left under this name, and that this one went on without."""
+        history = self._histories[latest.producer]
+        versions = self._versions[latest.producer, latest.label.name] if latest.label.part else []
+        is_ours = history.on_the_disk_of(latest)
+        for other in history.last_of_other_disks(latest, versions):
+            if not other.label.part or other.label.part.file == latest.label.part.file or not self._start_of(other):
+                continue
+            theirs, is_theirs = self._start_of(other), history.on_the_disk_of(other)
+            last = is_ours(theirs) and self._last_of(other, lambda o: is_ours(o) or history.on_the_disk_of(o)(latest))
+            if last and last.label.name != other.label.name:
+                yield other, last
+                continue
+            first = min((o for o in versions if is_ours(o) and not is_theirs(o)), key=self._lateness, default=None)
+            is_since_an_image = history.share_a_past(latest, other) and not is_ours(theirs)
+            for after in filter(None, [first, latest]):
+                if not (after.label.part and after.label.part.file != other.label.part.file and self._start_of(after)):
+                    continue
+                is_unaware = after is first and is_since_an_image and after.label.part.file >> 40 != 0xFFFFFF
+                if is_unaware or self._lateness(theirs) > self._lateness(self._start_of(after)):
+                    heir, before = self._last_of(after), self._version_before(theirs)
+                    is_log = any(o and o.label.part and self._had_grown(o) for o in [heir, before])
+                    if self._has_dropped_out(other, not is_log):
+                        yield other, heir
+                        break
+
+    def _last_of(self, part, is_wanted=bool):
+        parts = self._parts[part.producer, part.label.part.file]
+        shown = (o for o in parts if not o.hidden and is_wanted(o))
+        return max(shown, key=lambda o: (o.end(), self._lateness(o)), default=None)
 
     def _start_of(self, part):
         parts = self._parts[part.producer, part.label.part.file]
@@ -230,11 +251,13 @@ class Dataset:
         )
         return not is_renamed and (not needs_growth or self._had_grown(last))
 
+    def _version_before(self, part):
+        versions = self._trusted[self.roster.machines[part.producer].station, part.label.name]
+        return max((o for o in versions if self._lateness(o) < self._lateness(part)), key=self._lateness, default=None)
+
     def _displaced_by(self, part, needs_growth):
         """The version of its name before this part, if that is of another file, which has not gone on elsewhere."""
-        name = part.label.name
-        versions = self._trusted[self.roster.machines[part.producer].station, name]
-        last = max((o for o in versions if self._lateness(o) < self._lateness(part)), key=self._lateness, default=None)
+        last = self._version_before(part)
         if not last or not last.label.part or last.hidden:
             return None
         is_own = (last.producer, last.label.part.file) == (part.producer, part.label.part.file)

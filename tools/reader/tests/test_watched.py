@@ -112,12 +112,35 @@ class Watched(unittest.TestCase):
         with self.watching():
             self.write(b"3\n")
         self.assert_both_read(b"1\n2\n3\n", lost=b"a\n")
+        self.rotate_to(b"x\n")
+        self.assert_both_read(b"x\n", lost=b"a\n")
+
+    def rotate_to(self, rows):
+        with self.watching():
+            self.write(b"4\n")
+            self.log.rename(self.log.with_name("level.csv.2"))
+            self.write(rows)
 
     def test_so_are_rows_that_a_loggers_card_from_before_a_rotation_lacks(self):
         self.rotate_and_go_back(is_the_gateways_card=False)
 
     def test_and_a_gateways(self):
         self.rotate_and_go_back(is_the_gateways_card=True)
+
+    def test_so_are_rows_that_an_old_card_added_to_a_file_that_has_been_rotated_since(self):
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.mesh.run("gauge", "sync")
+        self.take_image()
+        with self.watching():
+            self.write(b"2\n")
+        self.assert_both_read(b"1\n2\n")
+        self.log.write_bytes(b"1\n")
+        self.put_image_back()
+        self.mesh.run("gauge", "sync")
+        self.rotate_to(b"x\n")
+        self.assert_both_read(b"x\n", lost=b"1\n2\n")
 
     def test_rows_that_one_card_gathered_and_its_copy_sent_later_are_no_conflict(self):
         with self.watching():

@@ -476,6 +476,65 @@ fn a_gateways_own_card_from_before_a_rotation_has_lost_rows_only_if_the_loggers_
     Ok(())
 }
 
+/// A station whose card is put back, after `later` has been done to its log and sent. The log was [`OLD_ROWS`].
+fn put_back_after(later: impl Fn(&Station) -> Result<()>, has_the_folder: bool) -> Result<Station> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    OLD_ROWS.split_inclusive('\n').try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    let (image, log) = (Image::of(station.gateway())?, station.logger.join("level.csv"));
+    let written = fs::metadata(&log)?.modified()?;
+    station.watch(&[])?;
+    later(&station)?;
+    station.sync_and_kill()?;
+
+    image.restore(station.gateway())?;
+    station.gateway().set_flags([""; 0]);
+    station.gateway().sync()?;
+    station.gateway().stop();
+    if has_the_folder {
+        files_under(&station.logger).iter().try_for_each(fs::remove_file)?;
+        fs::write(&log, OLD_ROWS)?;
+        fs::File::open(&log)?.set_modified(written)?;
+    }
+    Ok(station)
+}
+
+const OLD_ROWS: &str = "1,1\n1,2\n";
+
+/// Renames the log while the gateway watches, and begins the next with this row.
+fn rotate_in_view(station: &Station, to: &str, row: &str) -> Result<Read> {
+    let rows = fs::read_to_string(station.logger.join("level.csv"))?;
+    fs::rename(station.logger.join("level.csv"), station.logger.join(to))?;
+    station.wait_to_read(to, &rows)?;
+    station.log("level.csv", row)?;
+    station.wait_to_read("level.csv", row)
+}
+
+#[test]
+fn the_rows_that_a_card_which_was_put_back_lacks_are_named_behind_any_rotations() -> Result<()> {
+    let rotate = |station: &Station| rotate_in_view(station, "level.csv.1", "2,1\n").map(drop);
+    let add = |station: &Station| station.log("level.csv", "1,3\n");
+    let laters: [(&dyn Fn(&Station) -> Result<()>, _); 2] = [(&rotate, "2,1\n"), (&add, "1,1\n1,2\n1,3\n")];
+    for (later, lost) in laters {
+        for (has_the_folder, adds_a_row) in [(true, true), (true, false), (false, true)] {
+            let station = put_back_after(later, has_the_folder)?;
+            fs::write(station.logger.join("seen.csv"), "seen\n")?;
+            station.watch(&[])?;
+            station.wait_to_read("seen.csv", "seen\n")?;
+            if adds_a_row {
+                station.log("level.csv", "3,1\n")?;
+            }
+            let lost = if has_the_folder { &[lost][..] } else { &[] };
+            for (to, row) in [("level.csv.8", "4,1\n"), ("level.csv.9", "5,1\n")] {
+                let case = (has_the_folder, adds_a_row);
+                assert_eq!(rotate_in_view(&station, to, row)?, Read::against(row, lost), "{case:?}");
+            }
+        }
+    }
+    Ok(())
+}
+
 const DELETING: [&str; 3] = ["--watch-delete", "--watch-finished-after", "1s"];
 
 /// A station whose watcher has saved these rows one by one, and then deleted their file.
