@@ -1,15 +1,18 @@
-# W129: a longer copy of a short deleted file repeats its first rows
-
-**This bug is open.**
+# W129: a longer copy of a short deleted file repeats its first rows (partly open)
 
 **How it showed.** A tester who checked the promises found it, on real processes. Under `--watch-delete` a file of under 4 kB was deleted, and a longer copy of it was put in the folder.
 A read gave the first rows twice, and said that the file was joined. P58 says that no row is repeated.
 
 **Cause.** The fix of [W04](bug-W04-deleted-file-goes-on.md) reads a new file after the deleted one of its name. A copy is known by a hash of the deleted bytes, and none is kept of so few, since a thief could check guesses at them (P69).
 
-**Why it is not fixed.** Whatever lets the gateway see that the first rows are the same lets a thief see it too. The time of the last row is kept of some files, but a log that is begun again each day has the same there, with other readings.
-Never to join a short file would bring W04 back. A reader has both files' bytes, and could leave out the repeat, but every offset in a joined file would then rest on that comparison. That has not been tried.
+**Fix.** The gateway need not know that it is a copy. If the new file has the time of the deleted one's last row in the same place, it is a copy or was begun again, and in neither case does it go on from that (`Cursor::is_retold_by`).
+So it is saved as a file of its own, and a [takeover](bug-W92-deleted-rows-that-are-still-silent.md). A reader compares the bytes: a copy reads as itself with no warning, and any other names the earlier rows.
+That time is now kept of fewer than eight rows too, if it has a date and a time of day, or counts the rows from 0 or 1. It is then used for nothing else.
 
-**Meanwhile** the read warns, and gives the `--range` of the copy alone. S3 refuses the file.
+**Test.** `a_short_deleted_file_is_not_continued_by_one_that_has_its_last_time_in_the_same_place` fails without the fix. The tester's script then read each row once.
 
-**Test.** Its script in `testing/known`.
+**Cost.** A thief reads that time from the card for more files. If a logger appends, but starts its count again and has written as much again by the next look, the earlier rows are named by a warning, where they were joined with one.
+
+**What is left.** Rows with no such time are still joined, and so is a copy of a short file that had itself gone on from a deleted one, since the name must keep the rows before it. The read warns, and gives the `--range` of the copy alone. S3 refuses the file.
+No rule can get rows with no time right. Say that the deleted file had the row `0`, and the next has `0` twice. A copy has one new row there, and a logger that appends has two. Not even a reader, which has all the bytes, can tell which it was.
+It could guess, but a wrong guess would drop a row, which is worse than to repeat one and say so. The script in `testing/known` now has such rows.

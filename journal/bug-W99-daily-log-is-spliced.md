@@ -17,3 +17,12 @@ The second must read whole, so both are joined. The first is found out when it n
 
 **Attacked.** A tester ran four days of such a logger on real processes, also with an upgrade after the first. Rows that are numbered from 0 warn. Rows with dates, and rows whose first number counts in steps of 15, are joined in silence
 on the second day, and read as themselves from the third. That breaks P59 and P60, so it is among the known issues.
+
+**Why no fix is possible.** Take two loggers. One opens its file to append, and writes a header if it finds none. The other begins its file again, with that header, after each long pause. Give them the same readings at the same times.
+Once the first file has been deleted, both make a new inode and write the same bytes to it. Only the flags of one `open` differ, and those leave no trace on a file that was not there. So until the next pause ends, the gateway saves the same objects for both, and every reader
+gives one answer for both. It can be the joined file, which is wrong for the second. It can be the new file alone, which drops rows of the first ([W04](bug-W04-deleted-file-goes-on.md)). Or it can warn, and S3 refuse.
+
+To warn would not be for one day. Only a second long pause shows what the logger does, and one that appends may have had its only pause in an outage. So each outage of over an hour would have S3 refuse the commonest kind of file until an admin settled it,
+which is what W04's third fix ended, and what `a_file_that_was_deleted_in_a_loggers_pause...` and its neighbours forbid.
+The only way to learn more is to leave something for the logger to find. An empty file is left the same by both, and stops a logger that looks for its file from writing a header. To keep the first file until the logger returns would keep
+every finished file, since none is known to be the last of its name, and that is to give up `--watch-delete`.

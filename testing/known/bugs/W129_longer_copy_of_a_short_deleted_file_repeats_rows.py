@@ -1,13 +1,18 @@
-"""Under `--watch-delete` a file of under 4 kB is deleted, and a longer copy of it is then put in the folder. Its first rows
-are read twice, with a warning of a join. That breaks P58 (no row is repeated).
+"""Under `--watch-delete` a file of under 4 kB, whose rows have no time, is deleted, and a longer copy of it is then put in the
+folder. Its first rows are read twice, with a warning of a join. That breaks P58 (no row is repeated).
 
 Right: each row is read once, as it is if the deleted file was longer than 4 kB (--control).
 """
 
-from ..mesh import Mesh, rows
+from ..mesh import Mesh
 from ..outcome import FAULT, said, until, verdict
 
-LAST = 5 if FAULT else 500
+LAST = 5 if FAULT else 1000
+
+
+def rows(first, last):
+    return b"".join(b"1.%04d\n" % row for row in range(first, last + 1))
+
 
 with Mesh() as mesh:
     (gauge,), file, copy = mesh.usual(), mesh.folder() / "level.csv", mesh.root / "copy"

@@ -134,6 +134,22 @@ impl Cursor {
         (self.unsent_until, self.earlier.is_only_held_up) = (kept_until, kept_until.is_some());
     }
 
+    pub fn firm_ending(&self) -> Option<Ending> {
+        self.ending.filter(Ending::is_firm)
+    }
+
+    /// Whether a file of this length has the time of this short, deleted one's last row in the same place. It is then a
+    /// copy, or was begun again, and to continue this one would repeat rows. A reader tells which by the bytes.
+    pub fn is_retold_by(&self, file: &File, len: u64) -> bool {
+        let is_all_and_unhashed = self.earlier.len == 0 && self.saved.len < UNGUESSABLE_BYTES;
+        // A file of state may number its few rows, and is as long each time.
+        let ending = if len > self.saved.len { self.ending } else { self.firm_ending() };
+        self.is_deleted
+            && is_all_and_unhashed
+            && ending.is_some()
+            && ending == Ending::of(file, self.saved.len)
+    }
+
     /// The cursor of the next file of its name, if that is to continue this one.
     pub fn continued_by(&self, next: &Self, name: &str, file: &File) -> io::Result<Option<Self>> {
         // With no hash of a short file, only its time hints that this is a copy of it.
@@ -154,7 +170,7 @@ impl Cursor {
             ending: if self.is_a_days_log_of(name, file)? {
                 None
             } else {
-                self.ending.or(self.earlier.ending)
+                self.firm_ending().or(self.earlier.ending)
             },
         };
         let &Self {

@@ -31,6 +31,9 @@ pub struct Ending {
     shape: u16,
     #[n(1)]
     time: u64,
+    /// Whether there were too few rows to show that the next go on from them, or go back. It can then only tell a copy.
+    #[cbor(n(2), default)]
+    is_brief: bool,
 }
 
 impl Ending {
@@ -42,12 +45,23 @@ impl Ending {
         let rows = || lines(&tail).skip(usize::from(from > 0));
         let last = rows().last()?;
         let shape = shape_of(last);
-        let times = rising_times(rows(), shape).filter(|times| times.len() >= LEAST_ROWS)?;
+        let times = rising_times(rows(), shape)?;
         let (&first, &time) = times.first().zip(times.last())?;
         let counts_rows = times.is_sorted_by(|time, next| time + 1 == *next);
         let (word, of_day) = time_words(last)?;
         let says_more = numbers(last).count() > 1 + usize::from(of_day.is_some());
-        (first < time && says_more && (counts_rows || is_clocks(word, time))).then_some(Self { shape, time })
+        let is_brief = times.len() < LEAST_ROWS;
+        let is_no_reading = if is_brief {
+            counts_rows && first <= 1 && first < time || is_clocks(word, time) && time >= LEAST_CLOCK
+        } else {
+            first < time && (counts_rows || is_clocks(word, time))
+        };
+        (says_more && is_no_reading).then_some(Self { shape, time, is_brief })
+    }
+
+    /// Whether it can show how the next file's rows stand to these.
+    pub fn is_firm(&self) -> bool {
+        !self.is_brief
     }
 
     /// Whether this file begins with later rows of the same kind, after any header.

@@ -35,7 +35,7 @@ pub enum Join {
 impl Cursor {
     /// What is known of the join, if this deleted file is continued by that one.
     pub fn join_with(&self, name: &str, file: &File, len: u64) -> io::Result<Join> {
-        let goes_on = self.ending.map_or(Ok(false), |ending| ending.leads_to(file))?;
+        let goes_on = self.firm_ending().map_or(Ok(false), |ending| ending.leads_to(file))?;
         if self.has_overwritten || !goes_on && self.may_begin(file, len)? {
             return Ok(Join::Doubted(self.mark));
         }

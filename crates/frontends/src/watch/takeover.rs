@@ -67,7 +67,7 @@ impl Cursor {
         let has_grown = self.has_grown
             || self.pauses == Pauses::Resumes
             || if is_joined { self.earlier.join == Join::Sure } else { self.habit == Habit::Appends };
-        let is_short = self.earlier.len + self.saved.len < UNGUESSABLE_BYTES && self.ending.is_none();
+        let is_short = self.earlier.len + self.saved.len < UNGUESSABLE_BYTES && self.firm_ending().is_none();
         !self.is_renamed && !has_grown && (is_short || self.habit == Habit::Rewrites)
     }
 }

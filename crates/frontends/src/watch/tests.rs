@@ -1220,6 +1220,33 @@ fn a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file(
 }
 
 #[test]
+fn a_short_deleted_file_is_not_continued_by_one_that_has_its_last_time_in_the_same_place() {
+    let counted: fn(usize) -> String = |row| format!("{row:04},1.5\n");
+    let dated: fn(usize) -> String = |row| format!("2027-01-04 10:{row:02},1.5\n");
+    for style in [counted, dated] {
+        for (count, next, is_copy) in
+            [(2, 0..5, true), (20, 0..23, true), (20, 0..20, true), (2, 2..7, false), (20, 20..43, false)]
+        {
+            let mut logger = Logger::with(|options| options.delete = true);
+            let (first, second) =
+                (String::from_iter((0..count).map(style)), String::from_iter(next.map(style)));
+            logger.write_at("level.csv", &first, UNIX_EPOCH);
+            logger.pause_until_deleted("level.csv");
+            logger.write_at("level.csv", &second, UNIX_EPOCH + HOUR);
+            logger.round();
+            assert!(!is_copy || logger.has_taken_over("level.csv"));
+            let whole = if is_copy { second } else { first + &second };
+            assert_eq!(logger.read("level.csv"), whole);
+
+            logger.pause_until_deleted("level.csv");
+            logger.append("level.csv", &style(50));
+            logger.round();
+            assert_eq!(logger.read("level.csv"), whole + &style(50));
+        }
+    }
+}
+
+#[test]
 fn a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     let write = |logger: &Logger, text, second| {
