@@ -16,7 +16,7 @@ use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, Origin};
 use super::ending::Ending;
-use super::files::Stamp;
+use super::files::{self, Stamp};
 use super::fingerprint::Fingerprint;
 use super::joins::Join;
 
@@ -101,6 +101,11 @@ impl Cursor {
     /// Whether its name reads as rows that the watcher deleted. No logger can have meant to replace those.
     pub fn has_deleted_rows(&self) -> bool {
         self.is_deleted || self.earlier.len > 0
+    }
+
+    /// Whether the next file of its name may have been meant to go on from it.
+    pub fn is_log(&self, name: &str) -> bool {
+        (files::has_lines(name) || self.habit == Habit::Appends) && self.origin != Origin::Gzipped
     }
 
     /// Whether the outbox may have the only copy of some rows of its name.

@@ -26,6 +26,7 @@ mod piece;
 mod presence;
 mod pulse;
 mod round;
+mod swelling;
 mod taken;
 mod takeover;
 #[cfg(test)]

@@ -1247,6 +1247,35 @@ fn a_short_deleted_file_is_not_continued_by_one_that_has_its_last_time_in_the_sa
 }
 
 #[test]
+fn a_deleted_file_that_grew_by_being_rewritten_has_lost_rows_when_it_is_begun_again() {
+    let many = Vec::from_iter((1..=9).map(|step| 5000 + step));
+    for (name, start, lengths, next, is_lost) in [
+        ("level.json", "[", &[2000, 4000, 6000][..], 2000, true),
+        ("level.json", "[", &[2000, 4000, 4000, 6000], 2000, true),
+        ("level.json", "[", &many, 5000, true),
+        ("counted.csv", "", &[2000, 4000, 6000], 2000, true),
+        ("level.db", "SQLite format 3\0", &[8192], 8192, true),
+        ("export.json", "[", &many, 6000, false),
+        ("latest.jpg", "", &[5000, 5100, 5200], 4000, false),
+        ("latest.jpg", "", &[5000, 5100, 5200, 5100, 5300], 1000, false),
+    ] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        let write = |logger: &mut Logger, step: usize, len: usize| {
+            let text = format!("{start}{step:02}{}\n", ".".repeat(len - start.len() - 3));
+            logger.write_at(name, &text, UNIX_EPOCH + Duration::from_secs(step as u64));
+            logger.round();
+            logger.round();
+        };
+        lengths.iter().enumerate().for_each(|(step, &len)| write(&mut logger, step, len));
+        logger.pause_until_deleted(name);
+        logger.restart();
+        write(&mut logger, 99, next);
+        let takeover = if is_lost { Takeover::OfRows } else { Takeover::IfItGrew };
+        assert_eq!(logger.takeover_of(name), Some(takeover), "{name} {lengths:?}");
+    }
+}
+
+#[test]
 fn a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     let write = |logger: &Logger, text, second| {

@@ -23,6 +23,7 @@ use crate::watch::ending::Ending;
 use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::gathering::Held;
+use crate::watch::swelling::Swelling;
 
 const FILE: &str = "cursors";
 pub const SLOT_BYTES: usize = 512;
@@ -107,6 +108,9 @@ pub struct Cursor {
     /// Whether the logger has been seen to add to it, or to a file that it continues.
     #[cbor(n(23), default)]
     pub has_grown: bool,
+    /// That of the file which it replaced.
+    #[n(24)]
+    pub swelling_before: Option<Swelling>,
 }
 
 /// How the start of a file was saved.
@@ -154,6 +158,7 @@ impl Cursor {
             takeover: None,
             takeover_at: None,
             has_grown: false,
+            swelling_before: None,
         }
     }
 

@@ -8,8 +8,7 @@ use blindmesh_node::OutboxMarks;
 use blindmesh_platform::files::Lease;
 
 use super::{CURSORS, Tracker};
-use crate::watch::continuing::Habit;
-use crate::watch::cursors::{Cursor, Origin};
+use crate::watch::cursors::Cursor;
 use crate::watch::ending::Ending;
 use crate::watch::files::{self, Stamp};
 use crate::watch::losses;
@@ -54,10 +53,12 @@ impl Tracker {
         // This is durable first, so that no power cut can part a file from the next of its name. A scan that finds
         // the file still there takes it back.
         for (name, &number) in names.iter().zip(&numbers) {
-            let file = files::open(&self.path_of(name)).ok().filter(|_| files::has_lines(name));
+            let file = files::open(&self.path_of(name)).ok();
             self.cursors.update(number, |cursor| {
                 cursor.is_deleted = true;
-                cursor.ending = file.and_then(|file| Ending::of(&file, cursor.saved.len));
+                file.iter().for_each(|file| cursor.note_if_database(file));
+                let rows = file.filter(|_| files::has_lines(name));
+                cursor.ending = rows.and_then(|file| Ending::of(&file, cursor.saved.len));
             });
         }
         self.cursors.sync_soon();
@@ -66,7 +67,7 @@ impl Tracker {
             let deleted = if is_noted { self.delete(name, number) } else { Ok(false) };
             if !self.trouble.attempt(name, deleted) {
                 self.cursors.update(number, |cursor| cursor.is_deleted = false);
-            } else if self.cursors.get(number).is_some_and(|it| is_log(name, it)) {
+            } else if self.cursors.get(number).is_some_and(|it| it.is_log(name) || it.may_have_swollen()) {
                 self.cursors.update(number, Cursor::forget_short_contents);
             } else {
                 self.cursors.remove(number);
@@ -96,11 +97,6 @@ impl Tracker {
         }
         files::delete_unless_wanted(&path, &lease)
     }
-}
-
-/// Whether the next file of its name may have been meant to go on from it.
-fn is_log(name: &str, cursor: &Cursor) -> bool {
-    (files::has_lines(name) || cursor.habit == Habit::Appends) && cursor.origin != Origin::Gzipped
 }
 
 /// `None` if something has the file open.
