@@ -1,9 +1,10 @@
 //! Which files a command is about: a prefix or a glob, and a period of time.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, Reader, Stat, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, ObjectId, Reader, Stat, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -111,15 +112,28 @@ impl Selection {
             || self.glob.as_ref().is_some_and(|glob| ends.into_iter().any(|end| glob.is_match(&name[..end])))
     }
 
-    /// Whether it has what a name reads as. If that is too old, the version before it may show that the clock went back.
+    /// Whether it has what a name reads as. If that is too old, what came before it may show that the clock went back.
     pub async fn has_file(&mut self, reader: &Reader, file: &Stat) -> Result<bool> {
-        let is_too_old = self.period.since.is_some_and(|since| file.time_ns < since);
-        let is_doubtful =
-            is_time_doubtful(file.time_ns) || is_too_old && reader.has_clock_gone_back(file).await?;
+        let is_too_old = self.is_too_old(file.time_ns);
+        let is_doubtful = is_time_doubtful(file.time_ns)
+            || is_too_old
+                && (reader.has_clock_gone_back(file).await?
+                    || !self.once_recent(reader, &file.name).await?.is_empty());
         Ok(self.has_dated(&file.name, file.time_ns, is_doubtful))
     }
 
-    /// The same, for one who knows more of the clock that gave the time.
+    /// The files of a name that have at some point been new enough. If one is now too old, its clock has gone back.
+    pub async fn once_recent(&self, reader: &Reader, name: &str) -> Result<BTreeSet<Option<ObjectId>>> {
+        let Some(since) = self.period.since else { return Ok(BTreeSet::new()) };
+        Ok(reader.files_dated_since(name, since).await?)
+    }
+
+    /// Whether a time is before its period.
+    pub fn is_too_old(&self, time_ns: u64) -> bool {
+        self.period.since.is_some_and(|since| time_ns < since)
+    }
+
+    /// As [`Self::has_file`], for one who knows more of the clock that gave the time.
     pub fn has_dated(&mut self, name: &str, time_ns: u64, is_doubtful: bool) -> bool {
         let Period { since, until } = self.period;
         let is_within =

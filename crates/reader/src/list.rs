@@ -141,6 +141,24 @@ impl Reader {
         .await
     }
 
+    /// The files that have had, under this name, a time that is possible and no earlier than this. `None` stands for
+    /// all that did not grow.
+    pub async fn files_dated_since(&self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
+        let name = name.to_owned();
+        self.query(move |snapshot, visibility| {
+            let mut files = BTreeSet::new();
+            snapshot.versions(&name, |it| {
+                let time_ns = it.details.time_ns;
+                if since_ns <= time_ns && !crate::is_time_doubtful(time_ns) && visibility.shows(&it) {
+                    files.insert(it.file_id());
+                }
+                Ok(true)
+            })?;
+            Ok(files)
+        })
+        .await
+    }
+
     /// Whether a file's time is before that of the object before it under its name, whose own may be right.
     pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
         let (name, id, time_ns) = (file.name.clone(), file.id, file.time_ns);

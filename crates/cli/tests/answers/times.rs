@@ -100,3 +100,25 @@ fn a_version_whose_clock_went_back_is_counted_when_it_is_left_out() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_log_whose_clock_went_back_is_counted_however_many_rows_have_followed() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    let mut rows = String::new();
+    for day in [30, 31, 0, 1, 2] {
+        rows += &format!("{day}\n");
+        write_dated(&station.logger.join("level.csv"), &rows, JUNE + DAY * day)?;
+        station.wait_to_read("level.csv", &rows)?;
+    }
+    let copies = station.mesh.root().join("copies");
+    let get = ["get", "-r", "gateway-0/", "-o", &copies.to_string_lossy()].map(str::to_owned);
+    for words in [&["ls", "--versions"][..], &["ls", "--names"], &get.each_ref().map(String::as_str)] {
+        for (since, is_counted) in [("--since=2020-06-15", true), ("--since=2020-08-01", false)] {
+            let listing = attempt(station.analyst(), &[words, &[since]].concat())?;
+            let said = String::from_utf8_lossy(&listing.stderr);
+            assert_eq!(said.contains("Left out 1 file"), is_counted, "{words:?} {since}: {said}");
+        }
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! `ls --versions`: what each name has been, with a file that grew as one version.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 
 use anyhow::Result;
@@ -42,7 +42,8 @@ pub async fn list(
         let mut last = None;
         while let Some(name) = reader.next_name(&prefix, last.as_deref()).await? {
             if selection.has_name(&name) {
-                list_pages(reader.versions(&name).await?.tell(flaws), selection, output).await?;
+                let pages = reader.versions(&name).await?.tell(flaws);
+                list_pages(pages, &selection.once_recent(reader, &name).await?, selection, output).await?;
             }
             last = Some(name);
         }
@@ -51,7 +52,12 @@ pub async fn list(
 }
 
 /// Each line waits for the version before it, whose time may show that the clock went back.
-async fn list_pages(mut pages: VersionPages, selection: &mut Selection, output: &mut Output) -> Result<()> {
+async fn list_pages(
+    mut pages: VersionPages,
+    once_recent: &BTreeSet<Option<ObjectId>>,
+    selection: &mut Selection,
+    output: &mut Output,
+) -> Result<()> {
     let mut versions = VecDeque::new();
     loop {
         while versions.len() < 2
@@ -60,8 +66,12 @@ async fn list_pages(mut pages: VersionPages, selection: &mut Selection, output: 
             versions.extend(page);
         }
         let Some(version) = versions.pop_front() else { return Ok(()) };
+        let Version { stat, latest, .. } = &version;
+        let was_recent =
+            *latest && !once_recent.is_empty() || stat.file.is_some() && once_recent.contains(&stat.file);
+        let went_back = was_recent && selection.is_too_old(stat.time_ns);
         let line = Line::of(version, versions.front());
-        if selection.has_dated(&line.name, line.time_ns, line.time_doubtful) {
+        if selection.has_dated(&line.name, line.time_ns, line.time_doubtful || went_back) {
             output.message(&line).await?;
         }
     }
