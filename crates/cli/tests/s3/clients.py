@@ -757,6 +757,21 @@ def rclone_fetches_a_version_that_has_the_size_and_the_date_of_the_last():
         assert first[0] == reading and second == first, (first, second)
 
 
+def rclone_does_not_take_a_file_whose_head_is_refused_for_an_empty_folder():
+    gateway = client("gateway-0")
+    honest = gateway.put_object(Bucket=BUCKET, Key="level", Body=b"")["VersionId"]
+    gateway.put_object(Bucket=BUCKET, Key="level", Body=b"forged")
+    settle()
+    blindmesh("analyst-0", "remove", "gateway-0", "--trust-through", honest, "--yes")
+    rclone("analyst-0", "copy", f"mesh:{BUCKET}/gateway-0/lev/", "out")
+    for version in "1", "2":
+        try:
+            rclone("analyst-0", "copy", f"--s3-list-version={version}", f"mesh:{BUCKET}/gateway-0/level", "out")
+        except subprocess.CalledProcessError:
+            continue
+        raise AssertionError(f"it succeeded with listings of version {version}")
+
+
 def a_second_rclone_copy_or_aws_sync_moves_nothing():
     Path("in").mkdir()
     for name, size in [("level.csv", 5), ("camera.raw", 12 * MIB)]:

@@ -94,6 +94,7 @@ tests! {
     a_slow_upload_is_not_turned_out_with_the_strangers: 1,
     rclone_copies_a_folder_in_and_out: 1,
     rclone_fetches_a_version_that_has_the_size_and_the_date_of_the_last: 1,
+    rclone_does_not_take_a_file_whose_head_is_refused_for_an_empty_folder: 1,
     a_second_rclone_copy_or_aws_sync_moves_nothing: 1,
     metadata_and_checksums_come_back_and_no_disk_shows_them: 1,
     a_copy_has_the_bytes_and_the_metadata_and_hides_no_thief: 1,

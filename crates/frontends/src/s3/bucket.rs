@@ -64,11 +64,21 @@ impl S3 for Bucket {
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Answer<ListObjectsOutput> {
-        self.warned(async |warnings| self.list_v1(request.input, warnings).await).await
+        let prefix = request.input.prefix.clone();
+        self.warned(async |warnings| {
+            let page = self.list_v1(request.input, warnings).await?;
+            self.expect_folder(prefix.as_deref(), &request.headers, warnings).await.map(|()| page)
+        })
+        .await
     }
 
     async fn list_objects_v2(&self, request: S3Request<ListObjectsV2Input>) -> Answer<ListObjectsV2Output> {
-        self.warned(async |warnings| self.list(request.input, warnings).await).await
+        let prefix = request.input.prefix.clone();
+        self.warned(async |warnings| {
+            let page = self.list(request.input, warnings).await?;
+            self.expect_folder(prefix.as_deref(), &request.headers, warnings).await.map(|()| page)
+        })
+        .await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {

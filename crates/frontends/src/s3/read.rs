@@ -53,10 +53,7 @@ macro_rules! asked {
             range: $request.input.range,
             part: $request.input.part_number,
             wants_checksum: $request.input.checksum_mode.is_some(),
-            is_rclone: $request
-                .headers
-                .get(USER_AGENT)
-                .is_some_and(|it| it.as_bytes().starts_with(b"rclone/")),
+            is_rclone: is_rclone(&$request.headers),
             uri: $request.uri,
         }
     };
@@ -84,6 +81,26 @@ impl Bucket {
         let reader = self.node.reader().map_err(to_s3)?;
         let file = look_up(target, warnings, || reader.open(target)).await?;
         Opened::new(reader, file).await
+    }
+
+    /// rclone takes any failed `HEAD` to mean that the key is a folder. It would list that, find nothing to copy, and succeed.
+    /// So that listing fails as a read of the key does.
+    pub(super) async fn expect_folder(
+        &self,
+        prefix: Option<&str>,
+        headers: &HeaderMap,
+        warnings: &mut Warnings,
+    ) -> S3Result<()> {
+        let Some(key) = prefix.and_then(|it| it.strip_suffix('/')).filter(|_| is_rclone(headers)) else {
+            return Ok(());
+        };
+        let (reader, name) = (self.node.reader().map_err(to_s3)?, name_of(key));
+        let first = async |prefix: &str| reader.next_name(prefix, None).await.map_err(to_s3);
+        if first(&name).await?.as_ref() != Some(&name) || first(&format!("{name}/")).await?.is_some() {
+            return Ok(());
+        }
+        let refusal = self.open(&Target::Name(name), warnings).await.err();
+        refusal.filter(|it| *it.code() != S3ErrorCode::NoSuchKey).map_or(Ok(()), Err)
     }
 
     /// The reply to a `HEAD` cannot carry a message. So a doubtful file is described, and the `GET` that follows is
@@ -278,6 +295,10 @@ impl Opened {
         }
         headers
     }
+}
+
+fn is_rclone(headers: &HeaderMap) -> bool {
+    headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"rclone/"))
 }
 
 /// The headers of a doubtful file. As in a listing, they have nothing by which a client could take its copy for current.
