@@ -16,3 +16,6 @@ That time is now kept of fewer than eight rows too, if it has a date and a time 
 **What is left.** Rows with no such time are still joined, and so is a copy of a short file that had itself gone on from a deleted one, since the name must keep the rows before it. The read warns, and gives the `--range` of the copy alone. S3 refuses the file.
 No rule can get rows with no time right. Say that the deleted file had the row `0`, and the next has `0` twice. A copy has one new row there, and a logger that appends has two. Not even a reader, which has all the bytes, can tell which it was.
 It could guess, but a wrong guess would drop a row, which is worse than to repeat one and say so. The script in `testing/known` now has such rows.
+
+For the same reason there is no warning if such a copy is first seen no longer than the deleted file and then grows, since a logger that appends must read whole. For a deleted file of 4 kB or more, that [ends once the copy has as much](bug-W154-copy-that-comes-over-several-looks.md).
+A copy that is first seen with its first 4 kB, but not all, is joined with a warning, since that much could be a header.

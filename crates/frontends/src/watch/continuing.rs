@@ -50,6 +50,9 @@ pub struct Earlier {
     /// How their rows ended, until the file has a row to compare with that.
     #[n(7)]
     pub ending: Option<Ending>,
+    /// A hash of their start, if the file was too short at first to compare with that, and until it is not.
+    #[n(8)]
+    pub head: Option<u64>,
 }
 
 /// What the logger has been seen to do under a name.
@@ -171,6 +174,7 @@ impl Cursor {
             join: self.join_with(name, file, next.stamp.len)?,
             is_only_held_up: false,
             unsent_until: self.unsent_until,
+            head: self.head.or(self.earlier.head).filter(|_| next.stamp.len < UNGUESSABLE_BYTES),
             // No logger begins one day's file again, so a count that falls in it is only a restart's.
             ending: if self.is_a_days_log_of(name, file)? {
                 None

@@ -12,6 +12,7 @@ use minicbor::{Decode, Encode};
 
 use super::continuing::{Habit, Pauses, UNGUESSABLE_BYTES, head_of};
 use super::cursors::Cursor;
+use super::ending::Ending;
 use super::files;
 
 /// A name with this many digits is taken to be that of one day's file, or one month's.
@@ -63,12 +64,12 @@ impl Cursor {
         Ok(())
     }
 
-    /// Whether that file may begin as this one did. Nothing is kept of a short one but its length.
+    /// Whether that file may begin as this one did. Nothing is kept of a short one but its length, and its last time.
     fn may_begin(&self, file: &File, len: u64) -> io::Result<bool> {
         match self.saved.len {
             UNGUESSABLE_BYTES.. => Ok(self.head.is_some() && self.head == head_of(file)?),
             end if (1..len).contains(&end) => Ok(files::end_of_lines(file, end - 1, end)?.is_some()),
-            _ => Ok(false),
+            end => Ok(self.ending.is_some() && self.ending == Ending::of(file, end)),
         }
     }
 

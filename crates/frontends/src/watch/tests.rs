@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -1273,6 +1274,27 @@ fn a_deleted_file_that_grew_by_being_rewritten_has_lost_rows_when_it_is_begun_ag
         let takeover = if is_lost { Takeover::OfRows } else { Takeover::IfItGrew };
         assert_eq!(logger.takeover_of(name), Some(takeover), "{name} {lengths:?}");
     }
+}
+
+#[test]
+fn a_copy_of_a_deleted_file_that_comes_over_several_looks_repeats_no_row_in_silence() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    let table = |rows: Range<usize>| String::from_iter(rows.map(|row| format!("4001,{row},1.5\n")));
+    logger.write_at("level.csv", &table(0..900), UNIX_EPOCH);
+    logger.pause_until_deleted("level.csv");
+    for rows in [0..5, 5..10, 10..600, 600..910] {
+        logger.append("level.csv", &table(rows));
+        logger.round();
+    }
+    assert!(logger.read("level.csv") == table(0..910) && logger.has_taken_over("level.csv"));
+
+    logger.write_at("short.csv", "0,1.5\n1,1.5\n", UNIX_EPOCH);
+    logger.pause_until_deleted("short.csv");
+    for rows in ["0,1.5\n1,1.5\n", "2,1.5\n"] {
+        logger.append("short.csv", rows);
+        logger.round();
+    }
+    assert!(logger.is_in_doubt("short.csv"));
 }
 
 #[test]
