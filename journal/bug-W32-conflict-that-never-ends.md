@@ -6,7 +6,7 @@
 
 **Fix.** In part. A retracted part settles all that its own disk had saved of that file, and the warning now says which id to retract. So one command ends it, as for a file that was begun again, and `--undo` brings it back.
 
-**Test.** `retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card` was warned of the part before without the fix.
+**Test.** `settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card`. The rule for retractions was later taken out, since it hid the loss of good rows ([W162](bug-W162-one-retracted-row-silences-lost-rows.md)). The second fix stands.
 
 **Cost.** One more rule in FORMAT.md. No bytes change.
 

@@ -221,7 +221,7 @@ impl<'a> Parts<'a> {
         };
         let (mut stitcher, mut first_suspect) = (Stitcher::new(), u64::MAX);
         let (mut is_unsent, mut was_ever_cut, mut last_join) = (true, false, 0);
-        let mut last_settled = None;
+        let mut settled_until = 0;
         self.each_part(0..=end.end(), |row, part| {
             let offset = row.details.part.map_or(0, |part| part.offset);
             let Some(part) = part else {
@@ -238,8 +238,10 @@ impl<'a> Parts<'a> {
             if part.part.follows_a_join() && offset <= end.part.offset {
                 last_join = last_join.max(offset);
             }
-            if part.part.is_joined() && visibility.is_settled(row.key.id) {
-                last_settled = last_settled.max(Some(offset));
+            if part.part.is_joined()
+                && [row.key.id.as_join(), row.key.id].iter().any(|&id| visibility.is_settled(id))
+            {
+                settled_until = settled_until.max(part.end());
             }
             is_unsent &= row.is_unsent();
             stitcher.add(part);
@@ -249,8 +251,8 @@ impl<'a> Parts<'a> {
         let stat = Stat { size, fingerprint: fingerprint(stat.id, size, &cuts), ..stat };
         let cut_before_join: u64 =
             cuts.iter().map(|(_, it)| it.end.min(last_join).saturating_sub(it.start)).sum();
-        let joined = (end.part.is_joined() && last_settled < Some(last_join))
-            .then_some(Flaw::Joined(last_join.saturating_sub(cut_before_join), last.key.id));
+        let joined = (end.part.is_joined() && settled_until <= last_join)
+            .then_some(Flaw::Joined(last_join.saturating_sub(cut_before_join), last.key.id.as_join()));
         let mut layout =
             Layout { stat, pieces, is_unsent, was_ever_cut, cuts, last: Some(Arc::new(last.clone())) };
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));

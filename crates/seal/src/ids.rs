@@ -150,6 +150,12 @@ impl ObjectId {
         Self(blake3::derive_key("blindmesh/5 settled", self.as_bytes()))
     }
 
+    /// What stands for the join in the file that ends with this part, so that settling it settles nothing else.
+    /// Taken twice, it gives the part again.
+    pub fn as_join(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+
     /// What a retraction names to hide this object only where one producer lists it. A thief can list another's ciphertext.
     pub fn as_listed_by(self, producer: MachineId) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("blindmesh/4 listing");

@@ -60,17 +60,17 @@ class History:
         if any(id in whole_files or batch in gone_on_from for _, id, batch in replaced):
             self._split_at[life] = min(replaced[-1][0], self._split_at.get(life, 2**16))
 
-    def conflicts(self, latest, versions, withdrawn, settled, begins_with):
+    def conflicts(self, latest, versions, settled, begins_with):
         """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes.
 
-        `withdrawn` are the retracted parts of its file, and `settled` the versions that an admin has settled.
+        `settled` are the versions that an admin has settled.
         """
         if not latest.era:
             return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
         past = self._past([it.dot for it in [latest, *same, *settled]], True)
-        own = self._past([it.dot for it in [latest, *withdrawn, *settled] if it.dot], False)
+        own = self._past([it.dot for it in [latest, *settled] if it.dot], False)
         greatest = max(versions, key=lambda it: it.lateness())
 
         def conflicts(other):

@@ -143,7 +143,8 @@ class Dataset:
         parts = [o for o in self._parts[last.producer, last.label.part.file] if _is_joined(o)]
         joins = (at.offset for o in parts if ((at := o.label.part).before ^ at.after) >> 39)
         join = max((offset for offset in joins if offset <= last.label.part.offset), default=0)
-        return any(self._is_settled(o) and join <= o.label.part.offset <= last.end() for o in parts)
+        ids = (id for o in parts if join < o.end() and o.label.part.offset <= last.end() for id in [o.id, bytes(255 - b for b in o.id)])
+        return any(derive("blindmesh/5 settled", id) in self._retracted for id in ids)
 
     def _leading_up_to(self, last):
         """Yields the parts whose rows this one goes on from."""
@@ -181,11 +182,9 @@ class Dataset:
                 return False
 
         versions = self._versions[latest.producer, latest.label.name]
-        parts = self._parts[latest.producer, latest.label.part.file] if latest.label.part else []
-        withdrawn = [part for part in parts if part.hidden and part.label.name == latest.label.name]
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
-        own = self._histories[latest.producer].conflicts(latest, versions, withdrawn, settled, begins_with)
+        own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
         lost = [*self._cut_off(latest), *self._taken_over(latest), *self._left_on_other_disks(latest)]
         cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
@@ -257,12 +256,13 @@ class Dataset:
 
     def _version_before(self, part):
         versions = self._trusted[self.roster.machines[part.producer].station, part.label.name]
-        return max((o for o in versions if self._lateness(o) < self._lateness(part)), key=self._lateness, default=None)
+        earlier = (o for o in versions if not o.hidden and self._lateness(o) < self._lateness(part))
+        return max(earlier, key=self._lateness, default=None)
 
     def _displaced_by(self, part, needs_growth):
         """The version of its name before this part, if that is of another file, which has not gone on elsewhere."""
         last = self._version_before(part)
-        if not last or not last.label.part or last.hidden:
+        if not last or not last.label.part:
             return None
         is_own = (last.producer, last.label.part.file) == (part.producer, part.label.part.file)
         return last if not is_own and self._has_dropped_out(last, needs_growth) else None

@@ -1,6 +1,7 @@
 """The reader warns of a watched file's rows just where `get` does."""
 
 import contextlib
+import json
 import re
 import shutil
 import subprocess
@@ -92,6 +93,22 @@ class Watched(unittest.TestCase):
         version = self.assert_both_read(b"c\n", lost=b"1\n2\n3\n4\n")
         self.mesh.run("ada", "settle", version)
         self.assert_both_read(b"c\n")
+
+    def retract_the_last_row(self):
+        self.mesh.run("gauge", "sync")
+        listing = subprocess.run(self.mesh.command("ada", "ls", "--versions", "gauge/level.csv"), capture_output=True, check=True)
+        self.mesh.run("ada", "retract", json.loads(listing.stdout.splitlines()[0])["id"])
+
+    def test_rows_that_drop_out_are_named_though_the_last_was_retracted(self):
+        self.start_archives()
+        with self.watching():
+            for row in [b"1\n", b"2\n", b"-9\n"]:
+                self.write(row)
+        self.retract_the_last_row()
+        self.log.write_bytes(b"1\n")
+        with self.watching():
+            self.write(b"3\n")
+        self.assert_both_read(b"1\n3\n", lost=b"1\n2\n")
 
     def rotate_and_go_back(self, is_the_gateways_card):
         rotated = self.log.with_name("level.csv.1")

@@ -672,6 +672,79 @@ fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_
     Ok(())
 }
 
+/// Waits for a read to give this text, and returns the id that its warning of a join says to settle.
+fn join_in(station: &Station, text: &str) -> Result<Option<String>> {
+    let read = || attempt(station.analyst(), &["get", "gateway-0/level.csv"]);
+    wait_until("the files to be joined", || {
+        station.gateway().sync()?;
+        Ok(read()?.stdout == text.as_bytes())
+    })?;
+    let said = String::from_utf8_lossy(&read()?.stderr).into_owned();
+    Ok(said.split_once("accepts the whole with `settle ").map(|(_, rest)| rest[..64].to_owned()))
+}
+
+#[test]
+fn settling_a_join_does_not_end_the_warning_that_its_rows_have_dropped_out() -> Result<()> {
+    for is_settled_in_time in [true, false] {
+        let station = having_deleted("level.csv", &["1\n"])?;
+        let _open = held_open(&station, "level.csv", "2\n")?;
+        let join = join_in(&station, "1\n2\n")?.expect("it warns");
+        if is_settled_in_time {
+            let version = station.versions("level.csv")?.remove(0).id;
+            for id in [&join, &version] {
+                assert_eq!(exit_code(station.analyst(), &["settle", "--undo", id])?, 0);
+                assert_eq!(join_in(&station, "1\n2\n")?.as_ref(), Some(&join));
+                assert_eq!(exit_code(station.analyst(), &["settle", id])?, 0);
+                assert_eq!(station.read("level.csv")?, Read::plainly("1\n2\n"));
+            }
+        }
+        station.sync_and_kill()?;
+        station.gateway().wipe()?;
+        station.gateway().sync()?;
+        fs::write(station.logger.join("level.csv"), "3\n")?;
+        station.watch(&DELETING)?;
+        assert_eq!(station.wait_to_read("level.csv", "3\n")?, Read::against("3\n", &["1\n2\n"]));
+        assert_eq!(exit_code(station.analyst(), &["settle", &join])?, 0);
+        assert_eq!(station.read("level.csv")?, Read::against("3\n", &["1\n2\n"]));
+    }
+    Ok(())
+}
+
+#[test]
+fn settling_a_join_that_ends_with_an_empty_part_does_not_settle_the_next() -> Result<()> {
+    let station = having_deleted("level.csv", &["1\n"])?;
+    let open = held_open(&station, "level.csv", "2\n")?;
+    let first = join_in(&station, "1\n2\n")?;
+    open.set_modified(std::time::SystemTime::now())?;
+    wait_until("the write to be saved", || Ok(join_in(&station, "1\n2\n")? != first))?;
+    let join = join_in(&station, "1\n2\n")?.expect("it warns");
+    assert_eq!(exit_code(station.analyst(), &["settle", &join])?, 0);
+    assert_eq!(station.read("level.csv")?, Read::plainly("1\n2\n"));
+    drop(open);
+    wait_until("the file to be deleted", || Ok(!station.logger.join("level.csv").exists()))?;
+    let _open = held_open(&station, "level.csv", "3\n")?;
+    assert!(join_in(&station, "1\n2\n3\n")?.is_some());
+    Ok(())
+}
+
+#[test]
+fn retracting_a_files_last_row_does_not_end_the_warning_that_the_others_have_dropped_out() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    for rows in ["1\n", "1\n2\n", "1\n2\n-9\n"] {
+        station.log("level.csv", rows.split_inclusive('\n').next_back().unwrap_or_default())?;
+        station.wait_to_read("level.csv", rows)?;
+    }
+    station.sync_and_kill()?;
+    assert_eq!(exit_code(station.analyst(), &["retract", &station.versions("level.csv")?[0].id])?, 0);
+    station.gateway().wipe()?;
+    station.gateway().sync()?;
+    fs::write(station.logger.join("level.csv"), "4\n")?;
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::against("4\n", &["1\n2\n"]));
+    Ok(())
+}
+
 /// The text of `level.csv` as S3 gives it, or the code with which it refuses.
 fn served(node: &Node) -> Result<String> {
     const GET: &str = "try: print(s3.get_object(**file)['Body'].read().decode())
@@ -930,8 +1003,7 @@ fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_
 }
 
 #[test]
-fn retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card()
--> Result<()> {
+fn settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card() -> Result<()> {
     let station = Station::new()?;
     let log_each = |rows: &[&str]| {
         rows.iter().try_for_each(|row| {
@@ -950,9 +1022,10 @@ fn retracting_or_settling_the_version_that_a_warning_names_ends_the_conflict_wit
     assert_eq!(station.read("level.csv")?, in_conflict);
 
     let other = station.versions("level.csv")?.remove(1).id;
-    for command in ["retract", "settle"] {
+    // To hide one wrong row says nothing of the good ones before it.
+    for (command, rivals) in [("retract", &["1\n2\n3\n"][..]), ("settle", &[])] {
         assert_eq!(exit_code(station.analyst(), &[command, &other])?, 0);
-        assert_eq!(station.read("level.csv")?, Read::plainly("1\n5\n6\n"));
+        assert_eq!(station.read("level.csv")?, Read::against("1\n5\n6\n", rivals));
         let theirs = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &other])?;
         assert_eq!((&*theirs.stdout, theirs.stderr.is_empty()), (&b"1\n2\n3\n4\n"[..], command == "settle"));
         assert_eq!(exit_code(station.analyst(), &[command, "--undo", &other])?, 0);

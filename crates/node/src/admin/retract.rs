@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_reader::{File, Stat};
+use blindmesh_reader::{Doubt, Doubts, File, Flaw, Stat};
 use blindmesh_seal::ObjectId;
 
 use super::{Admin, AdminError};
@@ -77,14 +77,32 @@ impl Admin {
         Ok(objects)
     }
 
-    /// Ends the warnings that name these versions, or with `undo` brings them back. Nothing is hidden.
+    /// Ends the warnings that name these versions or joins, or with `undo` brings them back. Nothing is hidden.
     pub async fn settle(&self, versions: &[ObjectId], undo: bool) -> Result<()> {
         let (roster, reader) = (self.authority.roster()?, self.reader.get()?.demanding(Demand::AtHand));
-        for &version in versions {
-            // A mistyped id would otherwise succeed, and settle nothing.
-            drop(reader.open(&Target::Id(version)).await?);
+        let mut named = Vec::new();
+        for &id in versions {
+            let (own, of_join) = (id.as_settled(), id.as_join().as_settled());
+            let name = match reader.open(&Target::Id(id)).await {
+                Ok(file) => file.despite_doubts().stat().name.clone(),
+                Err(error) => {
+                    // It is a join's, or else mistyped, and would settle nothing.
+                    drop(reader.open(&Target::Id(id.as_join())).await.map_err(|_| error)?);
+                    named.push(own);
+                    continue;
+                }
+            };
+            // While a name reads as this version, only its join can be meant, and not a loss that is still to come.
+            let (was_settled, mut doubts) = (roster.is_retracted(&of_join), Doubts::default());
+            let latest = reader.open(&Target::Name(name)).await.map(|it| it.tell(&mut doubts).stat().id);
+            let is_joined =
+                was_settled || doubts.iter().any(|it| matches!(it, Doubt::Flaw(_, Flaw::Joined(..))));
+            if undo {
+                named.extend([own].into_iter().chain(was_settled.then_some(of_join)));
+            } else {
+                named.push(if is_joined && latest.is_ok_and(|it| it == id) { of_join } else { own });
+            }
         }
-        let named = Vec::from_iter(versions.iter().map(|id| id.as_settled()));
         self.sign(
             roster,
             |roster, signer| {
