@@ -515,8 +515,7 @@ fn rotate_in_view(station: &Station, to: &str, row: &str) -> Result<Read> {
 fn the_rows_that_a_card_which_was_put_back_lacks_are_named_behind_any_rotations() -> Result<()> {
     let rotate = |station: &Station| rotate_in_view(station, "level.csv.1", "2,1\n").map(drop);
     let add = |station: &Station| station.log("level.csv", "1,3\n");
-    let laters: [(&dyn Fn(&Station) -> Result<()>, _); 2] = [(&rotate, "2,1\n"), (&add, "1,1\n1,2\n1,3\n")];
-    for (later, lost) in laters {
+    for (later, lost) in [(rotate as fn(&Station) -> Result<()>, "2,1\n"), (add, "1,1\n1,2\n1,3\n")] {
         for (has_the_folder, adds_a_row) in [(true, true), (true, false), (false, true)] {
             let station = put_back_after(later, has_the_folder)?;
             fs::write(station.logger.join("seen.csv"), "seen\n")?;
