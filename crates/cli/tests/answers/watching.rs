@@ -515,8 +515,7 @@ fn rotate_in_view(station: &Station, to: &str, row: &str) -> Result<Read> {
 fn the_rows_that_a_card_which_was_put_back_lacks_are_named_behind_any_rotations() -> Result<()> {
     let rotate = |station: &Station| rotate_in_view(station, "level.csv.1", "2,1\n").map(drop);
     let add = |station: &Station| station.log("level.csv", "1,3\n");
-    let laters: [(&dyn Fn(&Station) -> Result<()>, _); 2] = [(&rotate, "2,1\n"), (&add, "1,1\n1,2\n1,3\n")];
-    for (later, lost) in laters {
+    for (later, lost) in [(rotate as fn(&Station) -> Result<()>, "2,1\n"), (add, "1,1\n1,2\n1,3\n")] {
         for (has_the_folder, adds_a_row) in [(true, true), (true, false), (false, true)] {
             let station = put_back_after(later, has_the_folder)?;
             fs::write(station.logger.join("seen.csv"), "seen\n")?;
@@ -783,6 +782,27 @@ fn a_log_that_its_logger_empties_while_the_gateway_restarts_reads_as_the_new_fil
     // This is just what a power cut leaves of a file on a card that lies, once the logger has gone on.
     station.gateway().kill();
     assert_ne!(restart_with("time,level\n4\n")?, Read::plainly("time,level\n4\n"));
+    Ok(())
+}
+
+#[test]
+fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_conflict() -> Result<()> {
+    let (station, row) = (Station::new()?, "0000,1.5\n");
+    let old = row.repeat(2_000_000);
+    fs::write(station.logger.join("level.csv"), &old)?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", &old)?;
+    // Its first part ends before its last line, which waits for its ending.
+    let draft = station.logger.with_file_name("draft");
+    fs::write(&draft, format!("head\n{}a row that has not ended", row.repeat((16 << 20) / row.len() - 1)))?;
+    fs::rename(draft, station.logger.join("level.csv"))?;
+    let mut said = String::new();
+    wait_until("the start to arrive", || {
+        let read = attempt(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
+        said = String::from_utf8_lossy(&read.stderr).into_owned();
+        Ok(said.contains("has not all arrived") && read.stdout == old.as_bytes())
+    })?;
+    assert!(!said.contains("conflict"), "{said}");
     Ok(())
 }
 
