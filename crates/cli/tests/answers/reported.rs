@@ -355,6 +355,26 @@ fn the_loss_of_a_card_that_only_ever_exported_outlasts_the_visit_of_the_next() -
 }
 
 #[test]
+fn what_an_image_loses_is_not_forgotten_for_eight_earlier_losses_of_its_original() -> Result<()> {
+    let mesh = mesh()?;
+    let gateway = &mesh["gateway-0"];
+    let lose_for_good = |name: &str| -> Result<()> {
+        lose(gateway, name)?;
+        assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+        gateway.sync().map(drop)
+    };
+    gateway.put_replicated("first", b"1.42")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("second", b"1.43")?;
+    (0..8).try_for_each(|number| lose_for_good(&format!("photo-{number}")))?;
+    gateway.put_replicated("rating.txt", b"older")?;
+
+    image.restore(gateway)?;
+    lose_for_good("rating.txt")?;
+    wait_until("the report", || Ok(exit_code(&mesh["analyst-0"], &GET)? == UNHEALTHY))
+}
+
+#[test]
 fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Result<()> {
     let mut fleet = Fleet::found(BINARY)?;
     let archives = fleet.enrol(Role::Archive, 6)?;
@@ -382,5 +402,22 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     assert!(said.contains("archives are dark") && !said.contains("lost"), "{said}");
     // The one that rotted still stops reads of what is older.
     assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+
+    // Nor is it counted as lost beside a loss that has yet to be written off, or by a laptop that reaches nobody.
+    let assert_counts = |args: &[&str], lost: &str| -> Result<()> {
+        let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
+        assert!(said.contains(&format!("At least {lost} lost: its disk")), "{said}");
+        assert!(said.contains("At least 1 object of gateway-0 is either lost, or on archives"), "{said}");
+        Ok(())
+    };
+    analyst.set_flags(OFFLINE);
+    analyst.start()?;
+    assert_counts(&["get", "--stale", "gateway-0/level"], "1 object of gateway-0 is")?;
+    analyst.stop();
+    gateway.stop();
+    lose(gateway, "flow")?;
+    attempt(gateway, &["sync", "--timeout", "2s"])?;
+    wait_for_alert(&east[0], "gateway_saved_lost")?;
+    assert_counts(&["get", "gateway-0/level"], "1 object of gateway-0 is")?;
     Ok(())
 }

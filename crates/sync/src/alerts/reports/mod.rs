@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, Now, REPORTS_FILE};
+use crate::{ConnId, HAD_LOSSES_FILE, Now, REPORTS_FILE};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -256,6 +256,11 @@ impl Visits {
         Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
     }
 
+    /// Whether it has ever signed for a loss.
+    fn has_losses(&self) -> bool {
+        !self.losses.is_empty() || self.lost.relayed().next().is_some()
+    }
+
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
         let passed_on = self.all().filter(|heard| heard.may_pass_on());
         let passed_on =
@@ -267,6 +272,8 @@ impl Visits {
 impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
+        // So that it is written only if it is missing.
+        cx.load_state::<bool>(HAD_LOSSES_FILE);
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
             if self.take_word(cx, &visit) {
                 continue;
@@ -277,6 +284,7 @@ impl Reports {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
         (self.unrelayed, self.unsaved_since, self.has_unsaved_loss) = Default::default();
+        self.mark_losses(cx);
         self.on_roster_changed(cx);
     }
 
@@ -322,7 +330,7 @@ impl Reports {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         for lost in report.into_iter().flat_map(Report::lost_objects) {
-            self.take_lost(cx, gateway, lost);
+            self.take_lost(cx, gateway, lost, None);
         }
         let Report { faults, alarm, .. } = report.unwrap_or_default();
         alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
@@ -354,7 +362,7 @@ impl Reports {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
         }
-        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost)).count();
+        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost, None)).count();
         if is_taken || news > 0 {
             self.save(cx);
             let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
@@ -518,7 +526,10 @@ impl Reports {
 
     /// Takes what a gateway has signed apart from any report. False if this stands for a visit instead.
     fn take_word(&mut self, cx: &Cx, relayed: &RelayedReport) -> bool {
-        relayed.lost.into_iter().for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost));
+        relayed
+            .lost
+            .into_iter()
+            .for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost, Some(relayed.stamp_ms)));
         relayed.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, relayed.gateway, alarm));
         relayed.lost.is_some() || relayed.alarm.is_some()
     }
@@ -536,10 +547,12 @@ impl Reports {
         }
     }
 
-    /// Says whether it is news.
-    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
-        let is_news = is_producer(cx.roster, gateway)
-            && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
+    /// Says whether it is news. It has no stamp if it comes from its gateway.
+    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject, stamp_ms: Option<u64>) -> bool {
+        let is_news = is_producer(cx.roster, gateway) && {
+            let known = &mut self.gateways.entry(gateway).or_default().lost;
+            known.note(cx.roster.mesh(), gateway, lost, stamp_ms.unwrap_or(known.next_stamp(clock_ms(cx))))
+        };
         if is_news {
             (self.next_relay, self.has_unsaved_loss) = (cx.now, true);
             self.unsaved_since.get_or_insert(cx.now);
@@ -567,7 +580,7 @@ impl Reports {
     /// Tells a laptop that follows nobody of these producers, ahead of their runs, if they have ever signed for a loss.
     pub fn share_losses(&self, cx: &mut Cx, conn: ConnId, producers: &[MachineId]) {
         let asked = BTreeSet::from_iter(producers).into_iter().filter_map(|it| self.gateways.get(it));
-        send(cx, &[conn], asked.filter(|it| !it.losses.is_empty() || it.lost.relayed().next().is_some()));
+        send(cx, &[conn], asked.filter(|it| it.has_losses()));
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -577,6 +590,13 @@ impl Reports {
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
             visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
+            self.mark_losses(cx);
+        }
+    }
+
+    fn mark_losses(&self, cx: &mut Cx) {
+        if cx.role == Role::Archive && self.gateways.values().any(Visits::has_losses) {
+            cx.save_state_if_changed(HAD_LOSSES_FILE, &true);
         }
     }
 
@@ -652,7 +672,12 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
     for mut visit in minicbor::decode::<Vec<RelayedReport>>(&saved).unwrap_or_default() {
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
-            reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
+            reports.gateways.entry(visit.gateway).or_default().lost.note(
+                roster.mesh(),
+                visit.gateway,
+                lost,
+                visit.stamp_ms,
+            );
         } else if let Some(alarm) = visit.alarm {
             let is_signed = alarm.is_signed_by(roster.mesh(), visit.gateway);
             reports.gateways.entry(visit.gateway).or_default().alarm = is_signed.then_some(visit);
