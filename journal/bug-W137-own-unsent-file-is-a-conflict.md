@@ -1,16 +1,14 @@
-# W137: a laptop calls its own unsent file a conflict
+# W137: a laptop called its own unsent file a conflict
 
-**This bug is open.** A tester of the recorded check found it in the last half hour of the round, and no fix has been tried.
+**How it showed.** A tester of the recorded check found it, in seed 15016. An admin's laptop saved files and removed machines while its link came and went. Its own `get` of a file that it had yet to send said
+"Another disk of its machine saved it too", and offered `settle`. The bytes were right. It broke B14 and P20, as 313f794 did.
 
-**Promise.** B14 and P20: no false alarm. The bytes are right. It is not new: 73729c09 and 313f794 show it too.
+**Cause.** A laptop keeps no seal of what is replicated, so it opens even its own batch with a capsule from an archive. If the link goes between the last receipt and that fetch, the batch stays sealed.
+The catalog learned what a life comes after only by opening its capsule. The next life names only the last that is replicated, so the proof ended there, and every older version was unproved.
+Removals mattered only because each begins a new life. A restart does too.
 
-**How it shows.** An admin's laptop saves files and removes machines while its link comes and goes. Its own `get` of a file that it has yet to send says
-"Another disk of its machine saved it too", and offers `settle`. It ended within seconds of the link's return, and no other laptop was seen to warn. Seed 15016 of `testing/recorded` found it.
+**Fix.** What a life comes after is in its capsule's header, which the batch signs, and which the laptop keeps. The catalog takes it from there while the batch is sealed.
 
-**Cause.** When it shows, `ls` there says that some of the laptop's own replicated objects are *sealed* (1 and 88 in the two runs that asked), so the catalog has not read their capsule.
-The rest is from reading the code. Once a life is replicated, `Trail::note_replicated` drops all lives before it, so the next life names only that one. Sealed, it leads nowhere, and every older version is unproved.
-`open_unsent` leaves out the doubt about what is sealed. Why the laptop cannot yet open its own batch after a removal was not traced.
+**Test.** `an_unsent_file_is_no_conflict_though_the_link_went_before_the_last_batch_was_opened` warned without the fix. The tester's script, which had shown it four times in four, found all well.
 
-**How often.** The script showed it 2 times of 2 at a8008eeb, and 2 of 2 at 313f794. With no removals (`--control`) it showed 0 times of 2. An earlier form showed it in 5 runs of 7, and 1 of 2 at 73729c09.
-
-**Test.** Its script in `testing/known`.
+**Cost.** One read of the store for each sealed capsule, at each try to open it.

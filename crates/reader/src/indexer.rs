@@ -27,7 +27,7 @@ use crate::seeds::{Capsules, Effort};
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Absence, Absent, Doubt, Doubts, Error, Result, Store};
+use crate::{Absence, Absent, Doubt, Doubts, Error, KeyStore, Result, Store};
 
 /// A page is one transaction. It ends once it has this many objects, or bytes of batches.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -46,6 +46,7 @@ const LAST_RETRY: Duration = Duration::from_secs(600);
 /// The one way to the catalog, which it keeps up to date.
 pub(crate) struct Indexer {
     store: Arc<dyn Store>,
+    keys: Arc<dyn KeyStore>,
     capsules: Arc<Capsules>,
     own: Arc<Own>,
     catalog: Catalog,
@@ -89,10 +90,11 @@ impl Lookup for Arc<Indexer> {
 }
 
 impl Indexer {
-    pub fn new(store: Arc<dyn Store>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
+    pub fn new(host: &Arc<impl Store + KeyStore>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
         let (arrivals, retries, rotten, writer, is_damaged, rebuilds) = Default::default();
         let (own, catalog) = (Arc::new(own), Catalog::new(folder));
-        Self { store, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
+        let (store, keys) = (host.clone(), host.clone());
+        Self { store, keys, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -303,8 +305,20 @@ impl Indexer {
             return Vec::new();
         }
         let (seeds, roster) = (self.capsules.seeds_for(&batches, effort).await, self.store.roster());
-        blocking(move || batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))).collect())
-            .await
+        let keys = self.keys.clone();
+        blocking(move || {
+            let mut arrivals =
+                Vec::from_iter(batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))));
+            // What a capsule comes after is in its header, so a batch that stays sealed breaks no proof of order.
+            let mut sealed = BTreeSet::new();
+            for arrival in arrivals.iter_mut().filter(|it| it.sealed && sealed.insert(it.capsule)) {
+                if let Ok(Some(capsule)) = keys.capsule(&arrival.capsule) {
+                    arrival.after = capsule.after().to_vec();
+                }
+            }
+            arrivals
+        })
+        .await
     }
 
     async fn add(self: &Arc<Self>, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {

@@ -55,8 +55,7 @@ impl Reader {
         let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
         let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
-        let indexer =
-            Arc::new(Indexer::new(host.clone(), capsules.clone(), own, &catalog::folder_in(folder)));
+        let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog::folder_in(folder)));
         let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());

@@ -178,3 +178,30 @@ fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     assert_eq!(at_hand(analyst, "gateway-0/level"), Some(b"replicated".into()));
     Ok(())
 }
+
+#[test]
+fn an_unsent_file_is_no_conflict_though_the_link_went_before_the_last_batch_was_opened() -> Result {
+    let fleet = mesh(0, 3, 1)?;
+    let analyst = &fleet["analyst-0"];
+    analyst.put_replicated("notes", b"first")?;
+    assert_eq!(analyst.get("analyst-0/notes")?, b"first");
+    analyst.stop();
+    // The next batch is of another life. The catalog is put back as it was, so it takes that in with no link.
+    let (catalog, before) = (analyst.data_dir().join("catalog"), fleet.root().join("catalog"));
+    copy_folder(&catalog, &before)?;
+    analyst.start()?;
+    // The second save writes down that the lives before this one need no longer be named.
+    for _ in 0..2 {
+        analyst.put_replicated("other", b"sealed")?;
+    }
+    analyst.stop();
+    fs::remove_dir_all(&catalog)?;
+    fs::rename(before, catalog)?;
+
+    board_the_train(&fleet)?;
+    analyst.put("notes", b"second")?;
+    let read = analyst.plain_command(["get", "--stale", "analyst-0/notes"]).output()?;
+    assert!(read.stdout == b"second" && read.stderr.is_empty(), "{read:?}");
+    assert_eq!(at_hand(analyst, "analyst-0/other"), None);
+    Ok(())
+}

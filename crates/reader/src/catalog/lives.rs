@@ -26,7 +26,7 @@ pub(super) fn note_batch(
     let known = story(db, producer, life)?;
     let is_new = known.is_none();
     let mut story = known.unwrap_or_default();
-    story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|_| !arrival.sealed));
+    story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|after| !after.is_empty()));
     story.note_batch(era.id, arrival.batch.positions(), link + arrival.batch.count);
     // A thief can claim any link, and cannot make an object open under one that was used before the theft.
     if arrival.is_open() {
