@@ -47,7 +47,7 @@ An archive drops no segment: it is refused a `--disk-budget`, and its copies are
 | Where | What goes | Proof |
 |---|---|---|
 | `store/store/room.rs`: `drop_segment` | A gateway's or a laptop's oldest segment, with its large files | Only under `--keep own`. What such a node has saved stays in its outbox until the gate lets it go. The archives are not asked again. |
-| `store/store/spared.rs` | The bodies of a pinned station's batches | The same. Their segment goes only once their lists are durable in a newer one. What is pinned has its own copy. |
+| `store/store/spared.rs` | The bodies of a laptop's batches | The same. Their segment goes only once their lists are durable in a newer one. What is pinned has its own copy. |
 | `store/store/commit.rs`: `take_back` | All that was written since the last good fsync, after one has failed | No receipt was signed for it. |
 | `store/store/open.rs` | `uncommitted/`, at a start | A receipt follows the move into place. A file that could not move, because of a bad inode, is kept. |
 | `store/store/flush.rs`: `place_large_files` | An earlier large file of that batch, and the spare name | The new file has passed its hash and is durable. |

@@ -1,6 +1,5 @@
 //! The engine and its store, as an analyst's reader may use them.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -112,10 +111,6 @@ impl Store for ReaderHost {
 
     fn batches_lost(&self) -> u64 {
         self.store.look(|store| store.batches_lost())
-    }
-
-    fn spare(&self, producers: &BTreeSet<MachineId>) {
-        self.store.look(|store| store.spare(producers));
     }
 
     fn make_durable(&self) -> BoxFuture<'_, Result<()>> {

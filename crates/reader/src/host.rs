@@ -1,6 +1,5 @@
 //! What the reader needs from the node that it runs in.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,8 +68,6 @@ pub trait Store: Member {
     fn is_current(&self, cursor: Cursor) -> bool;
     /// Grows whenever a batch is found rotten, and so is no longer listed.
     fn batches_lost(&self) -> u64;
-    /// Keeps these producers' batches listed from now on, whatever the disk's budget.
-    fn spare(&self, producers: &BTreeSet<MachineId>);
     /// Waits until all that is listed now would outlast a power cut.
     fn make_durable(&self) -> BoxFuture<'_, Result<()>>;
     /// A listed batch. It may wait for the disk.

@@ -1,6 +1,7 @@
 //! What `pin` has confirmed reads with no link, and what `unpin` has erased does not, whatever happens next.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -126,6 +127,30 @@ fn a_disk_budget_is_kept_and_spares_what_a_pin_needs() -> Result<()> {
         Ok(sizes.sum::<u64>() < 5_000_000)
     })?;
     assert_eq!(with_no_link(&mesh, analyst, "gateway-0/level"), Some(b"1.42".into()));
+    Ok(())
+}
+
+#[test]
+fn a_disk_budget_takes_no_name_from_under_a_listing() -> Result<()> {
+    const NAMES: usize = 20_000;
+    let mesh = mesh()?;
+    let (analyst, large) = (&mesh["analyst-0"], mesh["analyst-0"].data_dir().join("large"));
+    fs::write(analyst.dir().join("config.toml"), "keep = 'own'\ndisk-budget = '8MB'")?;
+    mesh["gateway-0"].put_many(&["--wait"], (0..NAMES).map(|number| (number.to_string(), "1")), drop)?;
+    analyst.start()?;
+    let mut listing = analyst.command(["ls", "--names", "gateway-0/"]).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(listing.stdout.take().expect("it is piped")).lines();
+    lines.next().expect("there is a name")?;
+
+    // The listing waits for its pipe meanwhile.
+    analyst.put_replicated("survey", &noise_bytes(0, 10 * MIB))?;
+    wait_until("the budget to be kept", || {
+        analyst.put_replicated("note", b"")?;
+        Ok(files_under(&large).is_empty())
+    })?;
+    analyst.output(analyst.command(["ls", "--no-wait", "--stale", "analyst-0/"]))?;
+    assert_eq!(1 + lines.count(), NAMES);
+    assert!(listing.wait()?.success());
     Ok(())
 }
 

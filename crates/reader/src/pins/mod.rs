@@ -244,11 +244,9 @@ impl Pins {
         Ok(())
     }
 
-    /// What is pinned now. From here on, the store keeps the batches that it needs.
+    /// What is pinned now.
     fn scope(&self) -> Result<Arc<Scope>> {
-        let scope = Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster());
-        self.store.spare(&scope.producers);
-        Ok(scope)
+        Ok(Scope::new(Walk::Pinned, self.prefixes()?, self.store.roster()))
     }
 
     /// Fails whoever waits for that, now or later.

@@ -1,9 +1,8 @@
 //! What the store's owner lends to others.
 
-use std::collections::BTreeSet;
 use std::ops::{Deref, Range};
 
-use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId};
+use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId};
 use bytes::Bytes;
 
 use super::{Scrub, ScrubStep, Store};
@@ -41,10 +40,6 @@ impl Holdings<'_> {
 
     pub fn capsule(&mut self, id: &CapsuleId) -> Result<Option<Capsule>> {
         self.0.capsule(id)
-    }
-
-    pub fn spare(&mut self, producers: &BTreeSet<MachineId>) {
-        self.0.spare(producers);
     }
 
     pub fn scrub(&mut self, scrub: &mut Scrub, max_bytes: u64) -> Result<ScrubStep> {

@@ -53,6 +53,8 @@ pub struct Options {
     pub keep_reader_seals: bool,
     /// If set, the oldest segments are dropped to stay within it. Never for an archive.
     pub budget_bytes: Option<u64>,
+    /// Whether the budget takes only bodies, and leaves their batches listed.
+    pub keeps_lists: bool,
     /// Whether all that it holds is replicated elsewhere, and so makes way when the disk is short of room.
     pub is_spare: bool,
     /// Whether to note what has ever been held, so that any loss of it is known. Only for a store that drops nothing.
@@ -74,7 +76,8 @@ pub struct Options {
 }
 
 // What is off here is no operator's choice: `node/options.rs` turns each on for the role that needs it, and
-// none was measured by itself. `is_spare` keeps room for a gateway's new readings
+// none was measured by itself. `keeps_lists` keeps a laptop's reads whole
+// (journal/bug-W144-budget-under-a-read.md). `is_spare` keeps room for a gateway's new readings
 // (journal/bug-L09-spare-copies.md). `notes_what_it_holds` lets an archive know of a loss
 // (journal/bug-W29-shortened-segment.md). `checkpoint_in_background` shortens a commit at the price of a
 // thread, which a gateway lacks (journal/threads-and-memory.md), so a gateway uses `lend_thread` to outlast a
@@ -84,6 +87,7 @@ impl Default for Options {
         Self {
             keep_reader_seals: true,
             budget_bytes: None,
+            keeps_lists: false,
             is_spare: false,
             notes_what_it_holds: false,
             index: IndexLocation::Memory,

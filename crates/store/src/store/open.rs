@@ -86,7 +86,7 @@ impl Store {
             key_logs: LogSet::open(disk.clone(), KEYS, Tag::KeyLog)?,
             ledger: Ledger::load(index)?,
             spools: spool::load(&*disk),
-            spared: Spared::load(&*disk),
+            spared: Spared::default(),
             owners_disk: disk.clone(),
             queue: NonBlocking::new(disk.clone()),
             is_blocking: true,

@@ -1,61 +1,41 @@
-//! Producers whose batches stay listed whatever the budget, since a laptop has pinned some of their files.
+//! A laptop's batches stay listed whatever the budget, since its reads and its pins rest on them. Only their bodies go.
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::Batch;
 
-use super::{Store, WriteNumber, files};
+use super::{Store, WriteNumber};
 use crate::index::rows::{Condition, Row};
 use crate::log::{Log, LogName};
 use crate::segment::{SEGMENTS, large_path};
-use crate::{Bodies, Disk, Error, Result};
-
-const FILE: &str = "spared";
+use crate::{Bodies, Error, Result};
 
 #[derive(Default)]
 pub(super) struct Spared {
-    producers: BTreeSet<MachineId>,
-    /// The last write that moved one of their batches out of a segment.
+    /// The finished segments that are known to have nothing but lists.
+    bare: BTreeSet<LogName>,
+    /// The last write that moved a batch out of a segment.
     moved: Option<WriteNumber>,
 }
 
-impl Spared {
-    /// The reader names them again whenever it starts, so a file that cannot be read matters only until then.
-    pub fn load(disk: &dyn Disk) -> Self {
-        let saved = files::load(disk, FILE).ok().flatten();
-        Self {
-            producers: saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default(),
-            moved: None,
-        }
-    }
-}
-
 impl Store {
-    /// From now on, the budget drops only the bodies of these producers' batches.
-    pub fn spare(&mut self, producers: &BTreeSet<MachineId>) {
-        if self.spared.producers != *producers {
-            self.spared.producers.clone_from(producers);
-            self.save_file_soon(FILE, minicbor::to_vec(producers).expect("a Vec takes any write"));
-        }
-    }
-
     /// The oldest segment that has something to drop, once what is spared of it is durable in the newest.
     pub(super) fn next_to_drop(&mut self) -> Result<Option<LogName>> {
-        let segments = Vec::from_iter(self.segments.extents().keys().copied());
-        if self.spared.producers.is_empty() {
+        let mut segments = Vec::from_iter(self.segments.extents().keys().copied());
+        if !self.options.keeps_lists {
             return Ok(segments.first().copied());
         }
+        segments.retain(|segment| !self.spared.bare.contains(segment));
         for segment in segments {
             if self.segments.active_name() == Some(segment) {
                 break;
             }
-            let is_spared = |row: &Row| self.spared.producers.contains(&row.batch.producer);
-            let (spared, others): (Vec<_>, Vec<_>) = self.rows_in(segment)?.into_iter().partition(is_spared);
-            let has_bodies = |row: &Row| row.filed.bodies != Condition::Absent;
-            if spared.is_empty() || !others.is_empty() || spared.iter().any(has_bodies) {
-                spared.into_iter().try_for_each(|row| self.list_again(row))?;
+            let rows = self.rows_in(segment)?;
+            if rows.is_empty() || rows.iter().any(|row| row.filed.bodies != Condition::Absent) {
+                rows.into_iter().try_for_each(|row| self.list_again(row))?;
                 return Ok(self.spared.moved.is_none_or(|moved| moved <= self.durable()).then_some(segment));
             }
+            self.spared.bare.insert(segment);
         }
         Ok(None)
     }
@@ -65,7 +45,10 @@ impl Store {
         let record =
             match Log::open(&*self.disk, SEGMENTS, place.log).and_then(|log| log.read(place.offset, len)) {
                 // It is fetched again, like any batch that has rotted.
-                Err(Error::Damaged | Error::Missing) => return self.replace_row(Some(row), None),
+                Err(Error::Damaged | Error::Missing) => {
+                    self.batches_lost += 1;
+                    return self.replace_row(Some(row), None);
+                }
                 record => record?,
             };
         let batch = Batch::parse_trusted(self.mesh, record.payload).or(Err(Error::Damaged))?;
