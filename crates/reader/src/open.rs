@@ -192,7 +192,7 @@ impl Reader {
         if located.places.is_empty() {
             located = indexer.locate(id).await?;
             if located.places.is_empty() {
-                let doubts = known.without(&[Absence::Sealed]).without(&Absence::UNSENT);
+                let doubts = known.without(&Absence::SEALED).without(&Absence::UNSENT);
                 return Err(self.demand().not_found(id.to_string(), doubts, Hint::List));
             }
         }

@@ -135,8 +135,8 @@ impl Reader {
     }
 
     /// Accepts the losses so far: they stop no read, and no listing warns of them. Returns how many objects they are.
-    pub fn write_off(&self) -> Result<u64> {
-        self.parts.checker.write_off()
+    pub async fn write_off(&self) -> Result<u64> {
+        self.parts.checker.write_off().await
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.

@@ -35,8 +35,8 @@ impl Call for WriteOff {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let (before, own) = (node.status().objects.lost, node.write_off_saved().await?);
-        let holes = node.reader().ok().map(|reader| reader.write_off()).transpose()?;
-        let (own, was_cloned) = (own + holes.unwrap_or(0), node.write_off_clone());
+        let holes = if let Ok(reader) = node.reader() { reader.write_off().await? } else { 0 };
+        let (own, was_cloned) = (own + holes, node.write_off_clone());
         ensure!(
             node.write_off() || own > 0 || was_cloned,
             "to tell what is lost, this node must be running and every archive must answer: \

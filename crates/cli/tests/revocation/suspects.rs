@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
-use blindmesh_lab::harness::{Node, Result, Role, State, copy_folder};
+use blindmesh_lab::harness::{Node, Result, Role, State, copy_folder, wait_until};
 
+use crate::field::attempt;
 use crate::mesh::*;
 
 fn suspects(analyst: &Node) -> Result<BTreeSet<String>> {
@@ -40,6 +41,47 @@ fn a_removed_gateway_is_cut_off_and_its_late_objects_converge_as_suspect() -> Re
     admin.output(admin.command(["vouch", "gateway-0"]))?;
     assert_eq!(admin.get("gateway-0/late")?, late.plaintext);
     mesh["archive-3"].wait_for("the vouching", |status| status.objects.suspect == 0).map(drop)
+}
+
+#[test]
+fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
+    let mut mesh = Mesh::running(2, 3, 1)?;
+    let [unaware, laptop] = [mesh.add(Role::Analyst), mesh.add(Role::Analyst)];
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    mesh.admit(admin, std::slice::from_ref(&unaware), true)?;
+    let first = publish(gateway, "level")?;
+    await_reads(&unaware, [&first])?;
+    admin.remove("gateway-1", &[])?;
+    gateway.sync()?;
+    publish(gateway, "level")?;
+    admin.stop();
+
+    // With no link, the other admin removes the gateway and admits a laptop, which so lacks the last key.
+    unaware.remove("gateway-0", &[OFFLINE])?;
+    let ticket = mesh.root().join("late.ticket");
+    let request = mesh.root().join("late.request");
+    std::fs::write(
+        &request,
+        laptop.output(laptop.plain_command(["request", "--role", "analyst", "--name", laptop.name()]))?,
+    )?;
+    let [request, ticket] = [&request, &ticket].map(|path| path.to_str().unwrap());
+    unaware.output(unaware.command(["admit", "--role", "analyst", OFFLINE, "--out", ticket, request]))?;
+    laptop.output(laptop.command(["join", ticket]))?;
+    attempt(&laptop, &["sync"])?;
+    let warning = || -> Result<String> {
+        let read = attempt(&laptop, &["get", "gateway-0/level"])?;
+        assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
+        Ok(String::from_utf8_lossy(&read.stderr).into_owned())
+    };
+    assert!(warning()?.contains("is suspect, and cannot be opened"));
+    laptop.output(laptop.command(["write-off"]))?;
+    assert!(!warning()?.contains("suspect"));
+
+    admin.start()?;
+    wait_until("its key", || {
+        attempt(&laptop, &["sync"])?;
+        Ok(warning()?.contains("has a later version that is suspect"))
+    })
 }
 
 #[test]

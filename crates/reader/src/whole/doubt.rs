@@ -119,6 +119,8 @@ pub enum Absence {
     NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
+    /// The same, and they are suspect. A thief can make some that never open, so this only warns.
+    SealedSuspect,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
 }
@@ -126,7 +128,9 @@ pub enum Absence {
 impl Absence {
     /// The reasons that say that a producer's disk failed before it had sent them.
     pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
-    /// Those of them that only its report shows.
+    /// The reasons that say that they are listed, and have not been opened.
+    pub const SEALED: [Self; 2] = [Self::Sealed, Self::SealedSuspect];
+    /// Those of [`UNSENT`](Self::UNSENT) that only its report shows.
     pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
 }
 
@@ -157,6 +161,7 @@ impl Doubt {
                         | Absence::Rumoured
                         | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
+                        | Absence::SealedSuspect
                         | Absence::NoCopy,
                     ..
                 })
@@ -209,6 +214,7 @@ impl Doubt {
                 | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
+                Absence::SealedSuspect => "suspect",
                 Absence::NotInFolder => "damaged",
             },
         }
@@ -334,6 +340,11 @@ impl Doubts {
     /// Whether any is more than a warning.
     pub fn any_lack(&self) -> bool {
         self.iter().any(Doubt::is_lack)
+    }
+
+    /// Whether a key could end any of them.
+    pub(super) fn any_sealed(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Absent(it) if Absence::SEALED.contains(&it.why)))
     }
 
     /// Whether no archive was heard at all.
@@ -530,6 +541,11 @@ impl Display for Absent {
                 "sealed, and cannot be opened yet. Leave `blindmesh run` going here and on another analyst's laptop, \
                  which sends the keys. If that does not help, an archive that has them must return, or an admin must \
                  run `blindmesh recover keys`."
+            }
+            Absence::SealedSuspect => {
+                "suspect, and cannot be opened here yet, so any of its names may have a later version that was left out. \
+                 Another analyst's laptop sends the keys when it syncs. If they are a thief's, `blindmesh write-off` on \
+                 your laptop ends this warning."
             }
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })

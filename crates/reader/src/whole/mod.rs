@@ -14,13 +14,15 @@ mod fetch;
 mod holes;
 mod roll_call;
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing};
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,9 @@ use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
 use crate::{Error, Hint, Host, Logs, Network, Result, Store};
+
+/// The store's file of the suspect batches that this machine's operator does not expect to open.
+const SUSPECTS_FILE: &str = "suspects-written-off";
 
 /// How long a user who will take what is at hand is kept waiting for something better.
 const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -135,7 +140,7 @@ impl Checker {
         let producers = producers_under(&self.store.roster(), prefix);
         let rebuilds = self.indexer.rebuilds();
         let mut sealed = self.sealed(&producers).await?;
-        if sealed.any_lack() && !doubts.is_cut_off() {
+        if sealed.any_sealed() && !doubts.is_cut_off() {
             self.await_keys(&producers, demand).await?;
             sealed = self.sealed(&producers).await?;
         }
@@ -161,12 +166,12 @@ impl Checker {
         // Those have been warned that anything may be missing.
         let is_warned = demand == Demand::AtOnce || demand == Demand::AtHand && is_offline;
         let mut sealed = if is_warned { Doubts::default() } else { self.sealed(&producers).await? };
-        if sealed.any_lack() && !is_offline {
+        if sealed.any_sealed() && !is_offline {
             self.await_keys(&producers, Demand::Whole).await?;
             sealed = self.sealed(&producers).await?;
         }
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        Demand::Whole.accept(sealed).map(drop)
+        if sealed.any_sealed() { Err(Error::NotWhole(sealed)) } else { Ok(()) }
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
@@ -192,9 +197,28 @@ impl Checker {
         self.fetcher.fetch_unlisted(&roll, &producers).await;
     }
 
-    pub fn write_off(&self) -> Result<u64> {
+    pub async fn write_off(&self) -> Result<u64> {
         self.indexer.forget_rotten();
-        self.losses.write_off()
+        Ok(self.losses.write_off()? + self.write_off_sealed_suspects().await?)
+    }
+
+    async fn write_off_sealed_suspects(&self) -> Result<u64> {
+        let suspects = self.indexer.query(|snapshot, visibility| {
+            let mut suspects = Vec::new();
+            for producer in snapshot.sealed_producers()? {
+                snapshot.each_sealed_batch(producer, |batch| suspects.push(batch))?;
+            }
+            suspects.retain(|batch| visibility.is_suspect_batch(batch));
+            Ok(suspects)
+        });
+        // A catalog that cannot be read must not keep other losses from being accepted.
+        let (suspects, mut known) = (suspects.await.unwrap_or_default(), suspects_written_off(&*self.store));
+        let objects = suspects.iter().filter(|it| known.insert(it.id)).map(|it| u64::from(it.count)).sum();
+        if objects > 0 {
+            let known = minicbor::to_vec(known).expect("a Vec takes any write");
+            files::save(&*self.store.disk(), SUSPECTS_FILE, &known)?;
+        }
+        Ok(objects)
     }
 
     async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
@@ -244,7 +268,7 @@ impl Checker {
     async fn await_keys(&self, producers: &BTreeSet<MachineId>, demand: Demand) -> Result<()> {
         let opening = async {
             self.indexer.try_sealed().await?;
-            if self.sealed(producers).await?.any_lack()
+            if self.sealed(producers).await?.any_sealed()
                 && timeout(KEY_TIMEOUT, self.network.sync()).await == Ok(true)
             {
                 self.indexer.try_sealed().await?;
@@ -256,12 +280,12 @@ impl Checker {
         timeout(limit, opening).await.unwrap_or(Ok(()))
     }
 
-    /// The batches that could not be opened. Those of which no name could be read anyway are left out, and so are those
-    /// whose objects have opened in others.
+    /// The batches that could not be opened. Those whose objects have opened in others are left out. No name reads as a
+    /// suspect one, but a read must tell of it, and cannot know under which name.
     async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Doubts> {
         let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
         let doubts = self.indexer.query(move |snapshot, visibility| {
-            let mut doubts = Doubts::default();
+            let (mut doubts, accepted) = (Doubts::default(), LazyCell::new(|| suspects_written_off(&*store)));
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 // One that is written off may still have held a later version.
                 let mut absent = [Absence::Sealed, Absence::WrittenOff]
@@ -276,6 +300,20 @@ impl Checker {
                         absent[usize::from(store.is_written_off(batch))].add(batch.positions());
                     }
                 }
+                // Their positions say nothing, since they may be of a fork that the trusted runs do not show.
+                let mut suspect =
+                    Absent::new(&visibility.roster, producer, Absence::SealedSuspect).located_in(&[]);
+                for batch in sealed.iter().filter(|batch| visibility.is_suspect_batch(batch)) {
+                    let is_open = |other: &BatchRef| !sealed.contains(other);
+                    let is_known = accepted.contains(&batch.id)
+                        || store.is_written_off(batch)
+                        || logs.batches_at(producer, batch.first).iter().any(is_open)
+                            && is_all_elsewhere(snapshot, &*store, batch, is_open)?;
+                    if !is_known {
+                        suspect.add(batch.positions());
+                    }
+                }
+                doubts.extend(suspect.into_doubt());
                 let runs = logs.trusted_runs(producer);
                 doubts.extend(absent.into_iter().filter_map(|absent| absent.located_in(&runs).into_doubt()));
             }
@@ -283,6 +321,12 @@ impl Checker {
         });
         doubts.await
     }
+}
+
+/// A file that cannot be read only brings the warning back.
+fn suspects_written_off(store: &dyn Store) -> BTreeSet<BatchId> {
+    let saved = files::load(&*store.disk(), SUSPECTS_FILE).ok().flatten();
+    saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
 }
 
 /// Whether each object of a batch is at the same position in another that `counts`.

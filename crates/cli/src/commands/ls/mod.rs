@@ -155,7 +155,7 @@ impl List {
         let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
         match self.view {
             View::Objects if has_whole_folders => {
-                doubts.without(&Absence::REPORTED).without(&[Absence::Sealed])
+                doubts.without(&Absence::REPORTED).without(&Absence::SEALED)
             }
             View::Objects => doubts.without(&Absence::REPORTED),
             _ => doubts,
