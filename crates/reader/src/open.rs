@@ -172,8 +172,14 @@ impl Reader {
         if self.parts.indexer.update(name).await?.is_some() {
             return Ok(None);
         }
+        let (reader, wanted) = (self.clone(), name.to_owned());
+        let found = self.query(move |snapshot, visibility| {
+            let known = reader.parts.indexer.own().sealed_among_unsent(snapshot)?;
+            Ok((reader.find(&wanted, which, &known, snapshot, visibility)?, known))
+        });
         // After a failure the name is opened in the usual way, which tells of it.
-        let answer = self.open_checked(name, which, Doubts::default()).await.ok();
+        let Ok((found, known)) = found.await else { return Ok(None) };
+        let answer = self.judge(name, which, found, &known).await.ok();
         Ok(answer.filter(|answer| answer.value.is_unsent()))
     }
 

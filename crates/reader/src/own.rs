@@ -8,12 +8,12 @@ use blindmesh_seal::{Batch, MachineId, ObjectId, Signer};
 use blindmesh_store::Cut;
 use blindmesh_unseal::Seed;
 
-use crate::catalog::Writer;
+use crate::catalog::{Snapshot, Writer};
 use crate::indexer::describe;
 use crate::keys::Keyring;
 use crate::object::{Body, Opened};
 use crate::tasks::blocking;
-use crate::{Absence, Absent, Doubt, Error, Result, Store};
+use crate::{Absence, Absent, Doubt, Doubts, Error, Result, Store};
 
 pub(crate) struct Own {
     store: Arc<dyn Store>,
@@ -76,6 +76,18 @@ impl Own {
             from = batch.end();
         }
         Ok(sealed.into_doubt())
+    }
+
+    /// The doubt about what has gone ahead of the rest of the outbox, and has yet to be opened as a batch.
+    pub fn sealed_among_unsent(&self, snapshot: &Snapshot) -> Result<Doubts> {
+        let waiting = self.store.outbox().map_or(0..0, |outbox| outbox.cursor().position..outbox.end());
+        let mut sealed = Absent::new(&self.store.roster(), self.id(), Absence::Sealed);
+        snapshot.each_sealed_batch(self.id(), |batch| {
+            if waiting.contains(&batch.first) {
+                sealed.add(batch.positions());
+            }
+        })?;
+        Ok(Doubts::from_iter(sealed.into_doubt()))
     }
 
     /// `None` if the outbox has let it go.

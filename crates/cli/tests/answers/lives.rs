@@ -414,3 +414,39 @@ fn a_snapshot_whose_clock_is_put_right_saves_nothing_that_passes_for_earlier_tha
     );
     Ok(())
 }
+
+#[test]
+fn a_version_that_has_gone_past_an_unsent_one_is_the_latest_on_its_own_laptop_too() -> Result<()> {
+    for is_of_one_life in [true, false] {
+        let mesh = mesh()?;
+        let (analyst, mut cards) = (&mesh["analyst-0"], Vec::new());
+        analyst.stop();
+        // No archive has room for the first version.
+        for archive in mesh.of(Role::Archive) {
+            archive.stop();
+            let Some(card) = move_to_card(archive, 40 * MIB, 4096)? else { return Ok(()) };
+            cards.push(card);
+            archive.start()?;
+        }
+        if is_of_one_life {
+            analyst.start()?;
+        }
+        analyst.put("notes", &noise_bytes(1, 30 * MIB))?;
+        analyst.put("notes", b"second")?;
+        if !is_of_one_life {
+            analyst.start()?;
+        }
+        analyst.wait_for("the second to be replicated", |status| status.objects.known == 1)?;
+        let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+        let said = String::from_utf8_lossy(&read.stderr);
+        assert!(read.stdout == b"second" && !said.contains("conflict"), "{said}");
+
+        // As if the link had gone before that batch was opened.
+        analyst.stop();
+        mesh.of(Role::Archive).for_each(|archive| archive.kill());
+        fs::remove_dir_all(analyst.data_dir().join("catalog"))?;
+        let read = attempt(analyst, &["get", "--stale", "analyst-0/notes"])?;
+        assert!(String::from_utf8_lossy(&read.stderr).contains("sealed"));
+    }
+    Ok(())
+}
