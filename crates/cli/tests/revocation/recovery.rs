@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use blindmesh_lab::harness::{Result, Role, State, wait_until};
+use blindmesh_lab::harness::{Result, Role, State, files_under, wait_until};
 use blindmesh_seal::OsEntropy;
 use blindmesh_unseal::RecoveryKey;
 
@@ -253,6 +253,24 @@ fn the_phrase_opens_what_a_gateway_mended_after_every_archive_had_lost_it() -> R
             status.alerts.iter().all(|alert| alert.code != "archive_keys_lost")
         })
         .map(drop)
+}
+
+#[test]
+fn no_alert_asks_for_the_phrase_where_the_whole_capsule_is_missing() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 1)?;
+    let (gateway, archives) = (&mesh["gateway-0"], Vec::from_iter(mesh.of(Role::Archive)));
+    publish(gateway, "level")?;
+    gateway.stop();
+    archives.iter().for_each(|archive| _ = archive.stop());
+    archives[1..].iter().try_for_each(|archive| archive.wipe())?;
+    files_under(&archives[0].data_dir().join("keys")).iter().try_for_each(|log| fs::write(log, b""))?;
+    archives.iter().try_for_each(|archive| archive.start())?;
+
+    let status = archives[0].wait_for("it to miss its copy", |status| {
+        status.state == State::Ready && status.objects.held == 0 && status.has_alert("below_three")
+    })?;
+    assert!(!status.has_alert("keys_lost"), "{status:?}");
+    Ok(())
 }
 
 #[test]

@@ -135,6 +135,12 @@ impl Store {
         self.ledger.index.values(Tag::Unkeyed.key(&[])).take(max).collect()
     }
 
+    /// Whether a batch's capsules are here, if only with their recovery seals.
+    pub fn has_recovery_seals(&self, batch: &BatchRef) -> Result<bool> {
+        let row = self.ledger.named_row(batch)?;
+        row.capsules().try_fold(true, |all, id| Ok(all && self.capsule_summary(&id)?.is_some()))
+    }
+
     /// Erases the reader seals that a store which keeps none has from a time when it did.
     pub(super) fn erase_unwanted_seals(&mut self) -> Result<()> {
         let rows: Vec<_> = self.key_rows(Tag::Seal, None).collect::<Result<_>>()?;
