@@ -519,6 +519,7 @@ fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Resul
         }
         wait_until(how, || Ok(answer(analyst, &["ls"])?.1.contains("was removed or wiped")))?;
         assert!(!answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
+        assert!(answer(analyst, &["ls"])?.1.contains("they may yet come"), "{how}");
         answer(analyst, &["write-off"])?;
         assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
 

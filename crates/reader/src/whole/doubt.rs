@@ -525,7 +525,8 @@ impl Display for Absent {
             }
             Absence::Abandoned => {
                 "lost: it was removed or wiped, or put back from an image, before it had sent its backlog. Its older \
-                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop."
+                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop. \
+                 If it was only copied, and both copies still run, they may yet come."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \
