@@ -12,7 +12,7 @@ An S3 client that closed its connection after its last byte had nothing saved, s
 
 **Cost.** One system call for each object of a `put`. A killed `put` saves less of what it has printed no line for.
 
-**What stays.** On Windows the node cannot ask that of half a pipe (`has_closed`), so it may still happen there. Neither Windows nor macOS was tried.
+**On Windows** the node could not ask that at first. It now asks the system for the state of its pipe. `a_pipe_tells_that_its_caller_has_gone_before_all_is_read` passes under wine, and failed without that. Windows itself and macOS were not tried.
 
 **Attacked.** A tester ran `put` in twelve ways, with and without a running node: from pipes, through `timeout`, and with its output closed, full or cut short. Each that exited 0 had saved its object, and one that `timeout` ended in mid-stream saved nothing.
 One whose output was cut short failed without a word, which is [W138](bug-W138-put-stops-without-a-word.md).

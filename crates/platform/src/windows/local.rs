@@ -5,15 +5,22 @@
 #![allow(missing_docs, reason = "see unix/local.rs")]
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::windows::io::{AsRawHandle, RawHandle};
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::{Arc, LazyLock, OnceLock};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
-use tokio::io::Interest;
+use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::windows::named_pipe::{ClientOptions, NamedPipeClient, NamedPipeServer, ServerOptions};
 use tokio::runtime::{Builder, Handle, Runtime};
+use windows_sys::Wdk::Storage::FileSystem::{
+    FILE_PIPE_CLOSING_STATE, FILE_PIPE_LOCAL_INFORMATION, FilePipeLocalInformation, NtQueryInformationFile,
+};
 use windows_sys::Win32::Foundation::ERROR_PIPE_BUSY;
+use windows_sys::Win32::System::IO::IO_STATUS_BLOCK;
 
 use super::security::{is_ours, with_private_attributes};
 
@@ -32,8 +39,25 @@ static CALLERS: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("a process can start one thread")
 });
 
-pub type ReadHalf = tokio::io::ReadHalf<NamedPipeServer>;
 pub type WriteHalf = tokio::io::WriteHalf<NamedPipeServer>;
+
+pub struct ReadHalf {
+    half: tokio::io::ReadHalf<NamedPipeServer>,
+    /// The pipe's handle, which `half` keeps open, and does not give out.
+    handle: usize,
+}
+
+impl AsyncRead for ReadHalf {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.half).poll_read(cx, buffer)
+    }
+}
+
+fn split(pipe: NamedPipeServer) -> (ReadHalf, WriteHalf) {
+    let handle = pipe.as_raw_handle() as usize;
+    let (half, writing) = tokio::io::split(pipe);
+    (ReadHalf { half, handle }, writing)
+}
 
 pub struct Listener {
     name: String,
@@ -61,7 +85,7 @@ impl Listener {
     pub async fn accept(&mut self) -> io::Result<(ReadHalf, WriteHalf)> {
         let connected = self.waiting.connect().await;
         let pipe = mem::replace(&mut self.waiting, create(&ServerOptions::new(), &self.name)?);
-        connected.map(|()| tokio::io::split(pipe))
+        connected.map(|()| split(pipe))
     }
 }
 
@@ -79,9 +103,15 @@ pub fn connect(folder: &Path) -> io::Result<Option<Stream>> {
     }
 }
 
-/// Half a pipe does not tell.
-pub fn has_closed(_: &ReadHalf) -> bool {
-    false
+pub fn has_closed(pipe: &ReadHalf) -> bool {
+    const BYTES: u32 = 40;
+    const _: () = assert!(size_of::<FILE_PIPE_LOCAL_INFORMATION>() == BYTES as usize);
+    let (mut outcome, mut local) = (IO_STATUS_BLOCK::default(), FILE_PIPE_LOCAL_INFORMATION::default());
+    let (handle, into) = (pipe.handle as RawHandle, (&raw mut local).cast());
+    // SAFETY: the handle is open, and the call, which ends before it returns, writes at most that many bytes.
+    let status =
+        unsafe { NtQueryInformationFile(handle, &raw mut outcome, into, BYTES, FilePipeLocalInformation) };
+    status == 0 && local.NamedPipeState == FILE_PIPE_CLOSING_STATE
 }
 
 pub fn pair(runtime: &Handle) -> io::Result<(Stream, (ReadHalf, WriteHalf))> {
@@ -89,7 +119,7 @@ pub fn pair(runtime: &Handle) -> io::Result<(Stream, (ReadHalf, WriteHalf))> {
         let Listener { name, waiting } = Listener::new()?;
         let ours = Stream::open(&name)?;
         waiting.connect().await?;
-        Ok((ours, tokio::io::split(waiting)))
+        Ok((ours, split(waiting)))
     })
 }
 
@@ -173,6 +203,20 @@ mod tests {
             assert!(is_private(&*caller.pipe));
             listener.accept().await.unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn a_pipe_tells_that_its_caller_has_gone_before_all_is_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut listener = Listener::bind(folder.path()).unwrap();
+        let name = listener.name.clone();
+        let mut caller = fs::File::options().read(true).write(true).open(name).unwrap();
+        let (pipe, _writing) = listener.accept().await.unwrap();
+        // The runtime reads less than this ahead.
+        caller.write_all(&[1; 10_000]).unwrap();
+        assert!(!has_closed(&pipe));
+        drop(caller);
+        assert!(has_closed(&pipe));
     }
 
     #[tokio::test]
