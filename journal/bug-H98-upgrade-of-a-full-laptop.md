@@ -1,14 +1,13 @@
-# H98: a laptop that is upgraded on a full disk reads nothing
-
-**This bug is open.**
+# H98: a laptop that was upgraded on a full disk read nothing
 
 **How it showed.** A tester who checked the promises found it, on real processes. After the upgrade `get` exited with 3, even for what was pinned, and said that the disk was full. P105 says that a new release opens every earlier folder.
-A laptop whose disk fills after the upgrade goes on reading.
 
 **Cause.** The catalog's layout has changed since [W09](bug-W09-page-checksums.md), so the old one is thrown away. The new one needs more room than that gives back.
 
-**Why it is not fixed.** The catalog could be made in memory, as the store's index is ([H07](bug-H07-upgrade-on-a-full-card.md)). But it has a row for every object of the fleet, and an analyst's memory has a bound too. That has not been tried.
+**Fix.** A catalog that cannot be read yet, and finds no room, is made in memory, as the store's index is ([H07](bug-H07-upgrade-on-a-full-card.md)). It stays there until the process ends.
 
-**Meanwhile** make room on the disk.
+**Test.** `a_laptop_that_is_upgraded_on_a_full_disk_reads` failed without the fix, and the tester's script finds all well.
 
-**Test.** Its script in `testing/known`.
+**Cost.** Until there is room, each start makes the catalog again, and so does each command if no node runs. In memory, reads and the taking in of batches wait for each other.
+
+**The limit.** It takes at most 192 MiB, since a laptop's memory has a bound too (P111). A larger one has no place to be, so reads say that the disk is full, as before. That has not been tried.

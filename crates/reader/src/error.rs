@@ -126,6 +126,15 @@ impl Error {
         self
     }
 
+    /// Whether a write found no room.
+    pub(crate) fn is_full(&self) -> bool {
+        match self {
+            Self::Catalog(error) => error.sqlite_error_code() == Some(ErrorCode::DiskFull),
+            Self::Io(error) => error.kind() == io::ErrorKind::StorageFull,
+            _ => false,
+        }
+    }
+
     /// Whether what was asked for may well exist, and something that it needs is missing or damaged.
     pub fn is_lack(&self) -> bool {
         use Error::*;

@@ -152,7 +152,12 @@ impl Indexer {
 
     /// The outbox comes first, and then the store. Objects move from the one to the other, so that order misses none.
     async fn update_own(self: &Arc<Self>) -> Result<Option<Doubt>> {
-        let sealed = match self.add_outbox().await {
+        let mut added = self.add_outbox().await;
+        // A round may move the catalog to where there is room.
+        if added.as_ref().is_err_and(Error::is_full) && self.catch_up().await.is_ok() {
+            added = self.add_outbox().await;
+        }
+        let sealed = match added {
             // A rebuild adds the outbox too.
             Err(Error::CatalogDamaged) => {
                 self.note_damage();
@@ -230,26 +235,28 @@ impl Indexer {
     }
 
     async fn take_in_or_rebuild(self: &Arc<Self>) -> Result<()> {
-        if self.is_damaged.load(SeqCst) {
-            self.rebuild().await?;
+        let mut result = if self.is_damaged.load(SeqCst) {
+            Err(Error::CatalogDamaged)
         } else {
-            match self.take_in_arrivals().await {
-                Err(Error::CatalogDamaged) => self.rebuild().await?,
-                result => result?,
-            }
+            self.take_in_arrivals().await
+        };
+        if matches!(result, Err(Error::CatalogDamaged)) {
+            result = self.rebuild(Catalog::discard).await;
         }
-        self.catalog.admit_readers();
-        Ok(())
+        while result.as_ref().is_err_and(Error::is_full) && self.catalog.can_move() {
+            result = self.rebuild(Catalog::move_on).await;
+        }
+        result.inspect(|()| self.catalog.admit_readers())
     }
 
-    async fn rebuild(self: &Arc<Self>) -> Result<()> {
+    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<()> {
         tracing::info!("rebuilding the catalog");
         let this = self.clone();
         blocking(move || {
             let mut writer = this.writer.lock();
             *writer = None;
             this.rebuilds.fetch_add(1, SeqCst);
-            this.catalog.discard()?;
+            leave(&this.catalog)?;
             this.is_damaged.store(false, SeqCst);
             Ok::<_, Error>(())
         })

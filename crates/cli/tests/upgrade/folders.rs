@@ -108,6 +108,26 @@ fn sends_its_backlog_from_a_full_card(name: &str) -> Result<()> {
 }
 
 #[test]
+fn a_laptop_that_is_upgraded_on_a_full_disk_reads() -> Result<()> {
+    for name in ["first-release.tar.gz", "at-313f794.tar.gz"] {
+        let (fleet, old) = (upgraded(name)?, unpack(name)?);
+        let analyst = &fleet["analyst-0"];
+        analyst.sync()?;
+        let catalog = analyst.data_dir().join("catalog");
+        fs::remove_dir_all(&catalog)?;
+        fs::rename(old["analyst-0"].data_dir().join("catalog"), catalog)?;
+        let Some(_disk) = move_to_card(analyst, 16 * MIB, 4096)? else { return Ok(()) };
+        fill_to_the_last_block(&analyst.dir().join("filler"))?;
+        assert_eq!(analyst.get("gateway-0/sent")?, b"replicated");
+        // The room that the old catalog gave back may be taken too.
+        fill_to_the_last_block(&analyst.dir().join("more"))?;
+        assert_eq!(analyst.get("gateway-0/level.csv")?, b"row 1\nrow 2\n");
+        assert!(analyst.ls()?.iter().any(|it| it.name.as_deref() == Some("gateway-0/rewritten")));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_couriers_file_of_the_first_release_is_delivered() -> Result<()> {
     delivers_its_couriers_file("first-release.tar.gz")
 }
