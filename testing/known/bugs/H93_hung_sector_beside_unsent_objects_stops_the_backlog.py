@@ -1,4 +1,4 @@
-"""A gateway has set aside a log that also has an unsent object, and a read of one sector in it hangs. Nothing is sent, not even later saves.
+"""A gateway has set aside a log that also has an unsent object, and a read of one sector in it hangs. Later saves are sent, but that object waits.
 
 Right: only what needs that sector waits. (--control: no sector hangs.)
 """
@@ -43,5 +43,5 @@ with Mesh() as mesh:
     radio.up = True
     gauge.env = hanging
     gauge.start()
-    is_sent = within(30 if FAULT else 300, lambda: "gauge/2.jpg" in mesh.admin.call("ls", check=False).stdout.decode())
-    verdict(is_sent, "one sector of a log that is set aside hangs, and later saves are not sent")
+    is_sent = within(10 if FAULT else 300, lambda: "gauge/third" in mesh.admin.call("ls", check=False).stdout.decode())
+    verdict(is_sent, "one sector of a log that is set aside hangs, and an object that lies elsewhere in it is not sent")

@@ -1,6 +1,7 @@
 //! A loss at the end of a log, of which only its gateway's report tells. Every way of reading goes by that report.
 
 use std::fs;
+use std::path::PathBuf;
 
 use crate::field::*;
 use crate::whole::rescue;
@@ -144,26 +145,34 @@ fn stopped_with_a_backlog() -> Result<Fleet> {
     Ok(fleet)
 }
 
-/// Reads of one sector of the log `NAME` wait for as long as the file that `HANG` names is there.
+/// Reads of one sector of the log `NAME` wait for as long as the file that `HANG` names is there, or fail if that has bytes.
 const HANGING_SECTOR: &str = r#"
 #define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 ssize_t pread64(int fd, void *to, size_t length, off64_t at) {
     char link[64], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", fd);
     int is_in_log = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "NAME");
-    while (is_in_log && at <= 20000 && 20000 < at + length && !access(getenv("HANG"), F_OK)) usleep(50000);
+    while (is_in_log && at <= 20000 && 20000 < at + length && !access(getenv("HANG"), F_OK)) {
+        struct stat hang;
+        if (!stat(getenv("HANG"), &hang) && hang.st_size) return errno = EIO, -1;
+        sprintf(path, "%s.met", getenv("HANG"));
+        close(creat(path, 0600));
+        usleep(50000);
+    }
     return syscall(SYS_pread64, fd, to, length, at);
 }
 "#;
 
-#[test]
-fn a_sector_that_hangs_in_a_log_that_is_set_aside_stops_no_start_or_save() -> Result<()> {
-    let fleet = stopped_with_a_backlog()?;
+/// Has the gateway set its log aside. Once it has been started, a sector there hangs while the file that this returns exists.
+fn prepare_a_hang(fleet: &Fleet) -> Result<PathBuf> {
     let (gateway, hang) = (&fleet["gateway-0"], fleet.root().join("hang"));
     let names = || -> Result<Vec<String>> {
         let entries = fs::read_dir(gateway.dir().join("data/outbox"))?;
@@ -174,14 +183,64 @@ fn a_sector_that_hangs_in_a_log_that_is_set_aside_stops_no_start_or_save() -> Re
     let log =
         names()?.iter().find_map(|it| Some(it.strip_prefix("aside-")?.to_owned())).expect("it is aside");
     gateway.put("fourth", b"4")?;
-    fs::write(&hang, "")?;
     preload(gateway, &HANGING_SECTOR.replace("NAME", &log))?;
     gateway.set_env("HANG", hang.to_str().unwrap());
+    Ok(hang)
+}
+
+#[test]
+fn a_sector_that_hangs_in_a_log_that_is_set_aside_stops_no_start_or_save() -> Result<()> {
+    let fleet = stopped_with_a_backlog()?;
+    let (gateway, hang) = (&fleet["gateway-0"], prepare_a_hang(&fleet)?);
+    fs::write(&hang, "")?;
 
     gateway.start()?;
     gateway.put("fifth", b"5")?;
     wait_for_alert(gateway, "saved_lost")?;
     fs::remove_file(hang)?;
+    wait_for_no_alert(gateway, "saved_lost")?;
+    gateway.sync()?;
+    assert_eq!(fleet["analyst-0"].get("gateway-0/fifth")?, b"5");
+    Ok(())
+}
+
+#[test]
+fn a_sector_that_hangs_in_a_log_that_is_set_aside_holds_up_no_later_log() -> Result<()> {
+    let fleet = stopped_with_a_backlog()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let hang = prepare_a_hang(&fleet)?;
+    fs::write(&hang, "")?;
+
+    gateway.start()?;
+    wait_until("the later log", || {
+        Ok(attempt(analyst, &["get", "--stale", "gateway-0/fourth"])?.stdout == b"4")
+    })?;
+    assert!(String::from_utf8_lossy(&attempt(gateway, &["write-off"])?.stderr).contains("hangs"));
+    fs::remove_file(hang)?;
+    wait_for_no_alert(gateway, "saved_lost")?;
+    gateway.sync()?;
+    assert_eq!(analyst.get("gateway-0/third")?, b"3");
+    Ok(())
+}
+
+#[test]
+fn a_sector_that_begins_to_hang_in_a_log_that_is_set_aside_stops_no_save() -> Result<()> {
+    let fleet = stopped_with_a_backlog()?;
+    let (gateway, hang) = (&fleet["gateway-0"], prepare_a_hang(&fleet)?);
+    // What fails is reviewed again and again.
+    fs::write(&hang, "fails")?;
+    gateway.start()?;
+    assert_ne!(exit_code(gateway, &["sync"])?, 0);
+    fs::write(&hang, "")?;
+    wait_until("a read to hang", || Ok(hang.with_extension("met").exists()))?;
+
+    // The first save of a start begins a chain.
+    let saved = std::thread::scope(|scope| {
+        let put = scope.spawn(|| gateway.put("fifth", b"5"));
+        let saved = wait_until("the save", || Ok(put.is_finished()));
+        fs::remove_file(&hang).map(|()| saved)
+    });
+    saved??;
     wait_for_no_alert(gateway, "saved_lost")?;
     gateway.sync()?;
     assert_eq!(fleet["analyst-0"].get("gateway-0/fifth")?, b"5");

@@ -117,13 +117,30 @@ impl Outbox {
     }
 
     /// Reads what a review would, but holds no lock and changes nothing, so it can be left behind if a sector hangs. Until it
-    /// ends, nothing that is set aside is reviewed or cut, and that counts as it did.
+    /// ends, nothing that is set aside is reviewed or cut, and that counts as it did. Cuts take the log that it waits for
+    /// as unreadable, and go on to the next.
     pub fn try_reading_aside(&self, on_progress: &dyn Fn()) {
         self.is_trying_aside.store(true, SeqCst);
+        self.read_aside(on_progress, &|log| *self.awaited_log.lock() = log);
+        self.is_trying_aside.store(false, SeqCst);
+    }
+
+    /// A [`review`](Self::review) that holds up no save or release if a sector hangs, since it meets that before it takes a lock.
+    pub fn review_beside_saves(&self) {
+        if !self.is_trying_aside.load(SeqCst) {
+            self.read_aside(&|| (), &|_| ());
+            self.review();
+        }
+    }
+
+    fn read_aside(&self, on_progress: &dyn Fn(), on_awaiting: &dyn Fn(Option<LogName>)) {
         let logs: Vec<_> = self.gate.lock().aside.keys().copied().collect();
         for name in logs {
             on_progress();
-            let Ok((log, audit)) = self.open_and_audit(name, self.passed_in(name)) else { continue };
+            on_awaiting(Some(name));
+            let audited = self.open_and_audit(name, self.passed_in(name));
+            on_awaiting(None);
+            let Ok((log, audit)) = audited else { continue };
             let mut has_stray = false;
             for entry in &audit.unproved {
                 on_progress();
@@ -134,7 +151,6 @@ impl Outbox {
                 }
             }
         }
-        self.is_trying_aside.store(false, SeqCst);
     }
 
     /// Like [`cut`](Self::cut), but of the strays.
