@@ -17,4 +17,4 @@ below three, and the alarm is raised.
 **Attacked.** Seed 1587 of `testing/together` passed four runs of four, which is little evidence: it used to fail one in ten. A twin is at
 most one small batch, so to slow it by 30 s took a line of 4 kB/s. There the archive found its peers dark first, with or without a twin.
 
-**Limits.** Until a node has fetched the other batch, a twin cannot be told from a fork with one copy. So after 30 s it raises the alarm.
+**Later.** A twin that took over 30 s to fetch still raised the alarm. That was [H48](bug-H48-slow-twin.md), and is fixed.
