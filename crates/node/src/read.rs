@@ -28,7 +28,7 @@ impl LazyReader {
             return Err(Error::Stopped);
         }
         if let Some(reader) = &*started {
-            return Ok(reader.clone());
+            return Ok(reader.for_another_read());
         }
         let (key, roster) = (folder.opening_key()?, self.host.driver.roster());
         if roster.machine(signer.id()).and_then(|it| it.sealing_key.as_ref()) != Some(&key.sealing_key()) {
@@ -37,7 +37,7 @@ impl LazyReader {
         let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir());
         let reader = reader.demanding(self.demand);
         tasks.spawn(reader.run());
-        *started = Some(reader.clone());
+        *started = Some(reader.for_another_read());
         Ok(reader)
     }
 

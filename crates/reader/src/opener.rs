@@ -82,7 +82,7 @@ impl Opener {
             Err(Error::Unlisted(_)) => {
                 // It has rotted here, and a check fetches it again.
                 let folder = self.store.roster().station_of(batch.producer).name.prefix();
-                Box::pin(self.checker.check(&folder, demand)).await?;
+                Box::pin(self.checker.check(&folder, demand, &self.checker.followed())).await?;
                 self.listed_batch(&batch, id)?
             }
             listed => listed?,

@@ -20,7 +20,7 @@ use crate::ranges::Ranges;
 use crate::repeats::Verdicts;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
-use crate::whole::Checker;
+use crate::whole::{Checker, Followed};
 use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
@@ -28,6 +28,7 @@ use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
 pub struct Reader {
     pub(crate) parts: Arc<Parts>,
     demand: Demand,
+    followed: Arc<Followed>,
 }
 
 /// Each part's state is private, and it may use only the parts that are listed before it.
@@ -63,7 +64,12 @@ impl Reader {
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::default();
         let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
-        Self { parts: Arc::new(parts), demand: Demand::Whole }
+        Self { parts: Arc::new(parts), demand: Demand::Whole, followed: Arc::default() }
+    }
+
+    /// The same reader, for a read or a listing that begins now, and whose check is its own.
+    pub fn for_another_read(&self) -> Self {
+        Self { followed: Arc::new(self.parts.checker.followed()), ..self.clone() }
     }
 
     /// The same reader, for a user who may demand less than it does.
@@ -89,7 +95,7 @@ impl Reader {
     /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
-        self.parts.checker.check(prefix, self.demand).await
+        self.parts.checker.check(prefix, self.demand, &self.followed).await
     }
 
     /// Lists these producers' batches, as far as the archives in reach hand them over.
@@ -156,13 +162,14 @@ impl Lookup for Reader {
             let query = query.clone();
             indexer.query(move |snapshot, visibility| query(snapshot, visibility))
         };
-        let found = run().await;
-        if !checker.is_outdated() {
-            return found;
+        loop {
+            let (followed, found) = (self.followed.rebuilds(), run().await);
+            if followed >= indexer.rebuilds() || found.is_err() {
+                return found;
+            }
+            // What the check found does not hold for a catalog that has been rebuilt since.
+            checker.check_rebuilt(self.demand, &self.followed).await?;
         }
-        // What the check found does not hold for a catalog that has been rebuilt since.
-        checker.check_rebuilt(self.demand).await?;
-        run().await
     }
 }
 

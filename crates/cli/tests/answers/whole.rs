@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use blindmesh_links::{Kind, Link, Network};
@@ -207,6 +207,30 @@ fn a_catalog_that_is_rebuilt_in_mid_listing_leaves_no_name_out_in_silence() -> R
     let ls = attempt(analyst, &["ls", "--names", "--json"])?;
     let names = String::from_utf8_lossy(&ls.stdout).lines().count();
     assert!(names == 40 || ls.status.code() == Some(UNHEALTHY), "{ls:?}");
+    Ok(())
+}
+
+#[test]
+fn another_reads_check_does_not_hide_a_rebuilt_catalog_from_a_listing() -> Result<()> {
+    const NAMES: usize = 20_000;
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    mesh["gateway-0"].put_many(&["--wait"], (0..NAMES).map(|number| (number.to_string(), "1")), drop)?;
+    // The node that lists has no seed in its memory, and the catalog is all in one file.
+    assert_eq!(analyst.ls()?.len(), NAMES);
+    analyst.start()?;
+    let mut listing = analyst.command(["ls", "--names", "gateway-0/"]).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(listing.stdout.take().expect("it is piped")).lines();
+    lines.next().expect("there is a name")?;
+
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    let catalog = analyst.data_dir().join("catalog/catalog.sqlite");
+    let bytes = fs::metadata(&catalog)?.len();
+    (1..8).try_for_each(|eighth| spoil(&catalog, bytes * eighth / 8, 1))?;
+    assert_eq!(exit_code(analyst, &["verify"])?, UNHEALTHY);
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/1"])?, UNHEALTHY);
+    let (names, exit) = (1 + lines.count(), listing.wait()?);
+    assert!(names == NAMES || exit.code() == Some(UNHEALTHY), "{names} names, and {exit}");
     Ok(())
 }
 

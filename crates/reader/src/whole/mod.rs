@@ -87,6 +87,16 @@ impl Demand {
     }
 }
 
+/// How many rebuilds of the catalog one read's doubts allow for. Another read's check says nothing of that.
+#[derive(Default)]
+pub(crate) struct Followed(AtomicU64);
+
+impl Followed {
+    pub fn rebuilds(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+}
+
 /// Takes a read through the four steps.
 pub(crate) struct Checker {
     network: Arc<dyn Network>,
@@ -96,7 +106,7 @@ pub(crate) struct Checker {
     roll_calls: Arc<RollCalls>,
     fetcher: Fetcher,
     losses: Losses,
-    /// How many rebuilds of the catalog a check has followed.
+    /// How many rebuilds of the catalog any check has followed.
     rebuilds_checked: AtomicU64,
 }
 
@@ -122,19 +132,30 @@ impl Checker {
         self.roll_calls.run().await;
     }
 
-    pub async fn check(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+    /// For a read that begins now.
+    pub fn followed(&self) -> Followed {
+        Followed(AtomicU64::new(self.rebuilds_checked.load(SeqCst)))
+    }
+
+    pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
         let (lost, accounts) = (self.store.batches_lost(), self.losses.accounts(prefix));
-        let doubts = self.check_once(prefix, demand, &accounts).await?;
+        let doubts = self.check_once(prefix, demand, &accounts, followed).await?;
         // The scrub may have taken a batch away after we looked for those that we lack. And a report that came with the
         // archives' answers counts only against later ones.
         let later = self.losses.accounts(prefix);
         if self.store.batches_lost() == lost && !self.losses.would_differ(&accounts, &later) {
             return Ok(doubts);
         }
-        self.check_once(prefix, demand, &later).await
+        self.check_once(prefix, demand, &later, followed).await
     }
 
-    async fn check_once(&self, prefix: &str, demand: Demand, accounts: &Accounts) -> Result<Doubts> {
+    async fn check_once(
+        &self,
+        prefix: &str,
+        demand: Demand,
+        accounts: &Accounts,
+        followed: &Followed,
+    ) -> Result<Doubts> {
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
@@ -146,6 +167,8 @@ impl Checker {
         }
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
+        // A read that hears no archive is warned that anything may be missing.
+        followed.0.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, accounts, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contests_under(&self.store.roster(), prefix));
@@ -153,25 +176,24 @@ impl Checker {
         Ok(doubts)
     }
 
-    /// Whether the catalog has been rebuilt since a check last looked at it.
-    pub fn is_outdated(&self) -> bool {
-        self.rebuilds_checked.load(SeqCst) < self.indexer.rebuilds()
-    }
-
     /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already
     /// told of its doubts.
-    pub async fn check_rebuilt(&self, demand: Demand) -> Result<()> {
+    pub async fn check_rebuilt(&self, demand: Demand, followed: &Followed) -> Result<()> {
         let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
         let is_offline = is_offline(&*self.network);
-        // Those have been warned that anything may be missing.
-        let is_warned = demand == Demand::AtOnce || demand == Demand::AtHand && is_offline;
-        let mut sealed = if is_warned { Doubts::default() } else { self.sealed(&producers).await? };
+        // That one is warned that anything may be missing.
+        let mut sealed =
+            if demand == Demand::AtOnce { Doubts::default() } else { self.sealed(&producers).await? };
         if sealed.any_sealed() && !is_offline {
             self.await_keys(&producers, Demand::Whole).await?;
             sealed = self.sealed(&producers).await?;
         }
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        if sealed.any_sealed() { Err(Error::NotWhole(sealed)) } else { Ok(()) }
+        if sealed.any_sealed() {
+            return Err(Error::NotWhole(sealed));
+        }
+        followed.0.fetch_max(rebuilds, SeqCst);
+        Ok(())
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
