@@ -60,6 +60,7 @@ WORDS = {
     "is joined from several files": [JOINED],
     "has a later version that is suspect": [SUSPECT, GAP],
     "suspect, and cannot be opened here yet": [SUSPECT, GAP, LEFT_OUT],
+    "beyond what this laptop takes": [],
     "by an admin who has since been removed": [LAPSED],
     "an admin chose not to trust": [LAPSED],
     "has only suspect or retracted versions": [LEFT_OUT],

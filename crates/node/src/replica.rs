@@ -159,6 +159,10 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.last_unlisted(producer, run))
     }
 
+    fn capped(&self) -> Vec<MachineId> {
+        self.driver.with_engine(|engine, _| engine.capped_producers())
+    }
+
     fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef> {
         self.store.look(|store| store.at(Shelf::Listed, producer, position).unwrap_or_default())
     }

@@ -92,6 +92,8 @@ pub trait Logs: Member {
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
+    /// The machines that are out, and of whose suspect data no more is taken.
+    fn capped(&self) -> Vec<MachineId>;
     /// The listed batches that cover a position.
     fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef>;
     /// Lists a batch whose signature has been checked. It may wait for the disk.

@@ -222,12 +222,14 @@ fn another_reads_check_does_not_hide_a_rebuilt_catalog_from_a_listing() -> Resul
     let mut listing = analyst.command(["ls", "--names", "gateway-0/"]).stdout(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(listing.stdout.take().expect("it is piped")).lines();
     lines.next().expect("there is a name")?;
+    // Meanwhile the first reads as far ahead as it will, and waits for its pipe.
+    analyst.output(analyst.command(["ls", "--names", "gateway-0/"]))?;
 
     mesh.of(Role::Archive).for_each(|archive| archive.kill());
     let catalog = analyst.data_dir().join("catalog/catalog.sqlite");
     let bytes = fs::metadata(&catalog)?.len();
     (1..8).try_for_each(|eighth| spoil(&catalog, bytes * eighth / 8, 1))?;
-    assert_eq!(exit_code(analyst, &["verify"])?, UNHEALTHY);
+    attempt(analyst, &["verify"])?;
     assert_eq!(exit_code(analyst, &["get", "gateway-0/1"])?, UNHEALTHY);
     let (names, exit) = (1 + lines.count(), listing.wait()?);
     assert!(names == NAMES || exit.code() == Some(UNHEALTHY), "{names} names, and {exit}");

@@ -1,9 +1,10 @@
 //! What becomes of a removed gateway, and of its objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use blindmesh_lab::harness::{Node, Result, Role, State, copy_folder, wait_until};
+use blindmesh_store::{FsDisk, files};
 
 use crate::field::attempt;
 use crate::mesh::*;
@@ -82,6 +83,40 @@ fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
         attempt(&laptop, &["sync"])?;
         Ok(warning()?.contains("has a later version that is suspect"))
     })
+}
+
+#[test]
+fn a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let (admin, laptop, gateway) = (&mesh["analyst-0"], &mesh["analyst-1"], &mesh["gateway-0"]);
+    let first = publish(gateway, "level")?;
+    await_reads(laptop, [&first])?;
+    mesh.converge()?;
+    laptop.stop();
+    admin.stop();
+    publish(gateway, "level")?;
+    admin.remove("gateway-0", &[OFFLINE])?;
+    admin.start()?;
+    mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
+    std::fs::write(laptop.dir().join("config.toml"), "keep = 'own'")?;
+    laptop.sync()?;
+    // As if it had taken a gigabyte of that gateway's already.
+    let taken = minicbor::to_vec(BTreeMap::from([(
+        blindmesh_node::Folder::new(gateway.dir()).machine_key().unwrap().id(),
+        1_u64 << 30,
+    )]))
+    .unwrap();
+    files::save(&FsDisk::new(laptop.data_dir()), "suspect", &taken).unwrap();
+
+    let warning = || -> Result<String> {
+        let read = attempt(laptop, &["get", "gateway-0/level"])?;
+        assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
+        Ok(String::from_utf8_lossy(&read.stderr).into_owned())
+    };
+    assert!(warning()?.contains("is suspect, and beyond what this laptop takes"));
+    laptop.output(laptop.command(["write-off"]))?;
+    assert!(!warning()?.contains("suspect"));
+    Ok(())
 }
 
 #[test]

@@ -128,6 +128,8 @@ pub enum Absence {
     Sealed,
     /// The same, and they are suspect. A thief can make some that never open, so this only warns.
     SealedSuspect,
+    /// They are suspect, and beyond what this machine takes from one that is out.
+    Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
 }
@@ -177,6 +179,7 @@ impl Doubt {
                         | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
                         | Absence::SealedSuspect
+                        | Absence::Capped
                         | Absence::NoCopy,
                     ..
                 })
@@ -229,7 +232,7 @@ impl Doubt {
                 | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
-                Absence::SealedSuspect => "suspect",
+                Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
             },
         }
@@ -268,6 +271,10 @@ impl Absent {
         let mut absent = Self::new(roster, producer, why);
         positions.into_iter().for_each(|positions| absent.add(positions));
         absent.located_in(runs).into_doubt()
+    }
+
+    pub(super) fn producer(&self) -> MachineId {
+        self.producer
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -567,6 +574,11 @@ impl Display for Absent {
                 "suspect, and cannot be opened here yet, so any of its names may have a later version that was left out. \
                  Another analyst's laptop sends the keys when it syncs. If they are a thief's, `blindmesh write-off` on \
                  your laptop ends this warning."
+            }
+            Absence::Capped => {
+                "suspect, and beyond what this laptop takes from a removed machine, so any of its names may have a later \
+                 version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
+                 `blindmesh write-off` on your laptop ends this warning."
             }
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })

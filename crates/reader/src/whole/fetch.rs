@@ -105,7 +105,7 @@ impl Fetcher {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
-                    return self.fetch_trusted(roll, producer).await;
+                    return self.fetch_trusted(roll, producer).await.or_else(|| self.capped(roll, producer));
                 }
                 Err(error) => {
                     why = Absence::Unstored(error.to_string());
@@ -140,6 +140,21 @@ impl Fetcher {
         }
         unlisted.retain(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
         Absent::doubt(&roster, producer, Absence::Unfetched, unlisted.into_iter().next(), &[])
+    }
+
+    /// A read must tell of a later version that is suspect, and cannot know what the cap has kept out.
+    fn capped(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
+        let runs = roll.claims.get(&producer).filter(|_| self.logs.capped().contains(&producer))?.keys();
+        let unlisted = runs
+            .filter_map(|run| self.logs.last_unlisted(producer, run))
+            .filter(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
+        Absent::doubt(
+            &self.logs.roster(),
+            producer,
+            Absence::Capped,
+            unlisted.max_by_key(|it| it.end - it.start),
+            &[],
+        )
     }
 
     fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {

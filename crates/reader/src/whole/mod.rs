@@ -40,7 +40,7 @@ use crate::indexer::Indexer;
 use crate::layout::Lookup;
 use crate::{Error, Hint, Host, Logs, Network, Result, Store};
 
-/// The store's file of the suspect batches that this machine's operator does not expect to open.
+/// The store's file of the suspect data that this machine's operator does not expect to see.
 const SUSPECTS_FILE: &str = "suspects-written-off";
 
 /// How long a user who will take what is at hand is kept waiting for something better.
@@ -221,10 +221,10 @@ impl Checker {
 
     pub async fn write_off(&self) -> Result<u64> {
         self.indexer.forget_rotten();
-        Ok(self.losses.write_off()? + self.write_off_sealed_suspects().await?)
+        Ok(self.losses.write_off()? + self.write_off_suspects().await?)
     }
 
-    async fn write_off_sealed_suspects(&self) -> Result<u64> {
+    async fn write_off_suspects(&self) -> Result<u64> {
         let suspects = self.indexer.query(|snapshot, visibility| {
             let mut suspects = Vec::new();
             for producer in snapshot.sealed_producers()? {
@@ -235,7 +235,10 @@ impl Checker {
         });
         // A catalog that cannot be read must not keep other losses from being accepted.
         let (suspects, mut known) = (suspects.await.unwrap_or_default(), suspects_written_off(&*self.store));
-        let objects = suspects.iter().filter(|it| known.insert(it.id)).map(|it| u64::from(it.count)).sum();
+        let sealed: u64 =
+            suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
+        // Nothing here says how many the cap has kept out.
+        let objects = sealed + self.logs.capped().into_iter().filter(|&it| known.1.insert(it)).count() as u64;
         if objects > 0 {
             let known = minicbor::to_vec(known).expect("a Vec takes any write");
             files::save(&*self.store.disk(), SUSPECTS_FILE, &known)?;
@@ -277,7 +280,10 @@ impl Checker {
             let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
             if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
-                doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
+                let unlisted = self.fetcher.fetch_unlisted(&roll, &asked).await;
+                let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
+                let is_news = |doubt: &Doubt| !matches!(doubt, Doubt::Absent(it) if it.why == Absence::Capped && accepted.contains(&it.producer()));
+                doubts.extend(unlisted.into_iter().filter(is_news));
                 let lacking = roll.lacking.iter().filter(|(producer, _)| asked.contains(producer));
                 doubts
                     .extend(lacking.filter_map(|(&producer, it)| self.losses.known_elsewhere(producer, it)));
@@ -307,7 +313,8 @@ impl Checker {
     async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Doubts> {
         let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
         let doubts = self.indexer.query(move |snapshot, visibility| {
-            let (mut doubts, accepted) = (Doubts::default(), LazyCell::new(|| suspects_written_off(&*store)));
+            let (mut doubts, accepted) =
+                (Doubts::default(), LazyCell::new(|| suspects_written_off(&*store).0));
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 // One that is written off may still have held a later version.
                 let mut absent = [Absence::Sealed, Absence::WrittenOff]
@@ -345,8 +352,8 @@ impl Checker {
     }
 }
 
-/// A file that cannot be read only brings the warning back.
-fn suspects_written_off(store: &dyn Store) -> BTreeSet<BatchId> {
+/// The batches, and the producers that are past the cap. A file that cannot be read only brings the warnings back.
+fn suspects_written_off(store: &dyn Store) -> (BTreeSet<BatchId>, BTreeSet<MachineId>) {
     let saved = files::load(&*store.disk(), SUSPECTS_FILE).ok().flatten();
     saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
 }

@@ -191,6 +191,11 @@ impl Engine {
         Some(start.max(run.start)..end)
     }
 
+    /// The machines that are out, and of whose suspect data no more is taken.
+    pub fn capped_producers(&mut self) -> Vec<MachineId> {
+        self.follower.capped_producers(cx!(self))
+    }
+
     /// Lists a batch without its bodies. Its signature must have been checked.
     pub fn list_batch(&mut self, now: Now, batch: &Batch) -> Result<(), Unlisted> {
         self.now = now;
