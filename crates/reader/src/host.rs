@@ -1,6 +1,5 @@
 //! What the reader needs from the node that it runs in.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,8 +68,6 @@ pub trait Store: Member {
     fn is_current(&self, cursor: Cursor) -> bool;
     /// Grows whenever a batch is found rotten, and so is no longer listed.
     fn batches_lost(&self) -> u64;
-    /// Keeps these producers' batches listed from now on, whatever the disk's budget.
-    fn spare(&self, producers: &BTreeSet<MachineId>);
     /// Waits until all that is listed now would outlast a power cut.
     fn make_durable(&self) -> BoxFuture<'_, Result<()>>;
     /// A listed batch. It may wait for the disk.
@@ -95,6 +92,8 @@ pub trait Logs: Member {
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
+    /// The machines that are out, and of whose suspect data no more is taken.
+    fn capped(&self) -> Vec<MachineId>;
     /// The listed batches that cover a position.
     fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef>;
     /// Lists a batch whose signature has been checked. It may wait for the disk.
