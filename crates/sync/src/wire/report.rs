@@ -65,6 +65,11 @@ impl Alarm {
         self.signature.verify(mesh, author, Domain::Loss, &bytes).is_ok()
     }
 
+    /// Whether that has a greater number, and leaves out one of these alerts.
+    pub(crate) fn is_ended_by(&self, later: &Self) -> bool {
+        self.serial < later.serial && self.faults.iter().any(|fault| !later.faults.contains(fault))
+    }
+
     /// One field, which nothing else in its domain has.
     fn signed_bytes(serial: u64, faults: Faults) -> Vec<u8> {
         minicbor::to_vec([(serial, faults)]).expect("a Vec takes any write")

@@ -161,6 +161,13 @@ impl Heard {
         (self.visit.stamp_ms, self.faults(), self.visit.age_ms.is_some())
     }
 
+    /// Whether this is later than the alarm of our report, and leaves out one of its alerts. A report that its gateway has
+    /// signed is left to [`Reports::correct`], since a courier may have brought it.
+    fn is_ended_by(&self, later: &Alarm) -> bool {
+        let own = self.visit.report.and_then(|it| it.alarm).filter(|_| !self.visit.is_gateways_word());
+        own.is_some_and(|it| it.is_ended_by(later))
+    }
+
     /// Trouble that nobody has signed for would become our word, and outlast whoever made it up.
     fn may_pass_on(&self) -> bool {
         !self.visit.tells_of_trouble() || self.visit.signature.is_some() || self.visit.is_gateways_word()
@@ -224,8 +231,16 @@ impl Visits {
 
     /// Whether this is later than the alerts that it has signed, and leaves one of them out.
     fn is_ended_by(&self, later: &Alarm) -> bool {
-        let standing = self.alarm.and_then(|it| it.alarm).filter(|it| it.serial < later.serial);
-        standing.is_some_and(|it| it.faults.iter().any(|fault| !later.faults.contains(fault)))
+        self.alarm.and_then(|it| it.alarm).is_some_and(|it| it.is_ended_by(later))
+    }
+
+    /// Moves its visits back together, until none is stamped later than this. Says whether any was.
+    fn take_stamps_back(&mut self, to_ms: u64) -> bool {
+        let ahead_ms = self.latest().map_or(0, |it| it.visit.stamp_ms.saturating_sub(to_ms));
+        for heard in self.reported.iter_mut().chain(&mut self.silent) {
+            heard.visit.stamp_ms = heard.visit.stamp_ms.saturating_sub(ahead_ms);
+        }
+        ahead_ms > 0
     }
 
     /// Those of its latest visit, and those that it has signed and not ended.
@@ -296,9 +311,24 @@ impl Reports {
             return;
         }
         for visits in self.gateways.values_mut() {
-            let ahead_ms = visits.latest().map_or(0, |it| it.visit.stamp_ms.saturating_sub(clock_ms(cx)));
-            for heard in visits.reported.iter_mut().chain(&mut visits.silent).filter(|_| ahead_ms > 0) {
-                heard.visit.stamp_ms = heard.visit.stamp_ms.saturating_sub(ahead_ms);
+            if visits.take_stamps_back(clock_ms(cx)) {
+                self.unsaved_since.get_or_insert(cx.now);
+            }
+        }
+    }
+
+    /// An honest stamp may have run on from a lie that the archives have since dropped, and no later one would pass it.
+    /// So once a gateway has signed the end of an alert, a laptop lets its report yield to the latest visit that comes with
+    /// that word. The word alone will not do, since it may be an earlier disk's.
+    fn give_way(&mut self, cx: &Cx, relayed: &[RelayedReport]) {
+        for (gateway, alarm) in relayed.iter().filter_map(|it| Some((it.gateway, it.alarm?))) {
+            let Some(visits) = self.gateways.get_mut(&gateway) else { continue };
+            let Some(ours) = visits.latest().filter(|it| it.is_ended_by(&alarm)) else { continue };
+            let theirs = relayed.iter().filter(|it| it.gateway == gateway).map(|it| it.stamp_ms).max();
+            if let Some(stamp_ms) = theirs.filter(|it| (1..ours.visit.stamp_ms).contains(it))
+                && alarm.is_signed_by(cx.roster.mesh(), gateway)
+            {
+                visits.take_stamps_back(stamp_ms - 1);
                 self.unsaved_since.get_or_insert(cx.now);
             }
         }
@@ -424,6 +454,9 @@ impl Reports {
     /// A laptop may pass on only what a gateway has signed.
     pub fn on_relayed(&mut self, cx: &mut Cx, from: MachineId, relayed: Vec<RelayedReport>) {
         let is_from_archive = is_archive(cx.roster, from);
+        if is_from_archive && cx.role == Role::Analyst {
+            self.give_way(cx, &relayed[..relayed.len().min(PER_MESSAGE)]);
+        }
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();

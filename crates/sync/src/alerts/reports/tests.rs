@@ -409,3 +409,43 @@ fn a_loss_that_another_archive_tells_of_is_saved_at_once() {
     second.reports.start(&mut second.kit.cx());
     assert!(says_lost(&second));
 }
+
+/// From a gateway that has no clock.
+fn counted(serial: u64, report: Report) -> Option<Report> {
+    Some(Report { alarm: Some(Alarm::sign(&signer(GATEWAYS[0]), serial, report.faults)), ..report })
+}
+
+#[test]
+fn an_alert_whose_stamp_ran_on_from_a_removed_liars_ends_on_a_laptop_with_its_cure() {
+    let clocks: [fn() -> Option<u32>; 2] = [|| None, || Some(100)];
+    for clock in clocks {
+        let [mut archive, mut laptop] = [ARCHIVES[0], ADMIN].map(|it| Node::new(it).with_clock(clock));
+        let untrue = lie(after_a_loss())[0];
+        archive.hear(vec![RelayedReport { stamp_ms: CLOCK_LIMIT_MS / 2, ..untrue }]);
+        archive.visit(counted(1, ailing()));
+        let alert = archive.news();
+        archive.hear(vec![untrue]);
+        [&mut archive, &mut laptop].into_iter().for_each(|node| remove(node, ARCHIVES[4]));
+        // It was on its way when the laptop removed the liar.
+        laptop.reports.on_relayed(&mut laptop.kit.cx(), id(ARCHIVES[0]), alert);
+        assert!(laptop.is_ailing());
+
+        archive.visit(counted(2, Report::default()));
+        laptop.reports.on_relayed(&mut laptop.kit.cx(), id(ARCHIVES[0]), archive.all());
+        assert!(!archive.is_ailing() && !laptop.is_ailing());
+        laptop.restart();
+        assert!(!laptop.is_ailing());
+    }
+}
+
+#[test]
+fn the_greater_number_of_an_earlier_disk_does_not_end_the_alert_of_the_next() {
+    let [mut archive, mut laptop] = [ARCHIVES[0], ADMIN].map(Node::new);
+    for report in [counted(5, Report::default()), None, counted(1, ailing())] {
+        archive.visit(report);
+    }
+    for _ in 0..2 {
+        laptop.hear(archive.all());
+        assert!(laptop.is_ailing());
+    }
+}
