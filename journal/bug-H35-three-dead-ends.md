@@ -16,3 +16,7 @@ that a backlog which returns after every laptop was lost may need `recover keys`
 **Attacked.** A gateway that was off while all its archives were replaced was cut off, and a courier's file from a laptop brought it back.
 
 **Still open.** That takes help, and so breaks P6. A script in `testing/known` shows it. No other fix is possible: a gateway only dials, and every address that it knows is dead.
+
+**A laptop is in the same place,** as a tester's fuzzer of couriers found. If it was shut while all its archives were replaced, it too only dials dead addresses.
+It gives no wrong answer: `ls` exits 3 and says that no archive is in reach, `sync --timeout` fails with "0 of 3 archives live", and a plain `sync` waits.
+Importing a file that another laptop has exported brings it back. A second script shows it.
