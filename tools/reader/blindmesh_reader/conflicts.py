@@ -60,17 +60,17 @@ class History:
         if any(id in whole_files or batch in gone_on_from for _, id, batch in replaced):
             self._split_at[life] = min(replaced[-1][0], self._split_at.get(life, 2**16))
 
-    def conflicts(self, latest, versions, withdrawn, settled, begins_with):
+    def conflicts(self, latest, versions, settled, begins_with):
         """Those of `versions` that conflict. `begins_with(other)` says whether `latest` has all its bytes.
 
-        `withdrawn` are the retracted parts of its file, and `settled` the versions that an admin has settled.
+        `settled` are the versions that an admin has settled.
         """
         if not latest.era:
             return []
         others = [other for other in versions if other is not latest]
         same = [other for other in others if _is_same(other, latest)]
         past = self._past([it.dot for it in [latest, *same, *settled]], True)
-        own = self._past([it.dot for it in [latest, *withdrawn, *settled] if it.dot], False)
+        own = self._past([it.dot for it in [latest, *settled] if it.dot], False)
         greatest = max(versions, key=lambda it: it.lateness())
 
         def conflicts(other):
@@ -97,6 +97,15 @@ class History:
                 dots.append(other.dot)
                 own = self._past(dots, False)
                 yield other
+
+    def on_the_disk_of(self, version):
+        """A test of whether this version reaches another with no heard dot."""
+        own = self._past([version.dot], False)
+        return lambda other: bool(other.dot) and self._is_in(own, other)
+
+    def share_a_past(self, one, other):
+        ours, theirs = self._past([one.dot], False), self._past([other.dot], False)
+        return any(end and theirs.get(life) for life, end in ours.items())
 
     def is_proved_later(self, one, other):
         if not (one.dot and other.dot):

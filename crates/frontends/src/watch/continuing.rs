@@ -16,7 +16,7 @@ use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, Origin};
 use super::ending::Ending;
-use super::files::Stamp;
+use super::files::{self, Stamp};
 use super::fingerprint::Fingerprint;
 use super::joins::Join;
 
@@ -50,6 +50,9 @@ pub struct Earlier {
     /// How their rows ended, until the file has a row to compare with that.
     #[n(7)]
     pub ending: Option<Ending>,
+    /// A hash of their start, if the file was too short at first to compare with that, and until it is not.
+    #[n(8)]
+    pub head: Option<u64>,
 }
 
 /// What the logger has been seen to do under a name.
@@ -103,6 +106,11 @@ impl Cursor {
         self.is_deleted || self.earlier.len > 0
     }
 
+    /// Whether the next file of its name may have been meant to go on from it.
+    pub fn is_log(&self, name: &str) -> bool {
+        (files::has_lines(name) || self.habit == Habit::Appends) && self.origin != Origin::Gzipped
+    }
+
     /// Whether the outbox may have the only copy of some rows of its name.
     pub fn has_unsent_deleted_rows(&self) -> bool {
         self.is_deleted || self.earlier.may_be_unsent
@@ -134,6 +142,22 @@ impl Cursor {
         (self.unsent_until, self.earlier.is_only_held_up) = (kept_until, kept_until.is_some());
     }
 
+    pub fn firm_ending(&self) -> Option<Ending> {
+        self.ending.filter(Ending::is_firm)
+    }
+
+    /// Whether a file of this length has the time of this short, deleted one's last row in the same place. It is then a
+    /// copy, or was begun again, and to continue this one would repeat rows. A reader tells which by the bytes.
+    pub fn is_retold_by(&self, file: &File, len: u64) -> bool {
+        let is_all_and_unhashed = self.earlier.len == 0 && self.saved.len < UNGUESSABLE_BYTES;
+        // A file of state may number its few rows, and is as long each time.
+        let ending = if len > self.saved.len { self.ending } else { self.firm_ending() };
+        self.is_deleted
+            && is_all_and_unhashed
+            && ending.is_some()
+            && ending == Ending::of(file, self.saved.len)
+    }
+
     /// The cursor of the next file of its name, if that is to continue this one.
     pub fn continued_by(&self, next: &Self, name: &str, file: &File) -> io::Result<Option<Self>> {
         // With no hash of a short file, only its time hints that this is a copy of it.
@@ -150,11 +174,12 @@ impl Cursor {
             join: self.join_with(name, file, next.stamp.len)?,
             is_only_held_up: false,
             unsent_until: self.unsent_until,
+            head: self.head.or(self.earlier.head).filter(|_| next.stamp.len < UNGUESSABLE_BYTES),
             // No logger begins one day's file again, so a count that falls in it is only a restart's.
             ending: if self.is_a_days_log_of(name, file)? {
                 None
             } else {
-                self.ending.or(self.earlier.ending)
+                self.firm_ending().or(self.earlier.ending)
             },
         };
         let &Self {

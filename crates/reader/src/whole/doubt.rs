@@ -60,6 +60,8 @@ pub struct Absent {
     pub folder: StationName,
     /// How many there are, at least.
     pub objects: u64,
+    /// How many of those could be on archives that were not heard, and so are not to be called lost.
+    pub(super) perhaps_replicated: u64,
     /// Why they are absent.
     pub why: Absence,
     producer: MachineId,
@@ -126,6 +128,10 @@ pub enum Absence {
     NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
+    /// The same, and they are suspect. A thief can make some that never open, so this only warns.
+    SealedSuspect,
+    /// They are suspect, and beyond what this machine takes from one that is out.
+    Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
 }
@@ -133,7 +139,9 @@ pub enum Absence {
 impl Absence {
     /// The reasons that say that a producer's disk failed before it had sent them.
     pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
-    /// Those of them that only its report shows.
+    /// The reasons that say that they are listed, and have not been opened.
+    pub const SEALED: [Self; 2] = [Self::Sealed, Self::SealedSuspect];
+    /// Those of [`UNSENT`](Self::UNSENT) that only its report shows.
     pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
 }
 
@@ -172,6 +180,8 @@ impl Doubt {
                         | Absence::Rumoured
                         | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
+                        | Absence::SealedSuspect
+                        | Absence::Capped
                         | Absence::NoCopy,
                     ..
                 })
@@ -224,6 +234,7 @@ impl Doubt {
                 | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
+                Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
             },
         }
@@ -240,6 +251,7 @@ impl Absent {
         Self {
             folder,
             objects: 0,
+            perhaps_replicated: 0,
             why,
             producer,
             successors,
@@ -262,6 +274,10 @@ impl Absent {
         let mut absent = Self::new(roster, producer, why);
         positions.into_iter().for_each(|positions| absent.add(positions));
         absent.located_in(runs).into_doubt()
+    }
+
+    pub(super) fn producer(&self) -> MachineId {
+        self.producer
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -349,6 +365,11 @@ impl Doubts {
     /// Whether any is more than a warning.
     pub fn any_lack(&self) -> bool {
         self.iter().any(Doubt::is_lack)
+    }
+
+    /// Whether a key could end any of them.
+    pub(super) fn any_sealed(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Absent(it) if Absence::SEALED.contains(&it.why)))
     }
 
     /// Whether no archive was heard at all.
@@ -498,10 +519,16 @@ impl Display for Doubt {
 
 impl Display for Absent {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { folder, objects, why, .. } = self;
-        let (noun, are) = if *objects == 1 { ("object", "is") } else { ("objects", "are") };
+        let Self { folder, why, .. } = self;
+        let sure = self.objects.saturating_sub(self.perhaps_replicated);
+        let objects = if sure == 0 { self.objects } else { sure };
+        let (noun, are) = if objects == 1 { ("object", "is") } else { ("objects", "are") };
         write!(f, "At least {objects} {noun} of {folder} {are} ")?;
         f.write_str(match why {
+            _ if sure == 0 => {
+                "either lost, or on archives that are not in reach. Any of its older files may be short, or an old \
+                 version, so read again when those are back."
+            }
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
             Absence::HeldUp | Absence::ReportedHeldUp => {
                 "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \
@@ -534,7 +561,8 @@ impl Display for Absent {
             }
             Absence::Abandoned => {
                 "lost: it was removed or wiped, or put back from an image, before it had sent its backlog. Its older \
-                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop."
+                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop. \
+                 If it was only copied, and both copies still run, they may yet come."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \
@@ -550,6 +578,16 @@ impl Display for Absent {
                 "sealed, and cannot be opened yet. Leave `blindmesh run` going here and on another analyst's laptop, \
                  which sends the keys. If that does not help, an archive that has them must return, or an admin must \
                  run `blindmesh recover keys`."
+            }
+            Absence::SealedSuspect => {
+                "suspect, and cannot be opened here yet, so any of its names may have a later version that was left out. \
+                 Another analyst's laptop sends the keys when it syncs. If they are a thief's, `blindmesh write-off` on \
+                 your laptop ends this warning."
+            }
+            Absence::Capped => {
+                "suspect, and beyond what this laptop takes from a removed machine, so any of its names may have a later \
+                 version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
+                 `blindmesh write-off` on your laptop ends this warning."
             }
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })
