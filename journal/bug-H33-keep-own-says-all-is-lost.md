@@ -16,3 +16,4 @@ checks that, and failed before.
 
 **Still open.** A tester who checked the promises counts that `unsure` as a breach of P20, since it never ends in a healthy mesh. A script in `testing/known` shows it. The check may not pass without evidence ([H03](bug-H03-nothing-is-wrong-without-evidence.md)),
 and the evidence is the have-lists, which `--keep own` is there to do without.
+The summary that such a laptop gets at a visit will not do. It has no count of copies, and it is as old as that visit.
