@@ -6,7 +6,7 @@ With a second archive emptied and the third dark, a read gave the older version,
 **Cause.** The note shows that no start on this host came between, and not that none did anywhere.
 
 **The first fix** let a note lapse after five minutes. An archive that was moved, and moved back within those, still gave the wrong answer.
-A tester also found that any command on the stopped archive renewed its note, so that it never lapsed (W161).
+A tester also found that any command on the stopped archive renewed its note, so that it never lapsed ([W161](bug-W161-command-renews-a-parting-note.md)).
 
 **No note is sound.** The old host has the same disk and memory as if its archive had only been stopped, and the only archives that know better are emptied or dark. Nor can two that have notes vouch for each other, since both may have been moved.
 A note could be a lease. But then every start without one would have to sign nothing for as long as a note lasts, since it could be from any backup. That stops writes after each reboot, and rests on clocks.
