@@ -1,12 +1,13 @@
 //! In what order archives were admitted, and who has heard of which.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_seal::{Heads, MachineId};
 
 use crate::past::Index;
 use crate::view::View;
-use crate::{Role, Roster};
+use crate::{Role, Roster, Standing};
 
 impl Roster {
     /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. The archives that
@@ -27,6 +28,30 @@ impl Roster {
             Some((archive, seen))
         });
         early.collect()
+    }
+
+    /// The archives that have gone out with no admin's word, if they could have all of an object's `copies` between them.
+    ///
+    /// Any number can become void with their admitter, or miss a restatement. Nobody has then counted what they hold.
+    pub fn ousted_archives(&self, copies: usize) -> Vec<MachineId> {
+        let (graph, view) = (self.graph(), LazyCell::new(|| self.view()));
+        let was_missed = |id| {
+            let was_seen = |record| graph.restatements.iter().any(|&it| graph.saw(it, record));
+            // What a thief signs must count for nothing once a restatement has left it out.
+            let is_an_admins = |record| view.has_authority(graph.record(record).author());
+            graph.removals_of(id).next().is_none()
+                && !self.admissions_of(id).any(was_seen)
+                && self.admissions_of(id).any(is_an_admins)
+        };
+        let (ousted, removed): (Vec<_>, Vec<_>) =
+            self.lost_archives().partition(|&id| self.standing(id) == Standing::Void || was_missed(id));
+        // Whoever removed another without knowing of them has not counted the copies that it shared with them.
+        let is_unaware = |removal| {
+            ousted.iter().flat_map(|&id| self.admissions_of(id)).any(|it| graph.are_concurrent(removal, it))
+        };
+        let uncounted = removed.iter().filter(|&&id| graph.removals_of(id).any(is_unaware));
+        let could_have_all = !ousted.is_empty() && ousted.iter().chain(uncounted).nth(copies - 1).is_some();
+        if could_have_all { ousted } else { Vec::new() }
     }
 
     /// The current tenures that a machine with these heads has heard of. None, if we lack the heads.

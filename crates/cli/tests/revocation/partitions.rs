@@ -169,3 +169,31 @@ fn so_does_its_first_while_those_dials_still_hang() -> Result<()> {
     assert!(String::from_utf8_lossy(&listed).contains("photo"));
     Ok(())
 }
+
+#[test]
+fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies() -> Result<()> {
+    let mut mesh = Mesh::running(1, 3, 2)?;
+    mesh["gateway-0"].put_replicated("level", b"first")?;
+    mesh["analyst-0"].stop();
+    let added: Vec<_> =
+        (0..3).map(|_| mesh.admit_and_start("analyst-1", Role::Archive)).collect::<Result<_>>()?;
+    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    mesh.await_roster_of("analyst-1", "archive-0 archive-1 archive-2 archive-3 archive-4 archive-5")?;
+    added.iter().try_for_each(|archive| archive.sync().map(drop))?;
+    gateway.sync()?;
+    let older = ["archive-0", "archive-1", "archive-2"].map(|name| &mesh[name]);
+    older.iter().for_each(|archive| _ = archive.stop());
+    gateway.put_replicated("level", b"second")?;
+    added.iter().map(|it| &**it).chain([gateway, &mesh["analyst-1"]]).for_each(|node| _ = node.stop());
+
+    admin.remove("analyst-1", &[OFFLINE])?;
+    older.into_iter().chain([admin]).try_for_each(|node| node.start())?;
+    wait_until("the void archives", || Ok(admin.status()?.has_alert("void_members")))?;
+    let read = admin.command(["get", "gateway-0/level"]).output()?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("no admin has removed them"), "{read:?}");
+    assert!(admin.remove("archive-3", &[]).is_err());
+
+    admin.json::<serde_json::Value>(&["readmit", "--all"])?;
+    added.iter().try_for_each(|archive| archive.start())?;
+    wait_until("the latest version", || Ok(admin.get("gateway-0/level").is_ok_and(|it| it == b"second")))
+}

@@ -27,6 +27,9 @@ impl Admin {
         let is_archive = |roster: &Roster, id| roster.member(id).is_some_and(|it| it.role == Role::Archive);
         let roster = self.driver.roster();
         self.check_what_is_left(&roster, leaving)?;
+        if let Some(&archive) = roster.ousted_archives(COPIES).iter().find(|id| leaving.contains(id)) {
+            return Err(AdminError::Ousted(roster.name_of(archive)).into());
+        }
         let archives: Vec<_> = leaving.iter().copied().filter(|&id| is_archive(&roster, id)).collect();
         if archives.is_empty() {
             return Ok(archives);

@@ -44,6 +44,10 @@ pub enum AdminError {
     )]
     UncountedCopies,
     #[error(
+        "{0} went out of the mesh together with other archives, and they could have the only copies of something: bring them back first if they are yours, or add --force"
+    )]
+    Ousted(MachineName),
+    #[error(
         "{0} knows of objects that no live archive has, and whose last copy could go with this removal: see `blindmesh status` there, or add --force"
     )]
     LastToKnow(String),

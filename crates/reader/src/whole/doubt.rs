@@ -27,6 +27,8 @@ pub enum Doubt {
     Unasked,
     /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
     Dark(Vec<String>),
+    /// These archives have gone out of the mesh with no admin's word, and could have taken a replicated object along.
+    Ousted(Vec<String>),
     /// The catalog could not take in all that the store has, for this reason.
     Unindexed(String),
     /// Some of one producer's objects are not among those that the answer was drawn from.
@@ -149,6 +151,11 @@ impl Doubt {
         (!names.is_empty()).then_some(Self::Dark(names))
     }
 
+    pub(crate) fn ousted(roster: &Roster) -> Option<Self> {
+        let names = roster.ousted_archives(COPIES).into_iter().map(|id| roster.name_of(id).to_string());
+        Some(Vec::from_iter(names)).filter(|names| !names.is_empty()).map(Self::Ousted)
+    }
+
     /// The only station that it bears on.
     fn folder(&self) -> Option<&StationName> {
         match self {
@@ -162,6 +169,7 @@ impl Doubt {
         !matches!(
             self,
             Self::Dark(_)
+                | Self::Ousted(_)
                 | Self::NoArchives
                 | Self::Flaw(..)
                 | Self::Conflict(_)
@@ -182,6 +190,7 @@ impl Doubt {
     pub fn may_hide_replicated(&self) -> bool {
         self.is_lack()
             || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }))
+            || matches!(self, Self::Ousted(_))
             || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
     }
 
@@ -208,6 +217,7 @@ impl Doubt {
             | Self::Unasked
             | Self::NoArchives
             | Self::Dark(_)
+            | Self::Ousted(_)
             | Self::Unindexed(_) => "behind",
             Self::Contested { .. } | Self::Moved { .. } => "contested",
             Self::Flaw(_, flaw) => flaw.code(),
@@ -469,6 +479,11 @@ impl Display for Doubt {
                 "{} archives are dark (not answering, or yet to catch up): {}. This machine is behind on anything that only they hold, so read again when they are back. An admin should remove any that is gone for good.",
                 dark.len(),
                 spell_out(dark, ", ")
+            ),
+            Self::Ousted(archives) => write!(
+                f,
+                "These archives are out of the mesh, though no admin has removed them: {}. This machine is behind on anything that only they hold. If they are yours, an admin should `blindmesh readmit` them, or restate the roster with them if that has left them out. If not, it should remove them with --force.",
+                spell_out(archives, ", ")
             ),
             Self::Unindexed(why) => {
                 write!(f, "The catalog of names is behind, and cannot be updated: {why}.")

@@ -231,6 +231,7 @@ impl Checker {
             let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
             if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
+                doubts.extend(Doubt::ousted(&roster));
                 doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
                 let lacking = roll.lacking.iter().filter(|(producer, _)| asked.contains(producer));
                 doubts

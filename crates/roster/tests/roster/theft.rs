@@ -122,3 +122,22 @@ fn a_thiefs_second_key_is_not_accounted_for_by_admitting_an_honest_admin_again()
         assert_eq!(honest.and(&thiefs).removes("b", "a").unaccounted(id("cara")), [id("second")]);
     }
 }
+
+#[test]
+fn archives_that_go_out_with_no_admins_word_are_ousted_if_they_could_have_all_copies() {
+    let before = founded().enrols("a", Role::Archive, "old");
+    let (two, three) = (before.enrols("b", Role::Archive, "x y"), before.enrols("b", Role::Archive, "x y z"));
+    let (removed, restated) = (before.removes("a", "b"), before.restates("a b old"));
+    for (roster, count) in [
+        (removed.and(&three), 3),
+        (removed.and(&two), 0),
+        (removed.removes("a", "old").and(&two), 2),
+        (removed.and(&two).removes("a", "old"), 0),
+        (removed.and(&three).removes("a", "x"), 0),
+        (restated.and(&three), 3),
+        (restated.and(&three).restates("a b old"), 0),
+        (before.restates("a old").and(&three), 0),
+    ] {
+        assert_eq!(roster.ousted_archives(3).len(), count);
+    }
+}

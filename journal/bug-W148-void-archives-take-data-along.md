@@ -1,0 +1,17 @@
+# W148: three archives that became void took replicated data with them
+
+**How it showed.** A tester found it, on real processes. One admin had admitted three archives, and a write was replicated on just those. Another, who had not synced since, removed that admin with no link.
+The three became void. The older archives then called themselves whole, and `get` gave the version before, with no word.
+
+**Cause.** Being whole rests on one of an object's three signers staying a member. `remove` sees to that for the archives that it names. But an admin's removal voids any number at once, and a restatement leaves out all that it has not seen.
+
+**Fix.** Such archives are *ousted* (`Roster::ousted_archives`). While they could have all three copies, every read warns and names them, "not found" exits 3, and S3 gives 503. Those count too that were removed in ignorance of them.
+That ends when they are back, or when an admin removes them, which then takes `--force`. No format changes.
+
+**Test.** `reads_warn_while_three_archives_that_became_void_could_have_the_only_copies` read the older version in silence without the fix. `archives_that_go_out_with_no_admins_word_are_ousted_if_they_could_have_all_copies` came with the rule. The script now finds a warning.
+
+**Cost.** Availability. Three void archives of a thief's stop S3 until they are removed, as three dark ones do. A restatement that leaves the thief out ends that for good.
+
+**What is open.** For that reason, archives do not count if a restatement has missed them and has left out their admitter too. In the roster they are just like those that a thief admits afterwards, on an earlier past, and a restatement must end a thief's outage.
+So if an admin restates with no link, without the laptop that has admitted three archives since it last synced, a read can miss what only those hold. A script in `testing/known` shows it.
+Archives could remember which others they have seen sign. But a thief's sign too, and the ones that remember may be dark or emptied, so that would only narrow it.
