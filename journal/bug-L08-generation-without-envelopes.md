@@ -27,5 +27,15 @@ archive that does not know two others to have them sends them to the gateway beh
 The test is `a_gateway_brings_the_envelopes_from_the_only_archive_that_heard_of_a_generation`; the same steps as a script failed without it.
 It costs two messages, and 1.3 kB for each analyst to any gateway that hears of a generation that early.
 
-**Still open.** A gateway of an earlier version relays nothing, and that program cannot be changed. A script in `testing/known` shows that with the first release. And the one archive can be lost in the
-moment between sending the record and the envelopes. The other order would put them ahead of a removal on a slow radio.
+## Gateways that cannot relay, and the moment between
+
+**How it showed.** A gateway of an earlier version relays nothing, and a script showed the same loss with the first release. And the one archive could be lost between sending the record and the envelopes.
+
+**Fix.** A usable generation has seen every removal, so the records can be cut just before it. A gateway that cannot relay gets only the first part, until two other archives report the same envelopes (`withhold_generation`).
+Any other gateway gets the envelopes at the cut, so they are ahead of the generation and still behind the removal.
+
+**Test.** `it_gets_a_removal_from_the_only_archive_that_has_it_but_not_the_generation`, with the first release, and `a_gateway_gets_a_lone_archives_envelopes_after_the_removal_and_before_the_generation`. Both failed without the fix.
+The script now reads the object, with a gateway of the first release or of `313f794`.
+
+**Cost.** An earlier gateway that has yet to hear of the current generation sends nothing while fewer than three archives are up and agree on their envelopes. Nothing could be replicated by fewer, but two of three would have taken copies.
+Any gateway may seal to each analyst in the moment between the two parts, at 1.2 kB a capsule for each.

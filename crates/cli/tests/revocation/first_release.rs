@@ -7,15 +7,20 @@ use blindmesh_lab::harness::{Alert, Result, Role, State, copy_folder, wait_until
 use serde_json::Value;
 
 use crate::attacker::{Attacker, assert_new_objects_are_closed_to};
-use crate::mesh::{Mesh, OFFLINE, await_reads, export, import, publish, recover, write};
+use crate::mesh::{Mesh, OFFLINE, await_reads, export, import, out, publish, recover, write};
 use crate::names::enrol_as;
 
 const ARCHIVES: &str = "archive-0 archive-1 archive-2";
 
 /// A running mesh that the first release founded, in which only the gateways still have that program.
 fn mesh_with_old_gateways() -> Result<Mesh> {
+    mesh_of(3)
+}
+
+fn mesh_of(archives: usize) -> Result<Mesh> {
     assert!(std::env::var_os("BLINDMESH_OLD").is_some(), "run scripts/test-first-release.sh");
-    let mesh = Mesh::enrolled_by(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/either.sh"), 2, 3, 3)?;
+    let mesh =
+        Mesh::enrolled_by(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade/either.sh"), 2, archives, 3)?;
     for node in mesh.nodes().iter().filter(|node| node.role() != Role::Gateway) {
         node.set_env("PROGRAM", env!("CARGO_BIN_EXE_blindmesh"));
     }
@@ -178,5 +183,31 @@ fn rows_that_it_saved_twice_after_a_crash_are_no_conflict_once_it_is_upgraded() 
         Ok(analyst.get("gateway-0/old.csv").is_ok())
     })?;
     expect_plain("gateway-0/old.csv")?;
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn it_gets_a_removal_from_the_only_archive_that_has_it_but_not_the_generation() -> Result<()> {
+    for is_lost in [true, false] {
+        let mesh = mesh_of(4)?;
+        let (gateway, admin, first) = (&mesh["gateway-0"], &mesh["analyst-0"], &mesh["archive-0"]);
+        let others = ["archive-1", "archive-2", "archive-3"].map(|name| &mesh[name]);
+        others.into_iter().chain([&mesh["analyst-1"], &mesh["analyst-2"]]).for_each(|node| _ = node.stop());
+        admin.remove("gateway-1", &[OFFLINE])?;
+        mesh.await_roster_of("analyst-0", "archive-0")?;
+        wait_until("the removal", || {
+            gateway.command(["sync", "--timeout=1s"]).output()?;
+            Ok(out(gateway)?.contains("gateway-1"))
+        })?;
+        if is_lost {
+            ["analyst-0", first.name()].into_iter().try_for_each(|name| mesh.destroy(name))?;
+        }
+        others.into_iter().try_for_each(|archive| archive.start())?;
+        await_reads(&mesh["analyst-1"], [&publish(gateway, "after")?])?;
+        if !is_lost {
+            mesh.await_roster_of("analyst-0", "gateway-0")?;
+        }
+    }
     Ok(())
 }

@@ -141,15 +141,26 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn on_share(&mut self, share: Share) {
-        let Some(open) = self.conns.get_mut(share.conn) else { return };
-        open.our_heads = share.heads.clone();
-        self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), share.conn, &share.records));
+    pub(super) fn on_share(&mut self, mut share: Share) {
         let conn = share.conn;
+        let is_withheld =
+            self.side.with_keys(|it| it.withhold_generation(cx!(self), conn, &mut share.records));
+        let Some(open) = self.conns.get_mut(conn) else { return };
+        let is_news = std::mem::replace(&mut open.our_heads, share.heads.clone()) != share.heads;
+        if is_withheld {
+            self.membership.on_withheld(conn);
+            if share.records.is_empty() && !is_news {
+                return;
+            }
+        }
+        self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), conn, &share.records));
         let envelopes = self.side.with_keys(|it| it.envelopes_to_relay(cx!(self), conn, &share.records));
-        self.membership.send(cx!(self), share);
-        if !envelopes.is_empty() {
-            cx!(self).send(conn, &Message::Envelopes(envelopes));
+        self.membership.send(cx!(self), share, envelopes);
+    }
+
+    pub(super) fn share_withheld_records(&mut self) {
+        if self.membership.has_withheld() && self.side.with_keys(|it| it.are_on_enough_archives(cx!(self))) {
+            self.membership.share_withheld(cx!(self));
         }
     }
 }

@@ -188,9 +188,22 @@ impl Membership {
         self.pulls.on_past(cx, conn, records)
     }
 
-    /// Sends what [`News::Share`] announced.
-    pub fn send(&mut self, cx: &mut Cx, share: Share) {
-        self.exchanges.send(cx, share);
+    /// Sends what [`News::Share`] announced. The envelopes go just ahead of the first usable generation.
+    pub fn send(&mut self, cx: &mut Cx, share: Share, envelopes: Vec<Bytes>) {
+        self.exchanges.send(cx, share, envelopes);
+    }
+
+    /// Some of what [`News::Share`] announced is not being sent.
+    pub fn on_withheld(&mut self, conn: ConnId) {
+        self.exchanges.on_withheld(conn);
+    }
+
+    pub fn has_withheld(&self) -> bool {
+        self.exchanges.has_withheld()
+    }
+
+    pub fn share_withheld(&mut self, cx: &mut Cx) {
+        self.exchanges.share_withheld(cx);
     }
 
     /// A connection has taken some of its queue.

@@ -30,6 +30,7 @@ pub(super) struct Outgoing {
 enum Step {
     Records(Vec<Record>, Option<Heads>),
     Restatement(Record),
+    Envelopes(Vec<Bytes>),
 }
 
 impl Outgoing {
@@ -51,7 +52,14 @@ impl Outgoing {
 
     /// Adds each restatement with its past as one group, and then the rest. A peer that is full, or takes us to be out,
     /// would have to hold a whole group in memory and lose it with the connection. So it pulls a long one.
-    pub fn add(&mut self, cx: &Cx, conn: ConnId, mut records: Vec<Record>, heads: Heads) {
+    pub fn add(
+        &mut self,
+        cx: &Cx,
+        conn: ConnId,
+        mut records: Vec<Record>,
+        heads: Heads,
+        envelopes: Vec<Bytes>,
+    ) {
         let can_pull = cx.conns.get(conn).is_some_and(|open| open.can_pull);
         let restatements = records.iter().filter(|record| matches!(record.deed(), Deed::Restate { .. }));
         for restatement in Vec::from_iter(restatements.cloned()) {
@@ -63,6 +71,16 @@ impl Outgoing {
             } else {
                 self.add_group(group, heads.clone());
             }
+        }
+        if !envelopes.is_empty() {
+            // A usable generation has seen every removal, so its envelopes hold up none.
+            let first = records.iter().position(|record| cx.roster.is_usable_generation(record.id()));
+            let before = Vec::from_iter(records.drain(..first.unwrap_or(0)));
+            let mut rest = before.iter().peekable();
+            while rest.peek().is_some() {
+                self.steps.push_back(Step::Records(next_frame(&mut rest), None));
+            }
+            self.steps.push_back(Step::Envelopes(envelopes));
         }
         // After a restatement a roster has room for more than a peer holds of one group.
         let (mut group, mut held_bytes) = (Vec::new(), 0);
@@ -115,6 +133,7 @@ impl Outgoing {
             Step::Records(records, heads) => {
                 Message::Records { records: records.iter().map(|it| it.bytes().clone()).collect(), heads }
             }
+            Step::Envelopes(envelopes) => Message::Envelopes(envelopes),
             Step::Restatement(record) => {
                 self.is_being_pulled = true;
                 Message::Restatement(record.bytes().clone())

@@ -150,3 +150,32 @@ fn a_rewrap_that_came_before_its_capsule_is_pulled_after_it() {
     ring.run_for(5 * SECOND);
     assert!(ring.engine(ARCHIVES[1]).holdings().has_note(&rewrap.id()));
 }
+
+#[test]
+fn a_gateway_gets_a_lone_archives_envelopes_after_the_removal_and_before_the_generation() {
+    let (archive, mut roster, admin) = (ARCHIVES[0], CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let mut ring = Ring::of([archive], |_| {});
+    let removal = roster.remove(admin, vec![distrust(STOLEN_GATEWAY)]).unwrap();
+    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
+    let (mint, now) = (roster.mint(admin, key).unwrap(), ring.now);
+    let envelope = garbage(Subject::Envelope { recipient: admin.id() }, mint.id(), roster.heads());
+    ring.engine(archive).add_roster(now, &roster).unwrap();
+    ring.engine(archive).add_notes(now, std::slice::from_ref(&envelope)).unwrap();
+
+    let (sender, sent) = std::sync::mpsc::channel();
+    ring.tap = Box::new(move |from, frame| {
+        if let Some(Message::Records { records: items, .. } | Message::Envelopes(items)) =
+            message(frame.clone())
+        {
+            items.into_iter().filter(|_| from == archive).for_each(|item| _ = sender.send(item));
+        }
+        vec![frame]
+    });
+    ring.start(GATEWAY, |_| {});
+    ring.save(GATEWAY);
+    ring.run_for(60 * SECOND);
+    let sent = Vec::from_iter(sent.try_iter());
+    let place = |bytes| sent.iter().position(|it| it == bytes);
+    assert_eq!([removal.bytes(), envelope.bytes(), mint.bytes()].map(place), [0, 1, 2].map(Some));
+    assert_eq!(ring.engine(GATEWAY).roster().current_generation(), Some(mint.id()));
+}
