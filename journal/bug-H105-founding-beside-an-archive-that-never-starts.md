@@ -8,4 +8,9 @@ Even with one admin, the removal of a founding archive that has never started no
 
 **Cause,** by reading. That fix has an archive wait for those that were admitted concurrently. And `remove` counts archives that are not whole as dark ([L24](bug-L24-remove-beside-emptied-archives.md)).
 
-**Fix.** None has been tried. W52's fix is kept, since its bug was a wrong answer.
+**No fix is possible** of the wait, but to give a wrong answer. In a second history the fourth has started, out of reach of the three, and its admin has not heard of them. The three have had the same messages in both.
+If they sign, that admin's laptop reaches the only archive that it knows, and says "not found" of a replicated name. That was played on real processes, with three that signed because they had not heard of the fourth.
+To wait only for three or more concurrent archives was considered. It ends this case, and leaves just that read. The laptop cannot warn instead, since it sees what it would in a mesh of one archive, where a read must be answered.
+
+Nor can `remove` do without `--force`. In a second history the fourth signed for a write with two of the three, which have since been emptied, while the third had yet to start. Three archives with no data, and one that is dark, are all that
+the laptop sees in both. That is L24's loss.

@@ -65,6 +65,19 @@ The script now finds nothing replicated.
 
 **Cost.** If all archives come back empty at once, such an admission holds up replication until its archive runs or is removed.
 
-**What is open.** If that admin admits three, and they meet before they hear of the others, they establish each other, as any new mesh's first three must. Nothing that they have seen tells the two apart. A script in `testing/known` shows it.
-
 By the code, an archive whose removal is voided by a restatement that had not seen it also signs at once. A script that played that on six archives got no wrong answer.
+
+## Three that met as a new mesh
+
+**How it showed.** If that admin admitted three, and they met before they heard of the others, they established each other, as any new mesh's first three must. A courier then brought them to the small side of a split, and they signed there.
+By reading, the second of two that it admitted one by one did the same.
+
+**Fix.** An archive that holds no data forgets that any is established, on hearing of three that were admitted concurrently with that one. It then waits as if it had heard of them before they met.
+
+**Test.** `archives_that_have_met_as_a_new_mesh_begin_again_on_hearing_of_the_true_one_unless_they_hold_data` failed without that. The script now finds nothing replicated.
+
+**Cost.** A mesh that has no data yet, and hears of three concurrent admissions, waits for those archives to run or be removed. So may an emptied archive that hears of them before it has fetched anything, until it next connects to another.
+
+**No fix is possible** once such archives hold data. They have then served as a mesh of their own. In one history that admin is the founder of a new mesh, whose first write must be replicated. In the other, the true archives run elsewhere, and
+a laptop that reaches them all must be answered. Each side has had the same messages as if the other did not exist. A script in `testing/known` shows that "not found".
+Nor can such archives stop signing when they do hear of the others. The true ones would have to stop likewise, since all that either side knows of the other is what a stolen admin can make up: admissions on an early past, and archives that say they are established.

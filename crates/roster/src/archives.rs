@@ -23,8 +23,7 @@ impl Roster {
             if seen.len() == bound {
                 return None;
             }
-            let is_concurrent = |it| it != record && !graph.saw(record, it) && !graph.saw(it, record);
-            seen.extend(admissions.iter().filter(|&&(other, _)| is_concurrent(other)).map(|&(_, id)| id));
+            seen.extend(admissions.iter().filter(|it| graph.are_concurrent(record, it.0)).map(|&(_, id)| id));
             Some((archive, seen))
         });
         early.collect()
@@ -52,6 +51,13 @@ impl Roster {
         let uncounted = removed.iter().filter(|&&id| graph.removals_of(id).any(is_unaware));
         let could_have_all = !ousted.is_empty() && ousted.iter().chain(uncounted).nth(copies - 1).is_some();
         if could_have_all { ousted } else { Vec::new() }
+    }
+
+    /// For each of these tenures, those that began concurrently with it.
+    pub fn tenures_beside(&self, tenures: &BTreeSet<MachineId>) -> Vec<(MachineId, Vec<MachineId>)> {
+        let (graph, all) = (self.graph(), Vec::from_iter(self.beginnings()));
+        let beside = |record| all.iter().filter(move |it| graph.are_concurrent(record, it.0)).map(|it| it.1);
+        all.iter().filter(|it| tenures.contains(&it.1)).map(|it| (it.1, beside(it.0).collect())).collect()
     }
 
     /// The current tenures that a machine with these heads has heard of. None, if we lack the heads.

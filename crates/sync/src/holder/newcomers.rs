@@ -11,6 +11,7 @@
 //!
 //! One that has nobody to wait for signs at once, but only for as long as that is so: its admitter may merely have known of
 //! no archive. It is remembered as established once three have its admission, so that no late admission can stop it.
+//! But until we hold data we may be no mesh at all, and begin again if we hear of three archives that could be the true one.
 //!
 //! An archive that was out and is brought back is new again. So archives go by their tenures here.
 
@@ -58,9 +59,17 @@ impl Newcomers {
 
     pub fn on_roster_changed(&mut self, cx: &mut Cx) {
         self.early = cx.roster.early_archives(COPIES);
+        let known = BTreeSet::from_iter(self.tenures.values().copied());
         self.tenures = cx.roster.archives().map(|it| (it.id, cx.roster.tenure_of(it.id))).collect();
         let all = BTreeSet::from_iter(self.tenures.values().copied());
         self.established.retain(|id| all.contains(id));
+        if !all.is_subset(&known) && cx.store.producers().next().is_none() {
+            for (tenure, beside) in cx.roster.tenures_beside(&self.established) {
+                if beside.len() >= COPIES && beside.iter().any(|id| !known.contains(id)) {
+                    self.established.remove(&tenure);
+                }
+            }
+        }
         (self.first, self.waiting) =
             all.difference(&self.established).partition(|id| self.has_none_to_wait_for(id));
         self.review(cx);
@@ -211,6 +220,32 @@ mod tests {
         kit.connect(ARCHIVES[2]);
         newcomers.review(&mut kit.cx());
         assert!(!newcomers.is_waiting(id(NEW[0])));
+    }
+
+    #[test]
+    fn archives_that_have_met_as_a_new_mesh_begin_again_on_hearing_of_the_true_one_unless_they_hold_data() {
+        for (count, has_data) in [(3, false), (2, false), (3, true)] {
+            let (mut kit, mut newcomers, ours) = (Kit::new(ARCHIVES[0]), Newcomers::default(), &NEW[..count]);
+            let theirs = std::mem::replace(&mut kit.roster, founded());
+            for name in ours {
+                kit.roster.admit(&signer(ADMIN), &[request(name, Role::Archive)], false).unwrap();
+            }
+            kit.signer = signer(NEW[1]);
+            ours.iter().filter(|&&name| name != NEW[1]).for_each(|name| _ = kit.connect(name));
+            newcomers.start(&mut kit.cx());
+            assert!(!newcomers.is_waiting(id(NEW[1])));
+            kit.roster.absorb(&theirs).unwrap();
+            if has_data {
+                Sample::new(GATEWAYS[0], 0, 10).put(&mut kit.store);
+            }
+            newcomers.on_roster_changed(&mut kit.cx());
+            ARCHIVES[..2].iter().for_each(|name| _ = kit.connect(name));
+            newcomers.on_established(&mut kit.cx(), ARCHIVES.map(id).into());
+            assert_eq!(newcomers.is_waiting(id(NEW[1])), !has_data);
+            kit.connect(ARCHIVES[2]);
+            newcomers.review(&mut kit.cx());
+            assert!(!newcomers.is_waiting(id(NEW[1])));
+        }
     }
 
     #[test]
