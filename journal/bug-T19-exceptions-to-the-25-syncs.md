@@ -27,13 +27,17 @@ The search for eclipses found seed 5002872, at commit 47f9e154. A thief had remo
 A round that outlasts several intervals now leaves their turns to the next (`a_round_that_outlasts_several_intervals_leaves_their_turns_to_the_next`). So a link that was down for a day costs a day's witnesses afterwards, as a start does.
 Later changes of timing had hidden the fault in that seed, so only the test shows it. Both tests failed with their rules taken out.
 
+**Calls that are cut.** Two that the radio cut used up the turn of an address beyond the first 64. Four such calls at each sync are now not counted either (`so_are_a_few_junior_ones_but_not_a_thiefs_hundreds`, which failed before).
+The script then found all well, and now has the thief's archives cut their calls too. It costs up to four more handshakes at each sync, and 32 KiB for each.
+
 **No fix is possible** for a gateway of the first release. It takes no calls, and dials only until an archive serves it. Let that archive, and those whose answers it passes on, lack the removal or be a thief's.
 The gateway then sees just what it would if there were no removal, and never speaks to an archive that has it. So nothing that those do can reach it. If archives that lack a removal turned such gateways away in case there is one,
 none could publish, and a thief's would not do it anyway. Archives that have the removal raise `removal_unheard`, if they know of a visit.
 
 **Still open.** A gateway that boots from one image for each sync, and whose clock does not show the image's age, comes to a given later address within 25 syncs only two times in three. It asks the first 64 before it publishes, but not the rest.
 Nothing tells it from any other gateway that runs only to sync, so the only way to keep the bound is for all of those to ask every address at every sync. We have not done that, since a thief's thousand archives would then cost each 48 MB a day.
-Beyond the first 64, a thief's names that never resolve can still use up an honest name's turn, and so can two calls that are cut. Not counting those turns has the same price.
+Beyond the first 64, a thief's names that never resolve can still use up an honest name's turn, and so can two calls that are cut, if four of a thief's cut theirs at the same sync. Not counting those turns has the same price.
+More threads for lookups would only take more names to fill.
 
 A restatement that is lost after a gateway was shown it still takes a visit. It is not enough that another has come, and that the lost one lists every member: that other may be an older one, and the thief can afterwards
 show the admission of his laptop, which lay between the two. A restatement would have to name the one that it replaces, and we have not built that. The alert rests on what running archives remember.

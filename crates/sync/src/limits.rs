@@ -78,6 +78,7 @@ pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
 /// The first so many addresses that a machine learned of wait for no others, however many a thief adds.
 pub const SENIOR_ADDRESSES: usize = 64;
 /// Of any further addresses, so many are tried in a round of dials. Of those that a restatement has left out, so many are asked at each sync.
+/// And so many calls to them may be cut at each without using up a turn.
 pub const JUNIORS_PER_SYNC: usize = 4;
 /// The most archives whose answers one challenge asks for by name.
 pub const WITNESSES: usize = 64;

@@ -17,7 +17,7 @@ use super::calls::{Calls, is_stopped};
 use super::clearance::{Clearance, seniors};
 use super::schedule::{Outcome, Schedule, draw_juniors};
 use crate::cx::Cx;
-use crate::limits::SILENCE;
+use crate::limits::{JUNIORS_PER_SYNC, SILENCE};
 use crate::{Action, ConnId, DialId, Embargo, Event, Now};
 
 /// How long a sync leaves it to its archive to pass the answers on. A dial would compete with an upload.
@@ -32,6 +32,8 @@ pub(super) struct Witnesses {
     round: Option<Round>,
     /// How many rounds never began, because the last one took their time.
     lost_rounds: u32,
+    /// How many calls to junior addresses have been cut since the latest round began, and not counted.
+    excused_calls: usize,
     calls: Calls,
     /// The round trip of the latest round that heard anybody.
     rtt: Duration,
@@ -136,6 +138,7 @@ impl Witnesses {
             return;
         }
         self.clearance.on_sync();
+        self.excused_calls = 0;
         self.schedule.skip(std::mem::take(&mut self.lost_rounds));
         self.next_round = cx.now + cx.config.sync_interval;
         self.round = Some(Round {
@@ -320,14 +323,15 @@ impl Witnesses {
     /// Ends a call. Nothing happens if the dial is not one of ours.
     pub fn end_call(&mut self, cx: &mut Cx, dial: DialId) {
         let Some(call) = self.calls.end(cx, dial) else { return };
-        let is_owed =
-            seniors(cx).any(|it| *it == call.address) && !cx.roster.is_left_out(call.address.archive);
+        let is_owed = call.was_brief(cx.now) && !cx.roster.is_left_out(call.address.archive);
         match call.conn {
             Some(_) if call.is_caught_up => self.schedule.note(&call.address, Outcome::Dialled),
             // It has the records that we are stopped for, so its turn goes on at the next sync.
             Some(_) if is_stopped(cx) => {}
             // A turn counts once its records have come. One that was dear counts anyway, or a thief could spend the radio's month.
-            Some(_) if is_owed && call.was_brief(cx.now) => {}
+            Some(_) if is_owed && seniors(cx).any(|it| *it == call.address) => {}
+            // A thief can admit any number that cut every call.
+            Some(_) if is_owed && self.excused_calls < JUNIORS_PER_SYNC => self.excused_calls += 1,
             Some(_) => self.schedule.note(&call.address, Outcome::CutShort),
             None if call.was_link_up => self.schedule.note(&call.address, Outcome::Silent),
             None => {}

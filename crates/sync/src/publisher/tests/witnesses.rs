@@ -62,13 +62,12 @@ fn thousands_of_archives_are_called_a_few_at_a_time() {
     );
 }
 
-#[test]
-fn an_archive_whose_calls_are_cut_at_once_is_called_at_every_sync() {
-    let mut gateway = Gateway::new();
+/// Whom a gateway calls in so many syncs, if every call is cut after its handshake.
+fn calls_that_are_cut(mut gateway: Gateway, syncs: u32) -> Vec<MachineId> {
     let conn = gateway.check_in(ARCHIVES[0]);
     let (witnesses, kit) = (&mut gateway.publisher.witnesses, &mut gateway.kit);
     let mut calls = Vec::new();
-    for _ in 0..TURNS_AFTER_DIAL {
+    for _ in 0..syncs {
         kit.advance(60 * SECOND);
         witnesses.on_sync(&mut kit.cx());
         kit.conns.get_mut(conn).unwrap().heard_at = kit.now;
@@ -85,8 +84,28 @@ fn an_archive_whose_calls_are_cut_at_once_is_called_at_every_sync() {
         kit.store.commit().unwrap();
         witnesses.tick(&mut kit.cx(), false);
     }
+    calls
+}
+
+#[test]
+fn an_archive_whose_calls_are_cut_at_once_is_called_at_every_sync() {
+    let calls = calls_that_are_cut(Gateway::new(), TURNS_AFTER_DIAL);
     let count = calls.iter().filter(|&&peer| peer == kit::id(ARCHIVES[1])).count();
     assert!(count >= (TURNS_AFTER_DIAL - TURNS) as usize, "{count} calls");
+}
+
+#[test]
+fn so_are_a_few_junior_ones_but_not_a_thiefs_hundreds() {
+    let day = TURNS_AFTER_DIAL as usize;
+    for (count, least, most) in [(1, day, 2 * day), (200, 0, 5 * 200 + 2 * day * JUNIORS_PER_SYNC)] {
+        let mut gateway = Gateway::new();
+        admit_archives(&mut gateway.kit, SENIOR_ADDRESSES - ARCHIVES.len() + count);
+        let juniors =
+            Vec::from_iter(gateway.kit.roster.addresses()[SENIOR_ADDRESSES..].iter().map(|it| it.archive));
+        let calls = calls_that_are_cut(gateway, 2 * TURNS_AFTER_DIAL);
+        let count = calls.iter().filter(|peer| juniors.contains(peer)).count();
+        assert!((least..=most).contains(&count), "{count} calls");
+    }
 }
 
 #[test]
