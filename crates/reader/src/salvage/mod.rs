@@ -17,7 +17,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::{CutBodies, Disk, Run, scan};
-use blindmesh_sync::{REPORTS_FILE, ROSTER_FILE};
+use blindmesh_sync::{HAD_LOSSES_FILE, REPORTS_FILE, ROSTER_FILE};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -99,6 +99,8 @@ impl Salvage {
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
         let index = copy_of_index(index, scratch.path());
+        // Like the index, this is read ahead of the data, since a running archive adds to both.
+        let ever_held = scan::EverHeld::load(&*disk);
         let lost_segments = scan::lost_segments(&*disk, &index)?;
         let mut salvage = Self {
             seeds: RefCell::default(),
@@ -118,7 +120,7 @@ impl Salvage {
         salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
-        let unexplained = scan::no_longer_held(&*disk, |producer| chains.runs_of(producer));
+        let unexplained = ever_held.lacking(|producer| chains.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.damaged += lost_small_files(&*disk, &chains);
         chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);
@@ -344,7 +346,9 @@ impl Salvage {
 /// at the end of a log shows. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
 fn lost_small_files(disk: &dyn Disk, chains: &Chains) -> u64 {
     let lacks_roster = scan::file(disk, ROSTER_FILE).map_or(true, |it| it.is_none() && chains.has_any());
-    u64::from(lacks_roster) + u64::from(scan::file(disk, REPORTS_FILE).is_err())
+    let had_losses = || !matches!(scan::file(disk, HAD_LOSSES_FILE), Ok(None));
+    let lacks_reports = scan::file(disk, REPORTS_FILE).map_or(true, |it| it.is_none() && had_losses());
+    u64::from(lacks_roster) + u64::from(lacks_reports)
 }
 
 /// SQLite changes a database when it opens it. The folder is read all the same if its index cannot be.
