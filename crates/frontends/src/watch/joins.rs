@@ -12,6 +12,7 @@ use minicbor::{Decode, Encode};
 
 use super::continuing::{Habit, Pauses, UNGUESSABLE_BYTES, head_of};
 use super::cursors::Cursor;
+use super::ending::Ending;
 use super::files;
 
 /// A name with this many digits is taken to be that of one day's file, or one month's.
@@ -35,7 +36,7 @@ pub enum Join {
 impl Cursor {
     /// What is known of the join, if this deleted file is continued by that one.
     pub fn join_with(&self, name: &str, file: &File, len: u64) -> io::Result<Join> {
-        let goes_on = self.ending.map_or(Ok(false), |ending| ending.leads_to(file))?;
+        let goes_on = self.firm_ending().map_or(Ok(false), |ending| ending.leads_to(file))?;
         if self.has_overwritten || !goes_on && self.may_begin(file, len)? {
             return Ok(Join::Doubted(self.mark));
         }
@@ -63,12 +64,12 @@ impl Cursor {
         Ok(())
     }
 
-    /// Whether that file may begin as this one did. Nothing is kept of a short one but its length.
+    /// Whether that file may begin as this one did. Nothing is kept of a short one but its length, and its last time.
     fn may_begin(&self, file: &File, len: u64) -> io::Result<bool> {
         match self.saved.len {
             UNGUESSABLE_BYTES.. => Ok(self.head.is_some() && self.head == head_of(file)?),
             end if (1..len).contains(&end) => Ok(files::end_of_lines(file, end - 1, end)?.is_some()),
-            _ => Ok(false),
+            end => Ok(self.ending.is_some() && self.ending == Ending::of(file, end)),
         }
     }
 
