@@ -518,6 +518,9 @@ fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
 #[test]
 fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() {
     let fleet = mesh_with_news(5);
+    // The read has to hear us before it can hear the others. They are paused first, so that none is left in mid-call to us.
+    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
+    others().for_each(Node::pause);
     let (lair, gateway) = (Lair::seize(&fleet), key_of(&fleet["gateway-0"]).id());
     let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
     let answer = |query| match (denial(Query::clone(&query)), query) {
@@ -528,9 +531,6 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
         }
         (reply, _) => reply,
     };
-    // The read has to hear us before it can hear the others.
-    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
-    others().for_each(Node::pause);
     let resume = || others().for_each(Node::resume);
     let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
@@ -539,6 +539,9 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
 #[test]
 fn an_archive_that_talks_and_never_hands_over_what_only_it_claims_is_not_waited_out() {
     let fleet = mesh_with_news(5);
+    // The read has to hear us before it can hear the others. They are paused first, so that none is left in mid-call to us.
+    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
+    others().for_each(Node::pause);
     let (lair, gateway) = (Lair::seize(&fleet), key_of(&fleet["gateway-0"]).id());
     let first_answer = std::sync::OnceLock::new();
     let answer = |query| match (denial(Query::clone(&query)), query) {
@@ -550,8 +553,6 @@ fn an_archive_that_talks_and_never_hands_over_what_only_it_claims_is_not_waited_
         }
         (reply, _) => Some(reply),
     };
-    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
-    others().for_each(Node::pause);
     let resume = || others().for_each(Node::resume);
     let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
