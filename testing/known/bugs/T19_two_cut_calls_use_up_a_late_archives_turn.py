@@ -1,15 +1,20 @@
 """An honest archive that was admitted after a thief's seventy is the only one in a gateway's reach that knows of the
-thief's removal. The gateway's first two calls to it are cut after the handshake, and the next comes 24 syncs later. That
-breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs".
+thief's removal. The thief's cut every call, and the radio cuts the gateway's first two to the honest one. The next comes
+24 syncs later. That breaks "a gateway that can reach one honest archive learns of a removal within 25 syncs".
 
 Right: it hears within 25.
 """
 
+import contextlib
+import socket
+import threading
 import time
 
+from ..keys import Key
 from ..links import Firewall, endpoint, hang_up
 from ..mesh import Mesh, free_address, knows, out, syncs_until
 from ..outcome import FAULT, verdict
+from ..wire import Line
 
 THIEFS, PROMISED_SYNCS = 70, 25
 
@@ -28,13 +33,21 @@ class Radio(Firewall):
         hang_up(source, sink)
 
 
+def cut_every_call(listener, key):
+    while True:
+        with listener.accept()[0] as caller, contextlib.suppress(OSError, EOFError), Line(caller, key, False).file:
+            time.sleep(0.1)
+
+
 with Mesh() as mesh:
     (gauge,), (tom,), admin = mesh.usual(), mesh.enrol("analyst", ["tom"], "--admin"), mesh.admin
     near, requests = mesh.archives, mesh.root / "thiefs"
+    thiefs = []
     with open(requests, "w") as file:
         for name in (f"x{number}" for number in range(THIEFS)):
-            words = "request", "--role", "archive", "--name", name, "--address", free_address()
-            print(mesh.node(name).lines(*words)[0]["request"], file=file)
+            thiefs.append((node := mesh.node(name), address := free_address()))
+            words = "request", "--role", "archive", "--name", name, "--address", address
+            print(node.lines(*words)[0]["request"], file=file)
     tom.call("admit", "--role", "archive", "--out", mesh.root / "ticket", requests)
     syncs_until(admin, lambda: len(admin.lines("members")) > THIEFS, "the admission does not spread")
     (far,) = mesh.enrol("archive", ["far"])
@@ -43,12 +56,18 @@ with Mesh() as mesh:
     # The three that the gateway uses are parted from the new one, and from the admin.
     Firewall(near).guard(*near)
     Firewall([far]).guard(far, admin)
-    radio = Radio([*near, far]).guard(gauge)
+    for node, address in thiefs:
+        node.call("join", mesh.root / "ticket")
+        node.address = address
+    radio = Radio([*near, far, *(node for node, _ in thiefs)]).guard(gauge)
+    for node, address in thiefs:
+        threading.Thread(target=cut_every_call, args=(socket.create_server(endpoint(address)), Key(node)), daemon=True).start()
     for archive in near:
         archive.restart()
     gauge.start()
     syncs_until(gauge, lambda: knows(gauge, "far"), "the gateway does not hear of the honest archive")
-    gauge.call("sync")
+    for _ in range(PROMISED_SYNCS):
+        gauge.call("sync")
     radio.port, radio.cuts = endpoint(far.address)[1], 2 if FAULT else 0
     far.start()
     admin.call("remove", "tom", "--yes")

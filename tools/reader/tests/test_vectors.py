@@ -169,3 +169,11 @@ class FrozenVectors(unittest.TestCase):
                 with self.subTest(file=file, case=case["name"]):
                     expected = {key: case[key] for key in ("gives", "refused") if key in case}
                     self.assertEqual(outcome(run, case["given"]), expected)
+
+    def test_a_station_is_in_doubt_until_the_admission_of_its_removed_gateway_is_chosen(self):
+        cases = {case["name"]: case["given"] for case in json.loads((VECTORS / "rosters-2.json").read_text())}
+        for name, count in [("a removed replacement that a thief has moved", 2), ("its true admission chosen", 0)]:
+            roster = Roster(as_bytes(cases[name]["mesh"]))
+            for record in as_bytes(cases[name]["records"]):
+                roster.take(record)
+            self.assertEqual(len(roster.state().doubted_stations()), count)
