@@ -27,7 +27,7 @@ use crate::seeds::{Capsules, Effort};
 use crate::tasks::blocking;
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Absence, Absent, Doubt, Doubts, Error, Result, Store};
+use crate::{Absence, Absent, Doubt, Doubts, Error, KeyStore, Result, Store};
 
 /// A page is one transaction. It ends once it has this many objects, or bytes of batches.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -46,6 +46,7 @@ const LAST_RETRY: Duration = Duration::from_secs(600);
 /// The one way to the catalog, which it keeps up to date.
 pub(crate) struct Indexer {
     store: Arc<dyn Store>,
+    keys: Arc<dyn KeyStore>,
     capsules: Arc<Capsules>,
     own: Arc<Own>,
     catalog: Catalog,
@@ -89,10 +90,11 @@ impl Lookup for Arc<Indexer> {
 }
 
 impl Indexer {
-    pub fn new(store: Arc<dyn Store>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
+    pub fn new(host: &Arc<impl Store + KeyStore>, capsules: Arc<Capsules>, own: Own, folder: &Path) -> Self {
         let (arrivals, retries, rotten, writer, is_damaged, rebuilds) = Default::default();
         let (own, catalog) = (Arc::new(own), Catalog::new(folder));
-        Self { store, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
+        let (store, keys) = (host.clone(), host.clone());
+        Self { store, keys, capsules, own, catalog, arrivals, retries, rotten, writer, is_damaged, rebuilds }
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -150,7 +152,12 @@ impl Indexer {
 
     /// The outbox comes first, and then the store. Objects move from the one to the other, so that order misses none.
     async fn update_own(self: &Arc<Self>) -> Result<Option<Doubt>> {
-        let sealed = match self.add_outbox().await {
+        let mut added = self.add_outbox().await;
+        // A round may move the catalog to where there is room.
+        if added.as_ref().is_err_and(Error::is_full) && self.catch_up().await.is_ok() {
+            added = self.add_outbox().await;
+        }
+        let sealed = match added {
             // A rebuild adds the outbox too.
             Err(Error::CatalogDamaged) => {
                 self.note_damage();
@@ -228,26 +235,28 @@ impl Indexer {
     }
 
     async fn take_in_or_rebuild(self: &Arc<Self>) -> Result<()> {
-        if self.is_damaged.load(SeqCst) {
-            self.rebuild().await?;
+        let mut result = if self.is_damaged.load(SeqCst) {
+            Err(Error::CatalogDamaged)
         } else {
-            match self.take_in_arrivals().await {
-                Err(Error::CatalogDamaged) => self.rebuild().await?,
-                result => result?,
-            }
+            self.take_in_arrivals().await
+        };
+        if matches!(result, Err(Error::CatalogDamaged)) {
+            result = self.rebuild(Catalog::discard).await;
         }
-        self.catalog.admit_readers();
-        Ok(())
+        while result.as_ref().is_err_and(Error::is_full) && self.catalog.can_move() {
+            result = self.rebuild(Catalog::move_on).await;
+        }
+        result.inspect(|()| self.catalog.admit_readers())
     }
 
-    async fn rebuild(self: &Arc<Self>) -> Result<()> {
+    async fn rebuild(self: &Arc<Self>, leave: fn(&Catalog) -> Result<()>) -> Result<()> {
         tracing::info!("rebuilding the catalog");
         let this = self.clone();
         blocking(move || {
             let mut writer = this.writer.lock();
             *writer = None;
             this.rebuilds.fetch_add(1, SeqCst);
-            this.catalog.discard()?;
+            leave(&this.catalog)?;
             this.is_damaged.store(false, SeqCst);
             Ok::<_, Error>(())
         })
@@ -303,8 +312,20 @@ impl Indexer {
             return Vec::new();
         }
         let (seeds, roster) = (self.capsules.seeds_for(&batches, effort).await, self.store.roster());
-        blocking(move || batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))).collect())
-            .await
+        let keys = self.keys.clone();
+        blocking(move || {
+            let mut arrivals =
+                Vec::from_iter(batches.iter().map(|batch| describe(&roster, batch, seeds.of(batch))));
+            // What a capsule comes after is in its header, so a batch that stays sealed breaks no proof of order.
+            let mut sealed = BTreeSet::new();
+            for arrival in arrivals.iter_mut().filter(|it| it.sealed && sealed.insert(it.capsule)) {
+                if let Ok(Some(capsule)) = keys.capsule(&arrival.capsule) {
+                    arrival.after = capsule.after().to_vec();
+                }
+            }
+            arrivals
+        })
+        .await
     }
 
     async fn add(self: &Arc<Self>, arrivals: Vec<Arrival>, cursor: Option<Cursor>) -> Result<()> {

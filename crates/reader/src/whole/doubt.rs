@@ -130,6 +130,10 @@ pub enum Absence {
     NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
+    /// The same, and they are suspect. A thief can make some that never open, so this only warns.
+    SealedSuspect,
+    /// They are suspect, and beyond what this machine takes from one that is out.
+    Capped,
     /// They are missing from the one archive's folder that is being read, or are damaged there.
     NotInFolder,
 }
@@ -137,7 +141,9 @@ pub enum Absence {
 impl Absence {
     /// The reasons that say that a producer's disk failed before it had sent them.
     pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
-    /// Those of them that only its report shows.
+    /// The reasons that say that they are listed, and have not been opened.
+    pub const SEALED: [Self; 2] = [Self::Sealed, Self::SealedSuspect];
+    /// Those of [`UNSENT`](Self::UNSENT) that only its report shows.
     pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
 }
 
@@ -182,6 +188,8 @@ impl Doubt {
                         | Absence::Rumoured
                         | Absence::KnownElsewhere(_)
                         | Absence::WrittenOff
+                        | Absence::SealedSuspect
+                        | Absence::Capped
                         | Absence::NoCopy,
                     ..
                 })
@@ -236,6 +244,7 @@ impl Doubt {
                 | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
+                Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
             },
         }
@@ -275,6 +284,10 @@ impl Absent {
         let mut absent = Self::new(roster, producer, why);
         positions.into_iter().for_each(|positions| absent.add(positions));
         absent.located_in(runs).into_doubt()
+    }
+
+    pub(super) fn producer(&self) -> MachineId {
+        self.producer
     }
 
     pub(crate) fn add(&mut self, positions: Range<u64>) {
@@ -362,6 +375,11 @@ impl Doubts {
     /// Whether any is more than a warning.
     pub fn any_lack(&self) -> bool {
         self.iter().any(Doubt::is_lack)
+    }
+
+    /// Whether a key could end any of them.
+    pub(super) fn any_sealed(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Absent(it) if Absence::SEALED.contains(&it.why)))
     }
 
     /// Whether no archive was heard at all.
@@ -558,7 +576,8 @@ impl Display for Absent {
             }
             Absence::Abandoned => {
                 "lost: it was removed or wiped, or put back from an image, before it had sent its backlog. Its older \
-                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop."
+                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop. \
+                 If it was only copied, and both copies still run, they may yet come."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \
@@ -574,6 +593,16 @@ impl Display for Absent {
                 "sealed, and cannot be opened yet. Leave `blindmesh run` going here and on another analyst's laptop, \
                  which sends the keys. If that does not help, an archive that has them must return, or an admin must \
                  run `blindmesh recover keys`."
+            }
+            Absence::SealedSuspect => {
+                "suspect, and cannot be opened here yet, so any of its names may have a later version that was left out. \
+                 Another analyst's laptop sends the keys when it syncs. If they are a thief's, `blindmesh write-off` on \
+                 your laptop ends this warning."
+            }
+            Absence::Capped => {
+                "suspect, and beyond what this laptop takes from a removed machine, so any of its names may have a later \
+                 version that was left out. If that is honest data, an admin can run `blindmesh vouch`. If not, \
+                 `blindmesh write-off` on your laptop ends this warning."
             }
             Absence::NotInFolder => "missing or damaged in this folder: try another archive's.",
         })
