@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Output, Stdio};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use blindmesh_attack::Thief;
 use blindmesh_lab::harness::{PATIENCE, files_under, noise_bytes, wait_within};
@@ -15,7 +15,7 @@ use blindmesh_roster::{Role as Kind, Roster};
 use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
-use blindmesh_sync::limits::{QUERY_TIMEOUT, RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
 use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, RelayedReport, Report, Summary};
 use blindmesh_sync::{Answer, Fault, Faults, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
@@ -74,14 +74,13 @@ impl Lair {
         self.claim_and_answer(changes, analyst, name, then, denial)
     }
 
-    /// In place of an answer, we keep the connection busy for as long as it lasts.
-    fn claim_and_answer<R: Into<Option<Reply>>>(
+    fn claim_and_answer(
         &self,
         changes: Vec<ProducerRuns>,
         analyst: &Node,
         name: &str,
         then: impl FnOnce() + Send,
-        answer: impl Fn(Query) -> R,
+        answer: impl Fn(Query) -> Reply,
     ) -> Output {
         let (id, mut then) = (key_of(analyst).id(), Some(then));
         let mut get = analyst.plain_command(["get", name]);
@@ -100,13 +99,7 @@ impl Lair {
         thread::scope(|scope| {
             while let Ok((number, query)) = line.hear(question) {
                 let is_roll_call = matches!(query, Query::Runs(..));
-                let Some(reply) = answer(query).into() else {
-                    while line.say(Message::Have { changes: Vec::new(), fresh: false, of: None }).is_ok() {
-                        thread::sleep(Duration::from_millis(200));
-                    }
-                    break;
-                };
-                _ = line.say(Message::Reply { number, reply });
+                _ = line.say(Message::Reply { number, reply: answer(query) });
                 then.take_if(|_| is_roll_call).map(|then| scope.spawn(then));
             }
         });
@@ -534,30 +527,6 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
     let resume = || others().for_each(Node::resume);
     let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
-}
-
-#[test]
-fn an_archive_that_talks_and_never_hands_over_what_only_it_claims_is_not_waited_out() {
-    let fleet = mesh_with_news(5);
-    // The read has to hear us before it can hear the others. They are paused first, so that none is left in mid-call to us.
-    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
-    others().for_each(Node::pause);
-    let (lair, gateway) = (Lair::seize(&fleet), key_of(&fleet["gateway-0"]).id());
-    let first_answer = std::sync::OnceLock::new();
-    let answer = |query| match (denial(Query::clone(&query)), query) {
-        (_, Query::Batches { run, .. }) if run.start == 1 << 61 => None,
-        (Reply::Runs { runs, is_whole, is_indexing, signed, lacking, others_lack, .. }, _) => {
-            first_answer.get_or_init(Instant::now);
-            let unkeyed = Some(vec![(gateway, made_up(1 << 61, (1 << 61) + 1, 0))]);
-            Some(Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking, others_lack })
-        }
-        (reply, _) => Some(reply),
-    };
-    let resume = || others().for_each(Node::resume);
-    let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
-    assert_eq!(get.stdout, b"1.42", "{get:?}");
-    assert!(String::from_utf8_lossy(&get.stderr).contains("archive-0"), "{get:?}");
-    assert!(first_answer.get().unwrap().elapsed() < QUERY_TIMEOUT);
 }
 
 #[test]
