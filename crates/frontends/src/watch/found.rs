@@ -170,6 +170,11 @@ impl Found {
         self.holds_still() && self.still_for >= self.finished_after
     }
 
+    /// Whether it has been empty for too long to be in the midst of being written again.
+    pub fn is_left_empty(&self) -> bool {
+        self.stamp.len == 0 && self.still_for >= SETTLING
+    }
+
     /// Whether it was last written this long ago. Its own time counts too, for a gateway may never be up for so long.
     pub fn has_rested_for(&self, rest: Duration) -> bool {
         let written = UNIX_EPOCH + Duration::from_nanos(self.stamp.written_ns().unwrap_or_default());

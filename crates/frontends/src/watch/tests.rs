@@ -756,6 +756,23 @@ fn a_gateway_that_is_never_up_for_long_saves_what_follows_the_last_line() {
 }
 
 #[test]
+fn a_file_of_rows_that_is_emptied_soon_reads_as_empty() {
+    for is_restarted in [false, true] {
+        let mut logger = Logger::new();
+        logger.append("alarms.csv", "1\n");
+        logger.round();
+        fs::write(logger.path("alarms.csv"), "").unwrap();
+        for _ in 0..4 {
+            logger.round();
+            if is_restarted {
+                logger.restart();
+            }
+        }
+        assert_eq!((logger.saved.len(), logger.read("alarms.csv").as_str()), (2, ""), "{is_restarted}");
+    }
+}
+
+#[test]
 fn an_edit_far_back_in_a_file_that_never_rests_is_saved() {
     let mut logger = Logger::new();
     logger.append("a.csv", &rows("xyz", 300_000));

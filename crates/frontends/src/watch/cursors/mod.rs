@@ -168,6 +168,11 @@ impl Cursor {
             && self.held.is_none_or(|held| held.from.len <= self.saved.len)
     }
 
+    /// Whether its file, as it was last seen, has bytes that are not saved, or is empty and not known to be.
+    pub fn has_unsaved(&self) -> bool {
+        self.saved.len < self.stamp.len || self.stamp.len == 0 && !self.is_announced
+    }
+
     /// What its next part follows.
     pub fn next_from(&self) -> (Fingerprint, Mark) {
         if self.origin == Origin::Lost {

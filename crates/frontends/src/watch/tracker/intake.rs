@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use super::{Tracker, is_saved};
-use crate::watch::cursors::hash_name;
 use crate::watch::cursors::resting::{Key, key_of};
+use crate::watch::cursors::{Cursor, hash_name};
 use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
 
@@ -93,7 +93,7 @@ impl Tracker {
         let woken = self.wake(key, now).and_then(|number| self.cursors.get(number));
         let mut found = Found::new(name, stamp, before.as_ref(), now, finished_after);
         // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
-        if is_unseen && woken.is_none_or(|cursor| cursor.saved.len < cursor.stamp.len) {
+        if is_unseen && woken.is_none_or(Cursor::has_unsaved) {
             found.make_overdue();
         }
         self.found.insert(name.to_owned(), found);

@@ -95,7 +95,7 @@ impl Tracker {
     ) -> io::Result<Self> {
         let mut cursors = Cursors::load(state, sync, many_cursors, &outbox.held())?;
         upgrade::take_over(state, &mut cursors)?;
-        let unsaved = cursors.iter().filter(|(_, cursor)| cursor.saved.len < cursor.stamp.len);
+        let unsaved = cursors.iter().filter(|(_, cursor)| cursor.has_unsaved());
         let left_unsaved = unsaved.filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
@@ -434,7 +434,7 @@ fn end_of_piece(found: &Found, file: &File, start: u64) -> io::Result<Option<u64
         return Ok((found.holds_still() || found.is_overdue()).then_some(found.stamp.len));
     }
     let end = found.stamp.len.min(start + MAX_PART_BYTES);
-    if found.is_finished() && end == found.stamp.len {
+    if found.is_finished() && end == found.stamp.len || found.is_left_empty() {
         return Ok(Some(end));
     }
     Ok(files::end_of_lines(file, start, end)?
