@@ -16,4 +16,4 @@ Now any log that takes a later file's name unseen is a takeover, and a file that
 `a_card_from_before_a_rotation_has_lost_rows_though_they_came_in_one_go_or_the_clock_went_back` fails without that. If the gateway's own card goes back too, that is [W131](bug-W131-gateways-card-from-before-a-rotation.md).
 Six rotations by renaming and six by copying, half of them during a stop or after a kill, raised no warning. One that the gateway did not see can now warn if it drops a file that the gateway first met under its last name.
 
-**What is left.** A longer file that is renamed back while the gateway watches is taken for the logger's own doing.
+**What is left.** A longer file that is renamed back while the gateway watches is taken for the logger's own doing. That is no bug: the gateway saw the folder throughout, a [changed card](bug-W71-card-swapped-between-looks.md) would have shown, and the name must read as the file that the logger put there (P60).
