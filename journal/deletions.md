@@ -47,7 +47,7 @@ An archive drops no segment: it is refused a `--disk-budget`, and its copies are
 | Where | What goes | Proof |
 |---|---|---|
 | `store/store/room.rs`: `drop_segment` | A gateway's or a laptop's oldest segment, with its large files | Only under `--keep own`. What such a node has saved stays in its outbox until the gate lets it go. The archives are not asked again. |
-| `store/store/spared.rs` | The bodies of a pinned station's batches | The same. Their segment goes only once their lists are durable in a newer one. What is pinned has its own copy. |
+| `store/store/spared.rs` | The bodies of a laptop's batches | The same. Their segment goes only once their lists are durable in a newer one. What is pinned has its own copy. |
 | `store/store/commit.rs`: `take_back` | All that was written since the last good fsync, after one has failed | No receipt was signed for it. |
 | `store/store/open.rs` | `uncommitted/`, at a start | A receipt follows the move into place. A file that could not move, because of a bad inode, is kept. |
 | `store/store/flush.rs`: `place_large_files` | An earlier large file of that batch, and the spare name | The new file has passed its hash and is durable. |
@@ -84,7 +84,7 @@ A recovery seal in the store is never overwritten, even if it has rotted.
 | `frontends/s3/multipart/` | Parts of uploads that ended, or that a restart cut off | Their keys ended with them. The object is confirmed only when the upload is completed. |
 | `node/courier/dir.rs` | Receipts that a gateway's letter shows it has, and the working copy of a large object | Importing again. |
 | `store/store/files.rs`; `node/folder.rs`: `replace_file` | Small files of state, and the room reserved for them | Nothing: each is replaced by a durable rename. |
-| `store/outbox/written_off.rs`, `node/parting.rs`, `cli/copies.rs`, `cli/local/socket.rs` | Notes, and the socket's address | An alert comes back, an archive hears the others again, or a file is fetched again. |
+| `store/outbox/written_off.rs`, `cli/copies.rs`, `cli/local/socket.rs` | Notes, and the socket's address | An alert comes back, or a file is fetched again. |
 | `cli/demo/` | The demo's own made-up files | Nothing. |
 
 ## Files that the user names

@@ -1,6 +1,5 @@
 //! The engine and its store, as an analyst's reader may use them.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -114,10 +113,6 @@ impl Store for ReaderHost {
         self.store.look(|store| store.batches_lost())
     }
 
-    fn spare(&self, producers: &BTreeSet<MachineId>) {
-        self.store.look(|store| store.spare(producers));
-    }
-
     fn make_durable(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.store.wait_for_commit())
     }
@@ -162,6 +157,10 @@ impl Logs for ReaderHost {
 
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
         self.driver.with_engine(|engine, _| engine.last_unlisted(producer, run))
+    }
+
+    fn capped(&self) -> Vec<MachineId> {
+        self.driver.with_engine(|engine, _| engine.capped_producers())
     }
 
     fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef> {

@@ -114,7 +114,15 @@ impl Lair {
 fn denial(query: Query) -> Reply {
     let Query::Runs(asked, _) = query else { return Reply::Missing };
     let runs = asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-    Reply::Runs { runs, is_whole: true, is_indexing: false, signed: None, unkeyed: None, lacking: None }
+    Reply::Runs {
+        runs,
+        is_whole: true,
+        is_indexing: false,
+        signed: None,
+        unkeyed: None,
+        lacking: None,
+        others_lack: None,
+    }
 }
 
 /// Each may end with the victim hanging up.
@@ -509,7 +517,7 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
         (_, Query::Batches { .. }) => Reply::Batches(vec![own.bytes().clone()]),
         (Reply::Runs { runs, is_whole, is_indexing, signed, lacking, .. }, _) => {
             let unkeyed = Some(vec![(gateway, made_up(1 << 61, (1 << 61) + 1, 0))]);
-            Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking }
+            Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking, others_lack: None }
         }
         (reply, _) => reply,
     };

@@ -27,6 +27,9 @@ impl Admin {
         let is_archive = |roster: &Roster, id| roster.member(id).is_some_and(|it| it.role == Role::Archive);
         let roster = self.driver.roster();
         self.check_what_is_left(&roster, leaving)?;
+        if let Some(&archive) = roster.ousted_archives(COPIES).iter().find(|id| leaving.contains(id)) {
+            return Err(AdminError::Ousted(roster.name_of(archive)).into());
+        }
         let archives: Vec<_> = leaving.iter().copied().filter(|&id| is_archive(&roster, id)).collect();
         if archives.is_empty() {
             return Ok(archives);
@@ -42,17 +45,20 @@ impl Admin {
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
         let dark =
             if unheard.is_empty() { Vec::new() } else { self.hear_whole_lists(&staying, timeout).await.0 };
+        // A thief can admit any number that never answer, and they must not hold up its removal.
+        let unaccounted = roster.unaccounted(self.id());
+        let may_be_a_thiefs = |id: &MachineId| {
+            unaccounted.contains(id) || roster.admitted_by(*id).is_some_and(|admin| leaving.contains(&admin))
+        };
         if self.check_copies(&archives, timeout).await? == Counted::Yes {
-            // A thief can admit any number that never answer, and they must not hold up its removal.
-            let unaccounted = roster.unaccounted(self.id());
-            let goes_with_its_admin =
-                |id| roster.admitted_by(id).is_some_and(|admin| leaving.contains(&admin));
-            unheard.retain(|&id| !unaccounted.contains(&id) && !goes_with_its_admin(id));
+            unheard.retain(|id| !may_be_a_thiefs(id));
             gone += dark.iter().filter(|id| !unaccounted.contains(id)).count();
-        } else {
+        } else if archives.iter().all(may_be_a_thiefs) {
             // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on,
             // nor that an object's last holder is still there.
             gone = roster.lost_archives().count() + 1;
+        } else {
+            return Err(AdminError::UncountedCopies.into());
         }
         if !unheard.is_empty() && unheard.len() + gone >= COPIES {
             return Err(AdminError::UncountedCopies.into());
@@ -60,25 +66,32 @@ impl Admin {
         // What one that stays knows of may be on one that is unheard.
         let mut witnesses = if unheard.is_empty() { archives } else { [archives, staying].concat() };
         self.driver.with_engine(|engine, _| witnesses.retain(|&id| engine.is_heard_since(id, began)));
-        self.check_lacks(&witnesses, timeout).await?;
+        self.check_lacks(&witnesses, &unheard, timeout).await?;
         self.check_what_is_left(&self.driver.roster(), leaving)?;
         Ok([unheard, heard].concat())
     }
 
     /// Refuses if one of these archives knows of objects that no live archive has. A disk that fails its reads may have
-    /// their last copy, and that archive's word is all that warns readers.
-    async fn check_lacks(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
+    /// their last copy, and that archive's word is all that warns readers. For the `unheard`, that is what they last told these.
+    async fn check_lacks(
+        &self,
+        archives: &[MachineId],
+        unheard: &[MachineId],
+        timeout: Duration,
+    ) -> Result<(), AdminError> {
         let ask = |archive| async move {
             let reply = self.driver.ask(archive, Query::Runs(Vec::new(), None));
             (archive, tokio::time::timeout(timeout.max(LEAST_WAIT), reply).await)
         };
         for (archive, reply) in join_all(archives.iter().copied().map(ask)).await {
-            let Ok(Some(Reply::Runs { lacking: Some(lacking), .. })) = reply else { continue };
-            let is_elsewhere = |(producer, positions): &(_, _)| {
-                self.driver.with_engine(|engine, _| engine.has_live_copies(*producer, positions))
-            };
-            if !lacking.iter().take(UNKEYED_RUNS).all(is_elsewhere) {
-                return Err(AdminError::LastToKnow(self.driver.roster().name_of(archive).to_string()));
+            let Ok(Some(Reply::Runs { lacking, others_lack, .. })) = reply else { continue };
+            let own = lacking.into_iter().flatten().take(UNKEYED_RUNS).map(|lack| (archive, lack));
+            let passed_on = others_lack.into_iter().flatten().take(UNKEYED_RUNS);
+            for (knower, (producer, positions)) in own.chain(passed_on.filter(|(id, _)| unheard.contains(id)))
+            {
+                if !self.driver.with_engine(|engine, _| engine.has_live_copies(producer, &positions)) {
+                    return Err(AdminError::LastToKnow(self.driver.roster().name_of(knower).to_string()));
+                }
             }
         }
         Ok(())
