@@ -247,7 +247,7 @@ impl World {
     }
 
     pub fn finish_erasing(&mut self) -> Result<(), Violation> {
-        self.run_until(|world| {
+        self.run_until_converged(|world| {
             world.rewrap_where_due()?;
             world.check_converged()?;
             world.members().into_iter().try_for_each(|machine| world.check_erased(machine))

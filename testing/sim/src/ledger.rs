@@ -53,6 +53,8 @@ pub struct Ledger {
     /// Those of them that have had a bit flipped since they were last wiped.
     pub rotted: BTreeSet<usize>,
     pub liars: BTreeSet<MachineId>,
+    /// The names of those that may, for now, name one of them as slow.
+    pub held_up: BTreeSet<String>,
     /// Machines whose disk may have spoiled half an object: it rotted, or lost power.
     pub torn: BTreeSet<usize>,
     pub has_garbled_bodies: bool,

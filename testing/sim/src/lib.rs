@@ -84,7 +84,7 @@ fn play(mut world: World, has_bad_cards: bool) -> Result<Tally, Violation> {
         world.mend_cards()?;
     }
     world.reform_liar()?;
-    world.run_until(World::check_converged)?;
+    world.run_until_converged(World::check_converged)?;
     world.check_disks()?;
     Ok(world.tally)
 }

@@ -1,6 +1,7 @@
 //! The checks that are made once the faults have stopped.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{Batch, ObjectId};
@@ -13,6 +14,9 @@ use bytes::Bytes;
 use crate::Violation;
 use crate::erasure::openable;
 use crate::world::World;
+
+/// The hour for which `slow_archive` names an archive, by the slowest clock.
+const NAMED_FOR: Duration = Duration::from_secs(4_500);
 
 impl World {
     /// The machines that nobody tried to remove, and that do not lie.
@@ -41,6 +45,33 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Runs until the check passes. A liar that held up an upload stays named for an hour, though it has reformed. So that
+    /// alert alone may outlast the usual time, and the check must pass in full once the hour is over.
+    pub fn run_until_converged(
+        &mut self,
+        check: fn(&mut Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        let named_until = self.now + NAMED_FOR;
+        let Err(violation) = self.run_until(check) else { return Ok(()) };
+        for machine in self.members() {
+            let status = self.status(machine);
+            if status.alerts.iter().any(|alert| self.names_a_liar(alert)) {
+                self.ledger.held_up.insert(status.name);
+            }
+        }
+        if self.ledger.held_up.is_empty() || !matches!(violation, Violation::Converges(_)) {
+            return Err(violation);
+        }
+        check(self)?;
+        self.ledger.held_up.clear();
+        self.run_within(named_until.saturating_sub(self.now), check)
+    }
+
+    fn names_a_liar(&self, alert: &Alert) -> bool {
+        let mut liars = self.machines.iter().filter(|it| self.ledger.liars.contains(&it.id()));
+        alert.code == "slow_archive" && liars.any(|it| alert.message.ends_with(&format!(": {}", it.name)))
     }
 
     pub fn check_converged(&mut self) -> Result<(), Violation> {
@@ -82,6 +113,10 @@ impl World {
         let is_grounded = |alert: &Alert| match alert.code.as_str() {
             "damaged" => lost > 0 && has_rotted,
             "keys_lost" => lost > 0 && has_rotted && self.has_batch_without_keys(machine, held),
+            "slow_archive" => self.ledger.held_up.contains(&status.name) && self.names_a_liar(alert),
+            "gateway_slow_archive" => {
+                alert.gateways.iter().all(|it| self.ledger.held_up.contains(it)) && !alert.gateways.is_empty()
+            }
             _ => lost > 0 && is_alarm(alert),
         };
         let has_same_digest = status.objects.digest == expected.objects.digest;
