@@ -9,7 +9,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Chain, LARGE_OBJECT_BYTES, ObjectId, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::wire::{self, Frame, Message};
-use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now};
+use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now, SyncId};
 use bytes::{Bytes, BytesMut};
 
 use crate::{CAST, Who, encrypt};
@@ -34,6 +34,11 @@ pub struct Ring {
     pub stalled: Option<Who>,
     /// A machine whose every dial fails.
     pub offline: Option<Who>,
+    /// Who dials whom, and gets no answer until [`Self::answer_dials`].
+    pub slow_dials: BTreeSet<(Who, Who)>,
+    /// The calls to `sync` that have returned.
+    pub synced: BTreeSet<(Who, SyncId)>,
+    unanswered: Vec<(Who, Action)>,
     roster: Roster,
     engines: BTreeMap<Who, Engine>,
     disks: BTreeMap<Who, MemDisk>,
@@ -71,6 +76,9 @@ impl Ring {
             tap,
             stalled: None,
             offline: None,
+            slow_dials: BTreeSet::new(),
+            synced: BTreeSet::new(),
+            unanswered: Vec::new(),
             roster,
             engines,
             disks,
@@ -242,6 +250,12 @@ impl Ring {
         }
     }
 
+    /// Lets the slow dials through.
+    pub fn answer_dials(&mut self) {
+        self.slow_dials.clear();
+        self.postponed.extend(self.unanswered.drain(..));
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
@@ -283,6 +297,9 @@ impl Ring {
                 let Some(&far) = far.filter(|_| self.offline != Some(who)) else {
                     return self.engine(who).dial_failed(now, dial);
                 };
+                if self.slow_dials.contains(&(who, far)) {
+                    return self.unanswered.push((who, action));
+                }
                 let near = (who, self.engine(who).opened(now, peer, Some(dial)));
                 let far = (far, self.engine(far).opened(now, CAST.signers[who].id(), None));
                 self.ends.extend([(near, FarEnd::Engine(far)), (far, FarEnd::Engine(near))]);
@@ -297,6 +314,7 @@ impl Ring {
             Action::Run(job) if self.stalled == Some(who) && !job.is_brief() => {}
             Action::Run(job) => self.engine(who).finished(now, job.run()),
             Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
+            Action::Event(Event::Synced(id)) => _ = self.synced.insert((who, id)),
             Action::Event(_) | Action::Gather | Action::CancelDial(_) | Action::Reply { .. } => {}
         }
     }

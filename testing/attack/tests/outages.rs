@@ -172,3 +172,43 @@ fn an_archive_that_claims_progress_and_takes_it_back_in_turn_is_left() {
     let first = hang_up();
     assert!((0..20).any(|_| hang_up() != first));
 }
+
+/// A laptop that has been connected to only the first archive for a while, and whose other dials are slow.
+fn laptop_with_slow_dials() -> Ring {
+    let mut ring = gateway_and_archives();
+    ring.slow_dials.extend(ARCHIVES[1..].iter().map(|&archive| (ADMIN, archive)));
+    ring.start(ADMIN, |_| {});
+    ring.run_for(4 * SECOND);
+    ring
+}
+
+#[test]
+fn a_laptops_sync_waits_for_a_slow_dial_to_archives_that_have_what_the_nearest_lacks() {
+    let mut ring = laptop_with_slow_dials();
+    ring.stop(GATEWAY);
+    ring.stalled = Some(ARCHIVES[0]);
+    ring.slow_dials.insert((GATEWAY, ARCHIVES[0]));
+    ring.start(GATEWAY, |_| {});
+    let object = ring.save(GATEWAY);
+    while !ring.replicated.contains(&object) {
+        assert!(ring.now < 20 * SECOND);
+        ring.run_for(SECOND / 8);
+    }
+
+    let now = ring.now;
+    let sync = (ADMIN, ring.engine(ADMIN).sync(now));
+    ring.run_for(5 * SECOND);
+    assert!(!ring.synced.contains(&sync), "it returned without the object");
+    ring.answer_dials();
+    ring.run_for(2 * SECOND);
+    assert!(ring.synced.contains(&sync));
+}
+
+#[test]
+fn a_laptops_sync_does_not_wait_for_a_slow_dial_to_archives_that_have_nothing_new() {
+    let mut ring = laptop_with_slow_dials();
+    let now = ring.now;
+    let sync = (ADMIN, ring.engine(ADMIN).sync(now));
+    ring.run_for(2 * SECOND);
+    assert!(ring.synced.contains(&sync));
+}

@@ -42,7 +42,8 @@ fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
 #[test]
 fn a_hostile_archive_costs_time_and_nothing_else_whatever_tricks_it_draws() {
     // These found a claim of a queue that earned its two minutes again and again, and a drip that held up `sync` for good.
-    for seed in [50, 109, 180, 199, 414].into_iter().chain(0..30) {
+    // The last three found an alert that outlasted its end, and a `sync` that gave up on slow dials.
+    for seed in [50, 109, 180, 199, 414, 4_102_195, 4_129_522, 4_156_093].into_iter().chain(0..30) {
         if let Err(violation) = blindmesh_sim::run_tricks(seed, false) {
             panic!("seed {seed}: {violation}\nreplay it with --tricks --replay {seed}");
         }
