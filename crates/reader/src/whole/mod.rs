@@ -280,6 +280,7 @@ impl Checker {
             let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
             if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
+                doubts.extend(Doubt::ousted(&roster));
                 let unlisted = self.fetcher.fetch_unlisted(&roll, &asked).await;
                 let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
                 let is_news = |doubt: &Doubt| !matches!(doubt, Doubt::Absent(it) if it.why == Absence::Capped && accepted.contains(&it.producer()));
