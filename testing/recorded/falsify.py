@@ -49,6 +49,11 @@ class Lies:
     def p50_an_s3_read_has_an_older_version(self):
         self.give_oldest("s3")
 
+    def p52_a_version_id_reads_another_version(self):
+        read = self.quiet_read("s3")
+        self.give_oldest("s3")
+        read["id"] = self.versions(read["name"])[1]["id"]
+
     def p56_python_has_an_older_version(self):
         self.give_oldest("python")
 

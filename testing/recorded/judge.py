@@ -206,6 +206,7 @@ class Judge:
                 "P59 " * is_watched
                 + "P41 " * bool(read.get("stale"))
                 + "P57 " * (read["way"] == "python")
+                + ("P52 " if read["way"] == "s3" else "P36 ") * bool(read.get("id"))
                 + "P16 " * (got["size"] > 2_500_000)
             )
             self.check(
@@ -278,7 +279,6 @@ class Judge:
             ):
                 self.check("P32 P36", False, "a replicated id is not found", read)
             elif "sha" in read or read.get("absent"):
-                self.seen.update(["P52" if way == "s3" else "P36"] * bool(id and "sha" in read))
                 self.answer(
                     name, read if "sha" in read else None, read, {"get": "P31", "s3": "P50 P51", "python": "P56"}[way]
                 )

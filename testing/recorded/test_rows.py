@@ -1,5 +1,6 @@
 """Each promise in docs/PROMISES.md is judged here, or names tests that exist."""
 
+import ast
 import re
 import unittest
 
@@ -23,12 +24,20 @@ def defined_names():
     return {name for path in files for name in re.findall(r"\b(?:fn|def) (\w+)", path.read_text(errors="replace"))}
 
 
+class WithoutCounts(ast.NodeTransformer):
+    """Drops each statement that only adds to `seen`, however it does so."""
+
+    def visit(self, node):
+        is_count = isinstance(node, ast.stmt) and ast.unparse(node).startswith("self.seen")
+        return ast.Pass() if is_count else self.generic_visit(node)
+
+
 class Rows(unittest.TestCase):
     others = section("Rows that the recorded check does not judge")
 
     def test_every_row_has_a_check_or_a_test(self):
         # A promise that is only counted has no check that can fail.
-        judge = re.sub(r"self\.seen\[.*", "", (REPOSITORY / "testing/recorded/judge.py").read_text())
+        judge = ast.unparse(WithoutCounts().visit(ast.parse((REPOSITORY / "testing/recorded/judge.py").read_text())))
         promises = ids_in(section("The list"))
         self.assertGreaterEqual(len(promises), 130)
         self.assertEqual(sorted(promises - set(re.findall(ID, judge)) - ids_in(self.others)), [])
