@@ -404,7 +404,9 @@ class Clients:
         facts = {}
         with suppress(OSError, AttributeError, KeyError, ValueError):
             fields = dict(line.split(":", 1) for line in open(f"/proc/{process.pid}/status"))
-            facts = {"peak_kib": int(fields["VmHWM"].split()[0]), "threads": int(fields["Threads"])}
+            # If it has ended meanwhile, its id may be another process's or thread's by now.
+            if process.poll() is None:
+                facts = {"peak_kib": int(fields["VmHWM"].split()[0]), "threads": int(fields["Threads"])}
         for status in answer.lines():
             facts |= {
                 key: status.get(key) for key in ["state", "offline", "roster", "objects", "holders", "access", "alerts"]
