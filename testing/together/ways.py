@@ -65,6 +65,12 @@ def s3(mesh, reader, name, part=None):
             reply = s3_client(reader).get_object(Bucket="blindmesh", Key=key_of(name), **only)
             break
         except ClientError as error:
+            # The version that was offered may be only the start of a file, and have no bytes in the range.
+            if word and error.response["Error"]["Code"] == "InvalidRange":
+                version = {"Bucket": "blindmesh", "Key": key_of(name), "VersionId": only["VersionId"]}
+                if s3_client(reader).head_object(**version)["ContentLength"] > part.start:
+                    raise Failure("S3 refuses a range that it has", f"{name}: {way}") from error
+                return Answer(way, b"", word, part=part)
             offered = re.search(r"VersionId ([0-9a-f]{64})", str(error))
             if word or not offered:
                 return Answer(way, None, str(error), is_refused=error.response["ResponseMetadata"]["HTTPStatusCode"] != 404)
