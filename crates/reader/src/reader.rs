@@ -141,9 +141,10 @@ impl Reader {
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.
-    /// Returns once an archive has the rewraps.
-    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<Rewrapped> {
-        self.parts.keys.rewrap_with(&*self.parts.store, recovery).await
+    /// Returns once an archive has the rewraps, and says why there may be capsules that it does not know of.
+    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<(Rewrapped, Doubts)> {
+        let doubts = self.parts.checker.list_every_batch().await?;
+        Ok((self.parts.keys.rewrap_with(&*self.parts.store, recovery).await?, doubts))
     }
 }
 

@@ -177,6 +177,32 @@ fn the_recovery_phrase_rewraps_capsules_of_which_the_laptop_has_lost_its_copies(
     await_reads(honest, &history)
 }
 
+#[test]
+fn the_recovery_phrase_rewraps_what_a_laptop_that_keeps_only_its_own_has_never_listed() -> Result<()> {
+    let (mesh, history) = with_history(3)?;
+    let honest = &mesh["analyst-1"];
+    honest.stop();
+    honest.add_flags(["--keep", "own"]);
+    honest.wipe()?;
+    spoil_rewrap(&mesh)?;
+    await_erasure(&mesh, "analyst-0")?;
+    lose_reseals(&mesh)?;
+    honest.start()?;
+    recover(&mesh, honest, &["keys"])?;
+    await_reads(honest, &history)
+}
+
+#[test]
+fn the_recovery_of_keys_warns_while_three_archives_are_dark() -> Result<()> {
+    let mesh = Mesh::running(1, 6, 1)?;
+    let admin = &mesh["analyst-0"];
+    admin.sync()?;
+    mesh.of(Role::Archive).take(3).for_each(|archive| archive.kill());
+    let run = with_phrase(&mesh, admin, mesh.recovery_phrase(), &["keys", "--sync-timeout=60s"]).output()?;
+    assert!(String::from_utf8_lossy(&run.stderr).contains("may have been passed over"), "{run:?}");
+    Ok(())
+}
+
 /// Rots every reseal, so that nothing is left of the old seals, as after an earlier version's erasure.
 fn lose_reseals(mesh: &Mesh) -> Result<()> {
     for archive in mesh.of(Role::Archive) {

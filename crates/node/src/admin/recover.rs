@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use blindmesh_reader::{Rewrapped, Salvage};
+use blindmesh_reader::{Doubts, Rewrapped, Salvage};
 use blindmesh_roster::{MachineName, Role, Roster, Ticket};
 use blindmesh_unseal::RecoveryKey;
 use serde::{Deserialize, Serialize};
@@ -63,16 +63,16 @@ pub fn rejoin(folder: &Folder, name: &str, recovery: &RecoveryKey, mut roster: R
 
 impl Admin {
     /// Lets analysts open again whatever only the recovery key can. The envelopes and capsules come
-    /// from the archives, so sync first.
-    pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<Recovered> {
+    /// from the archives, so sync first. The doubts say why there may be capsules that are not even counted.
+    pub async fn recover_keys(&self, recovery: &RecoveryKey) -> Result<(Recovered, Doubts)> {
         self.check_recovery(recovery)?;
         let key = recovery.clone();
         let (generations, unheld) = self.run(move |this| this.recover_generations(&key)).await?;
-        let Rewrapped { capsules, missed } = self.reader.get()?.rewrap_with(recovery).await?;
+        let (Rewrapped { capsules, missed }, doubts) = self.reader.get()?.rewrap_with(recovery).await?;
         if let Some(minter) = unheld {
             return Err(AdminError::KeyOfNobody(minter).into());
         }
-        Ok(Recovered { generations, capsules, missed })
+        Ok((Recovered { generations, capsules, missed }, doubts))
     }
 
     /// Grants this analyst the generations that it lacks. It then grants them to the others, unasked.

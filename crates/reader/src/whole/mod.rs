@@ -187,6 +187,13 @@ impl Checker {
         Ok(())
     }
 
+    /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
+    pub async fn list_every_batch(&self) -> Result<Doubts> {
+        let doubts = self.hear_archives("", Patience::Full).await?;
+        Ok(doubts
+            .only(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(_)) && doubt.may_hide_replicated()))
+    }
+
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
         let roll = self.roll_calls.call(producers.clone(), Patience::Hurried).await;
         self.fetcher.fetch_unlisted(&roll, &producers).await;

@@ -248,7 +248,12 @@ impl Call for Keys {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let synced = self.syncing.sync(node).await;
-        let recovered = node.admin().recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        let (recovered, doubts) = node.admin().recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
+        if !doubts.is_empty() {
+            let warning =
+                format!("Some keys may have been passed over, so run this command again later.\n{doubts}");
+            caller.output.warn(&warning).await?;
+        }
         if recovered.missed > 0 {
             let warning = format!(
                 "The keys in {} could not be recovered, so the objects under them may still be unreadable. Run this \
