@@ -58,7 +58,7 @@ const MAX_CONNECTIONS: usize = 128;
 const GATEWAY_TURNS: usize = 2;
 /// Anyone can fill this on every connection, with no credentials. S3 itself allows 8 KiB of headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
-/// Just too little to make `hyper` enlarge its buffers, of which a busy connection has two.
+/// Just too little to make `hyper` enlarge the buffer that it reads into.
 const GATEWAY_READ_BYTES: usize = 8000;
 /// Enough to list the most parts that an upload may have.
 const MAX_XML_BYTES: usize = 4 << 20;
@@ -123,6 +123,7 @@ async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::R
 
 async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
+        copy_head(&mut request);
         request.extensions_mut().insert(signed.clone());
         // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
         let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
@@ -144,4 +145,16 @@ async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) ->
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(socket), service_fn(answer))
         .await
+}
+
+/// A request's head lies in the buffer that it was read into. While it does, `hyper` needs a second for the body.
+fn copy_head<B>(request: &mut hyper::Request<B>) {
+    if let Ok(copy) = request.uri().to_string().parse() {
+        *request.uri_mut() = copy;
+    }
+    for value in request.headers_mut().values_mut() {
+        if let Ok(copy) = HeaderValue::from_bytes(value.as_bytes()) {
+            *value = copy;
+        }
+    }
 }

@@ -16,7 +16,7 @@ use tempfile::{NamedTempFile, TempPath};
 const CHUNK_BYTES: usize = 16 << 10;
 /// Less than this stays in memory.
 const LEAST_WRITE_BYTES: usize = 4 << 10;
-const READ_BYTES: u64 = 128 << 10;
+const READ_BYTES: u64 = 64 << 10;
 
 /// The folder that has all spools.
 #[derive(Clone)]

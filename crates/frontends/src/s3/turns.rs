@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use blindmesh_node::{Meta, Node, Saving, Upload};
+use blindmesh_seal::saturating_usize;
 use s3s::S3Result;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -132,7 +133,8 @@ impl Writer {
 
     async fn catch_up(&mut self) -> S3Result<()> {
         if let Some(buffers) = self.buffers.take() {
-            let (mut reader, mut all) = (buffers.reader(), Vec::new());
+            let (mut reader, mut all) =
+                (buffers.reader(), Vec::with_capacity(saturating_usize(buffers.len())));
             while let Some(bytes) = reader.next().await.map_err(to_s3)? {
                 all.extend(bytes);
             }

@@ -1,6 +1,7 @@
 //! Turning an object's plaintext into its payload, a block at a time.
 
 use blindmesh_pack::{BLOCK_BYTES, Effort, Index, looks_packable, pack_block};
+use blindmesh_platform::process::give_back_free_pages;
 use blindmesh_seal::leaving_no_plaintext;
 
 use crate::tasks::Tasks;
@@ -23,6 +24,10 @@ impl Packer {
     /// Takes what the present block has room for, and says whether that has filled it.
     pub fn fill(&mut self, plaintext: &mut &[u8]) -> bool {
         let (now, later) = plaintext.split_at(plaintext.len().min(BLOCK_BYTES - self.block.len()));
+        if self.block.len() + now.len() > BLOCK_BYTES / 2 {
+            // Doubling would take up to twice a block, all of which a gateway touches as it wipes it.
+            self.block.reserve_exact(BLOCK_BYTES - self.block.len());
+        }
         self.block.extend_from_slice(now);
         *plaintext = later;
         self.block.len() == BLOCK_BYTES
@@ -54,9 +59,12 @@ impl Packer {
         }
         // Taking turns bounds the memory too: a block needs several megabytes.
         let block = std::mem::take(&mut self.block);
+        let pack = move || {
+            give_back_free_pages();
+            (leaving_no_plaintext(|| pack_block(&block, effort)), block)
+        };
         let packed;
-        (packed, self.block) =
-            tasks.long_job(move || (leaving_no_plaintext(|| pack_block(&block, effort)), block)).await;
+        (packed, self.block) = tasks.long_job(pack).await;
         packed
     }
 }

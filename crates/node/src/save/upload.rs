@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use blindmesh_pack::BLOCK_BYTES;
+use blindmesh_roster::Role;
 use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
@@ -15,7 +16,8 @@ use crate::{Error, Result};
 
 /// A large object goes to its file in pieces of this size, one being written while the next is encrypted.
 const SPILL_BYTES: usize = 512 << 10;
-const _: () = assert!(SPILL_BYTES as u64 > LARGE_OBJECT_BYTES);
+/// A gateway's are smaller, once the object is known to be large.
+const GATEWAY_SPILL_BYTES: usize = 64 << 10;
 
 /// An object that is being written.
 pub struct Upload {
@@ -70,7 +72,7 @@ impl Upload {
         self.begin_writing()?;
         let mut ciphertext = std::mem::take(&mut self.ciphertext);
         self.file.flush().await?;
-        if self.file.idle.is_some() || ciphertext.len() as u64 > LARGE_OBJECT_BYTES {
+        if self.file.is_due(&ciphertext) {
             self.file.append(&self.saver, std::mem::take(&mut ciphertext)).await?;
             self.file.flush().await?;
         }
@@ -150,9 +152,11 @@ impl Upload {
         self.packer
             .end_block(&self.saver.cx().tasks, |payload| self.encryptor.update(payload, &mut self.ciphertext))
             .await;
-        if self.ciphertext.len() >= SPILL_BYTES {
+        let spill_bytes =
+            if self.saver.cx().role == Role::Gateway { GATEWAY_SPILL_BYTES } else { SPILL_BYTES };
+        if self.ciphertext.len() >= spill_bytes && self.file.is_due(&self.ciphertext) {
             // With all its room at once, since a gateway copies and wipes a buffer each time that it grows.
-            let next = Vec::with_capacity(SPILL_BYTES + BLOCK_BYTES);
+            let next = Vec::with_capacity(spill_bytes + BLOCK_BYTES);
             self.file.append(&self.saver, std::mem::replace(&mut self.ciphertext, next)).await?;
         }
         Ok(())
@@ -167,6 +171,11 @@ fn now_ns() -> u64 {
 }
 
 impl Spill {
+    /// Whether the object is large, given its ciphertext that is still in memory.
+    fn is_due(&self, ciphertext: &[u8]) -> bool {
+        self.writing.is_some() || self.idle.is_some() || ciphertext.len() as u64 > LARGE_OBJECT_BYTES
+    }
+
     async fn append(&mut self, saver: &Saver, ciphertext: Vec<u8>) -> Result<()> {
         let (writer, outbox) = (self.take().await?, saver.outbox().clone());
         saver.make_way(ciphertext.len()).await;

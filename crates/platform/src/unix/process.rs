@@ -115,6 +115,16 @@ pub fn give_back_large_blocks() {
     }
 }
 
+/// glibc keeps what was freed in the midst of its heap, where a large block can make no use of it.
+pub fn give_back_free_pages() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "there is no safe way to ask this of glibc")]
+    // SAFETY: `malloc_trim` takes no pointer, and locks what it changes.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Unmaps the pages of the program and its libraries that it has used so far. Those that it needs again come back by themselves.
 ///
 /// Code is most of a gateway's memory, and Linux keeps all that was ever near a page that ran, even if only at the start.

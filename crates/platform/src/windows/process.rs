@@ -102,6 +102,9 @@ pub fn share_one_heap() {}
 /// Its heap does so by itself.
 pub fn give_back_large_blocks() {}
 
+/// Only glibc needs this.
+pub fn give_back_free_pages() {}
+
 /// Windows trims a process by itself.
 pub fn shed_code() {}
 
