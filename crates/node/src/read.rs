@@ -28,13 +28,13 @@ impl LazyReader {
             return Err(Error::Stopped);
         }
         if let Some(reader) = &*started {
-            return Ok(reader.clone());
+            return Ok(reader.for_another_read());
         }
         let key = folder.admitted_opening_key(&self.host.driver.roster(), signer.id())?;
         let reader = Reader::new(self.host.clone(), signer.clone(), key, &folder.data_dir());
         let reader = reader.demanding(self.demand);
         tasks.spawn(reader.run());
-        *started = Some(reader.clone());
+        *started = Some(reader.for_another_read());
         Ok(reader)
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -1217,6 +1218,83 @@ fn a_log_whose_rows_begin_again_is_in_doubt_though_its_logger_adds_to_each_file(
             logger.pause_until_deleted("today.csv");
         }
     }
+}
+
+#[test]
+fn a_short_deleted_file_is_not_continued_by_one_that_has_its_last_time_in_the_same_place() {
+    let counted: fn(usize) -> String = |row| format!("{row:04},1.5\n");
+    let dated: fn(usize) -> String = |row| format!("2027-01-04 10:{row:02},1.5\n");
+    for style in [counted, dated] {
+        for (count, next, is_copy) in
+            [(2, 0..5, true), (20, 0..23, true), (20, 0..20, true), (2, 2..7, false), (20, 20..43, false)]
+        {
+            let mut logger = Logger::with(|options| options.delete = true);
+            let (first, second) =
+                (String::from_iter((0..count).map(style)), String::from_iter(next.map(style)));
+            logger.write_at("level.csv", &first, UNIX_EPOCH);
+            logger.pause_until_deleted("level.csv");
+            logger.write_at("level.csv", &second, UNIX_EPOCH + HOUR);
+            logger.round();
+            assert!(!is_copy || logger.has_taken_over("level.csv"));
+            let whole = if is_copy { second } else { first + &second };
+            assert_eq!(logger.read("level.csv"), whole);
+
+            logger.pause_until_deleted("level.csv");
+            logger.append("level.csv", &style(50));
+            logger.round();
+            assert_eq!(logger.read("level.csv"), whole + &style(50));
+        }
+    }
+}
+
+#[test]
+fn a_deleted_file_that_grew_by_being_rewritten_has_lost_rows_when_it_is_begun_again() {
+    let many = Vec::from_iter((1..=9).map(|step| 5000 + step));
+    for (name, start, lengths, next, is_lost) in [
+        ("level.json", "[", &[2000, 4000, 6000][..], 2000, true),
+        ("level.json", "[", &[2000, 4000, 4000, 6000], 2000, true),
+        ("level.json", "[", &many, 5000, true),
+        ("counted.csv", "", &[2000, 4000, 6000], 2000, true),
+        ("level.db", "SQLite format 3\0", &[8192], 8192, true),
+        ("export.json", "[", &many, 6000, false),
+        ("latest.jpg", "", &[5000, 5100, 5200], 4000, false),
+        ("latest.jpg", "", &[5000, 5100, 5200, 5100, 5300], 1000, false),
+    ] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        let write = |logger: &mut Logger, step: usize, len: usize| {
+            let text = format!("{start}{step:02}{}\n", ".".repeat(len - start.len() - 3));
+            logger.write_at(name, &text, UNIX_EPOCH + Duration::from_secs(step as u64));
+            logger.round();
+            logger.round();
+        };
+        lengths.iter().enumerate().for_each(|(step, &len)| write(&mut logger, step, len));
+        logger.pause_until_deleted(name);
+        logger.restart();
+        write(&mut logger, 99, next);
+        let takeover = if is_lost { Takeover::OfRows } else { Takeover::IfItGrew };
+        assert_eq!(logger.takeover_of(name), Some(takeover), "{name} {lengths:?}");
+    }
+}
+
+#[test]
+fn a_copy_of_a_deleted_file_that_comes_over_several_looks_repeats_no_row_in_silence() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    let table = |rows: Range<usize>| String::from_iter(rows.map(|row| format!("4001,{row},1.5\n")));
+    logger.write_at("level.csv", &table(0..900), UNIX_EPOCH);
+    logger.pause_until_deleted("level.csv");
+    for rows in [0..5, 5..10, 10..600, 600..910] {
+        logger.append("level.csv", &table(rows));
+        logger.round();
+    }
+    assert!(logger.read("level.csv") == table(0..910) && logger.has_taken_over("level.csv"));
+
+    logger.write_at("short.csv", "0,1.5\n1,1.5\n", UNIX_EPOCH);
+    logger.pause_until_deleted("short.csv");
+    for rows in ["0,1.5\n1,1.5\n", "2,1.5\n"] {
+        logger.append("short.csv", rows);
+        logger.round();
+    }
+    assert!(logger.is_in_doubt("short.csv"));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, Now, REPORTS_FILE};
+use crate::{ConnId, HAD_LOSSES_FILE, Now, REPORTS_FILE};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -161,6 +161,13 @@ impl Heard {
         (self.visit.stamp_ms, self.faults(), self.visit.age_ms.is_some())
     }
 
+    /// Whether this is later than the alarm of our report, and leaves out one of its alerts. A report that its gateway has
+    /// signed is left to [`Reports::correct`], since a courier may have brought it.
+    fn is_ended_by(&self, later: &Alarm) -> bool {
+        let own = self.visit.report.and_then(|it| it.alarm).filter(|_| !self.visit.is_gateways_word());
+        own.is_some_and(|it| it.is_ended_by(later))
+    }
+
     /// Trouble that nobody has signed for would become our word, and outlast whoever made it up.
     fn may_pass_on(&self) -> bool {
         !self.visit.tells_of_trouble() || self.visit.signature.is_some() || self.visit.is_gateways_word()
@@ -224,8 +231,16 @@ impl Visits {
 
     /// Whether this is later than the alerts that it has signed, and leaves one of them out.
     fn is_ended_by(&self, later: &Alarm) -> bool {
-        let standing = self.alarm.and_then(|it| it.alarm).filter(|it| it.serial < later.serial);
-        standing.is_some_and(|it| it.faults.iter().any(|fault| !later.faults.contains(fault)))
+        self.alarm.and_then(|it| it.alarm).is_some_and(|it| it.is_ended_by(later))
+    }
+
+    /// Moves its visits back together, until none is stamped later than this. Says whether any was.
+    fn take_stamps_back(&mut self, to_ms: u64) -> bool {
+        let ahead_ms = self.latest().map_or(0, |it| it.visit.stamp_ms.saturating_sub(to_ms));
+        for heard in self.reported.iter_mut().chain(&mut self.silent) {
+            heard.visit.stamp_ms = heard.visit.stamp_ms.saturating_sub(ahead_ms);
+        }
+        ahead_ms > 0
     }
 
     /// Those of its latest visit, and those that it has signed and not ended.
@@ -256,6 +271,11 @@ impl Visits {
         Some((heard.age_ms(now)? / 1_000).saturating_add(heard.visit.report?.saved_ago_s?.into()))
     }
 
+    /// Whether it has ever signed for a loss.
+    fn has_losses(&self) -> bool {
+        !self.losses.is_empty() || self.lost.relayed().next().is_some()
+    }
+
     fn relayed(&self, now: Now) -> impl Iterator<Item = RelayedReport> {
         let passed_on = self.all().filter(|heard| heard.may_pass_on());
         let passed_on =
@@ -267,6 +287,8 @@ impl Visits {
 impl Reports {
     /// Takes up what was known when an alert last began or ended.
     pub fn start(&mut self, cx: &mut Cx) {
+        // So that it is written only if it is missing.
+        cx.load_state::<bool>(HAD_LOSSES_FILE);
         for visit in cx.load_state::<Vec<RelayedReport>>(REPORTS_FILE) {
             if self.take_word(cx, &visit) {
                 continue;
@@ -277,6 +299,7 @@ impl Reports {
             self.take(cx.now, RelayedReport { age_ms: None, ..visit });
         }
         (self.unrelayed, self.unsaved_since, self.has_unsaved_loss) = Default::default();
+        self.mark_losses(cx);
         self.on_roster_changed(cx);
     }
 
@@ -296,9 +319,24 @@ impl Reports {
             return;
         }
         for visits in self.gateways.values_mut() {
-            let ahead_ms = visits.latest().map_or(0, |it| it.visit.stamp_ms.saturating_sub(clock_ms(cx)));
-            for heard in visits.reported.iter_mut().chain(&mut visits.silent).filter(|_| ahead_ms > 0) {
-                heard.visit.stamp_ms = heard.visit.stamp_ms.saturating_sub(ahead_ms);
+            if visits.take_stamps_back(clock_ms(cx)) {
+                self.unsaved_since.get_or_insert(cx.now);
+            }
+        }
+    }
+
+    /// An honest stamp may have run on from a lie that the archives have since dropped, and no later one would pass it.
+    /// So once a gateway has signed the end of an alert, a laptop lets its report yield to the latest visit that comes with
+    /// that word. The word alone will not do, since it may be an earlier disk's.
+    fn give_way(&mut self, cx: &Cx, relayed: &[RelayedReport]) {
+        for (gateway, alarm) in relayed.iter().filter_map(|it| Some((it.gateway, it.alarm?))) {
+            let Some(visits) = self.gateways.get_mut(&gateway) else { continue };
+            let Some(ours) = visits.latest().filter(|it| it.is_ended_by(&alarm)) else { continue };
+            let theirs = relayed.iter().filter(|it| it.gateway == gateway).map(|it| it.stamp_ms).max();
+            if let Some(stamp_ms) = theirs.filter(|it| (1..ours.visit.stamp_ms).contains(it))
+                && alarm.is_signed_by(cx.roster.mesh(), gateway)
+            {
+                visits.take_stamps_back(stamp_ms - 1);
                 self.unsaved_since.get_or_insert(cx.now);
             }
         }
@@ -322,7 +360,7 @@ impl Reports {
         let gateway = cx.conns.get(conn).map(|open| open.peer).filter(|&peer| is_recorded(cx.roster, peer));
         let Some(gateway) = gateway else { return };
         for lost in report.into_iter().flat_map(Report::lost_objects) {
-            self.take_lost(cx, gateway, lost);
+            self.take_lost(cx, gateway, lost, None);
         }
         let Report { faults, alarm, .. } = report.unwrap_or_default();
         alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
@@ -354,7 +392,7 @@ impl Reports {
             let visit = RelayedReport { age_ms: None, ..self.stamp(cx, gateway, Some(report)) };
             self.take(cx.now, visit.vouched_for(cx.signer));
         }
-        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost)).count();
+        let news = report.lost_objects().filter(|&lost| self.take_lost(cx, gateway, lost, None)).count();
         if is_taken || news > 0 {
             self.save(cx);
             let archives: Vec<_> = cx.conns.archives().map(|(conn, _)| conn).collect();
@@ -424,6 +462,9 @@ impl Reports {
     /// A laptop may pass on only what a gateway has signed.
     pub fn on_relayed(&mut self, cx: &mut Cx, from: MachineId, relayed: Vec<RelayedReport>) {
         let is_from_archive = is_archive(cx.roster, from);
+        if is_from_archive && cx.role == Role::Analyst {
+            self.give_way(cx, &relayed[..relayed.len().min(PER_MESSAGE)]);
+        }
         // A liar must not leave a stamp that no later one can pass. This bound grows faster than stamps do.
         let greatest_ms = CLOCK_LIMIT_MS + 2 * clock_ms(cx);
         let mut relayed = relayed.into_iter().take(PER_MESSAGE).peekable();
@@ -518,7 +559,10 @@ impl Reports {
 
     /// Takes what a gateway has signed apart from any report. False if this stands for a visit instead.
     fn take_word(&mut self, cx: &Cx, relayed: &RelayedReport) -> bool {
-        relayed.lost.into_iter().for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost));
+        relayed
+            .lost
+            .into_iter()
+            .for_each(|lost| _ = self.take_lost(cx, relayed.gateway, lost, Some(relayed.stamp_ms)));
         relayed.alarm.into_iter().for_each(|alarm| self.take_alarm(cx, relayed.gateway, alarm));
         relayed.lost.is_some() || relayed.alarm.is_some()
     }
@@ -536,10 +580,12 @@ impl Reports {
         }
     }
 
-    /// Says whether it is news.
-    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject) -> bool {
-        let is_news = is_producer(cx.roster, gateway)
-            && self.gateways.entry(gateway).or_default().lost.note(cx.roster.mesh(), gateway, lost);
+    /// Says whether it is news. It has no stamp if it comes from its gateway.
+    fn take_lost(&mut self, cx: &Cx, gateway: MachineId, lost: LostObject, stamp_ms: Option<u64>) -> bool {
+        let is_news = is_producer(cx.roster, gateway) && {
+            let known = &mut self.gateways.entry(gateway).or_default().lost;
+            known.note(cx.roster.mesh(), gateway, lost, stamp_ms.unwrap_or(known.next_stamp(clock_ms(cx))))
+        };
         if is_news {
             (self.next_relay, self.has_unsaved_loss) = (cx.now, true);
             self.unsaved_since.get_or_insert(cx.now);
@@ -567,7 +613,7 @@ impl Reports {
     /// Tells a laptop that follows nobody of these producers, ahead of their runs, if they have ever signed for a loss.
     pub fn share_losses(&self, cx: &mut Cx, conn: ConnId, producers: &[MachineId]) {
         let asked = BTreeSet::from_iter(producers).into_iter().filter_map(|it| self.gateways.get(it));
-        send(cx, &[conn], asked.filter(|it| !it.losses.is_empty() || it.lost.relayed().next().is_some()));
+        send(cx, &[conn], asked.filter(|it| it.has_losses()));
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -577,6 +623,13 @@ impl Reports {
                 self.gateways.values().flat_map(Visits::all).map(|it| it.visit).collect();
             visits.extend(self.gateways.values().flat_map(Visits::words));
             cx.save_state(REPORTS_FILE, &visits);
+            self.mark_losses(cx);
+        }
+    }
+
+    fn mark_losses(&self, cx: &mut Cx) {
+        if cx.role == Role::Archive && self.gateways.values().any(Visits::has_losses) {
+            cx.save_state_if_changed(HAD_LOSSES_FILE, &true);
         }
     }
 
@@ -652,7 +705,12 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
     for mut visit in minicbor::decode::<Vec<RelayedReport>>(&saved).unwrap_or_default() {
         visit.report = visit.report.map(|report| report.checked(roster.mesh(), visit.gateway));
         if let Some(lost) = visit.lost {
-            reports.gateways.entry(visit.gateway).or_default().lost.note(roster.mesh(), visit.gateway, lost);
+            reports.gateways.entry(visit.gateway).or_default().lost.note(
+                roster.mesh(),
+                visit.gateway,
+                lost,
+                visit.stamp_ms,
+            );
         } else if let Some(alarm) = visit.alarm {
             let is_signed = alarm.is_signed_by(roster.mesh(), visit.gateway);
             reports.gateways.entry(visit.gateway).or_default().alarm = is_signed.then_some(visit);
