@@ -109,7 +109,8 @@ impl Reader {
     }
 
     /// Lists all that is replicated, as far as any archive that is up has it.
-    pub async fn list_all(&self) -> Result<()> {
+    /// Returns whether enough were dark to hide a replicated object.
+    pub async fn list_all(&self) -> Result<bool> {
         self.parts.checker.list_all().await
     }
 

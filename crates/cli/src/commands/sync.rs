@@ -93,8 +93,14 @@ impl Call for Args {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
-        let sync = async { if self.follows_write { node.replicate().await } else { node.sync().await } };
-        tokio::select! {
+        let sync = async {
+            if self.follows_write {
+                node.replicate().await.map(|()| node.status())
+            } else {
+                node.sync_and_report().await
+            }
+        };
+        let status = tokio::select! {
             biased;
             synced = sync => synced?,
             () = caller.input.hung_up() => return Ok(()),
@@ -104,7 +110,7 @@ impl Call for Args {
                 let timeout = humantime::format_duration(timeout);
                 bail!("timed out after {timeout}, with {}: see `blindmesh status`", what_is_left(&status));
             }
-        }
-        caller.output.message(&node.status()).await
+        };
+        caller.output.message(&status).await
     }
 }

@@ -320,6 +320,18 @@ fn an_archives_sync_fails_while_enough_others_are_dark_to_hide_a_replicated_obje
 }
 
 #[test]
+fn a_laptops_sync_says_that_it_cannot_tell_as_soon_as_three_archives_are_dark() -> Result<()> {
+    let fleet = Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 0, 6, 1)?;
+    let laptop = &fleet["analyst-0"];
+    let is_sure = || Ok(laptop.json::<Value>(&["sync"])?["unsure"].is_null());
+    fleet.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    wait_until("the laptop to hear every archive", is_sure)?;
+    fleet.of(Role::Archive).take(3).for_each(|archive| archive.kill());
+    assert!(!is_sure()?);
+    Ok(())
+}
+
+#[test]
 fn a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends() -> Result<()> {
     let mesh = mesh()?;
     let gateway = &mesh["gateway-0"];

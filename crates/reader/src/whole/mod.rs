@@ -207,11 +207,10 @@ impl Checker {
     }
 
     /// Lists what any archive has that is up. The follower does without those that are slow to answer, or to be dialled.
-    pub async fn list_all(&self) -> Result<()> {
-        if self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed) {
-            self.hear_archives("", Patience::Sync).await?;
-        }
-        Ok(())
+    /// Returns whether enough were dark to hide a replicated object.
+    pub async fn list_all(&self) -> Result<bool> {
+        let is_following = self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed);
+        Ok(is_following && self.hear_archives("", Patience::Sync).await?.are_of_enough_dark())
     }
 
     /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
