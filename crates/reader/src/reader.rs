@@ -109,7 +109,8 @@ impl Reader {
     }
 
     /// Lists all that is replicated, as far as any archive that is up has it.
-    pub async fn list_all(&self) -> Result<()> {
+    /// Returns whether enough were dark to hide a replicated object.
+    pub async fn list_all(&self) -> Result<bool> {
         self.parts.checker.list_all().await
     }
 
@@ -146,9 +147,10 @@ impl Reader {
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.
-    /// Returns once an archive has the rewraps.
-    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<Rewrapped> {
-        self.parts.keys.rewrap_with(&*self.parts.store, recovery).await
+    /// Returns once an archive has the rewraps, and says why there may be capsules that it does not know of.
+    pub async fn rewrap_with(&self, recovery: &RecoveryKey) -> Result<(Rewrapped, Doubts)> {
+        let doubts = self.parts.checker.list_every_batch().await?;
+        Ok((self.parts.keys.rewrap_with(&*self.parts.store, recovery).await?, doubts))
     }
 }
 
