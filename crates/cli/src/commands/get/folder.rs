@@ -131,6 +131,7 @@ impl<'a> Pass<'a> {
                     if stamp.is_some_and(|copy| copy.matches(current)) && self.destination.keep(&name) {
                         self.unchanged += 1;
                     } else {
+                        stamp.into_iter().for_each(|copy| self.destination.expect(&name, copy));
                         wanted.push(Wanted { name, stamp });
                     }
                 }
