@@ -1055,6 +1055,19 @@ fn settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_
 }
 
 #[test]
+fn a_dat_file_that_is_not_text_is_saved_whole_before_it_is_finished() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    for reading in ["\0\x01\n\x02\x03", "\0\x04\n\x05\x06"] {
+        fs::write(station.logger.join("spectrum.dat"), reading)?;
+        assert_eq!(station.wait_to_read("spectrum.dat", reading)?, Read::plainly(reading));
+    }
+    // The marks that frame a row do not make it binary, nor do the zeros of a file that was made at its full length.
+    fs::write(station.logger.join("rows.dat"), "\x021\x03\n\x022\0\0")?;
+    station.wait_to_read("rows.dat", "\x021\x03\n").map(drop)
+}
+
+#[test]
 fn many_uploads_at_once_fit_a_gateway() -> Result<()> {
     const UPLOADS: &str = "import os
 from concurrent.futures import ThreadPoolExecutor

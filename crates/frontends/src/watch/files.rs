@@ -29,6 +29,8 @@ const MAX_NAME_BYTES: usize = 255;
 
 /// The search for the end of the last whole line goes back by this much at a time.
 const SEARCH_BYTES: u64 = 64 << 10;
+/// So much of a file's end is looked at, to tell whether it is text.
+const SAMPLE_BYTES: u64 = 4096;
 
 /// Differs whenever a file may have changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -247,9 +249,28 @@ pub fn unless_gone<T: Default>(error: io::Error) -> io::Result<T> {
 
 /// Whether the name is that of a file of lines, such as `level.csv` or, once rotated, `level.csv.1`.
 pub fn has_lines(name: &str) -> bool {
+    LINE_FILES.iter().any(|known| extension_of(name).eq_ignore_ascii_case(known))
+}
+
+fn extension_of(name: &str) -> &str {
     let unrotated = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_".contains(c));
-    let extension = unrotated.rsplit_once('.').map_or("", |(_, extension)| extension);
-    LINE_FILES.iter().any(|known| extension.eq_ignore_ascii_case(known))
+    unrotated.rsplit_once('.').map_or("", |(_, extension)| extension)
+}
+
+/// Whether a file of this length is binary, for all that its name may be that of rows. Loggers give `.dat` to both.
+pub fn is_binary(name: &str, file: &File, len: u64) -> io::Result<bool> {
+    if !extension_of(name).eq_ignore_ascii_case("dat") {
+        return Ok(false);
+    }
+    let from = len.saturating_sub(SAMPLE_BYTES);
+    let mut tail = vec![0; saturating_usize(len - from)];
+    file.read_at(&mut tail, from)?;
+    // Rows may be framed by control characters, and be followed by zeros. A power cut may leave zeros among them too.
+    let used = &tail[..tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)];
+    let is_no_text =
+        used.contains(&0) || used.iter().filter(|byte| !byte.is_ascii()).count() * 4 > used.len();
+    let controls = used.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
+    Ok(is_no_text && controls * 32 > used.iter().filter(|&&byte| byte != 0).count())
 }
 
 /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.

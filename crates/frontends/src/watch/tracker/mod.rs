@@ -358,7 +358,7 @@ impl Tracker {
         // What is saved of a file that has grown since is a version only if it is whole lines.
         let is_saved_part_whole = found.stamp.len == from.len || found.has_lines;
         let name_alone = (!cursor.is_announced && from.len > 0 && is_saved_part_whole).then_some(from.len);
-        let Some(end) = end_of_piece(found, &file, from.len)?.or(name_alone) else { return Ok(None) };
+        let Some(end) = end_of_piece(name, found, &file, from.len)?.or(name_alone) else { return Ok(None) };
         if end == from.len && !found.may_announce() {
             return Ok(None);
         }
@@ -429,13 +429,17 @@ fn is_saved(cursors: &Cursors, found: &Found) -> bool {
 }
 
 /// Lines are taken as soon as they are whole; anything else, once a scan finds it unchanged, or it is overdue.
-fn end_of_piece(found: &Found, file: &File, start: u64) -> io::Result<Option<u64>> {
+fn end_of_piece(name: &str, found: &Found, file: &File, start: u64) -> io::Result<Option<u64>> {
     if !found.has_lines {
         return Ok((found.holds_still() || found.is_overdue()).then_some(found.stamp.len));
     }
     let end = found.stamp.len.min(start + MAX_PART_BYTES);
     if found.is_finished() && end == found.stamp.len {
         return Ok(Some(end));
+    }
+    // One that is still growing is taken as it comes, in case it is rows after all.
+    if (start == 0 || found.holds_still()) && files::is_binary(name, file, found.stamp.len)? {
+        return Ok((found.holds_still() || found.is_overdue()).then_some(end));
     }
     Ok(files::end_of_lines(file, start, end)?
         .or((end < found.stamp.len || found.is_overdue()).then_some(end)))
