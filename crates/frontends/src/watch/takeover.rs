@@ -36,7 +36,12 @@ impl Cursor {
     /// What the next file of its name must say. That one has not been renamed if it `is_new`.
     pub fn takeover_by_next(&self, is_new: bool) -> Option<Takeover> {
         let is_a_loss = self.has_deleted_rows() && !(is_new && self.is_only_state());
-        is_a_loss.then_some(Takeover::OfRows).max(self.untold_takeover())
+        (is_a_loss || self.belies_state()).then_some(Takeover::OfRows).max(self.untold_takeover())
+    }
+
+    /// Whether it has shown that the deleted file before it was a log, and not the file of state that it passed for.
+    pub fn belies_state(&self) -> bool {
+        self.follows_state && self.has_grown
     }
 
     /// Until a part has told of it, its name still reads as what was there before.

@@ -1075,6 +1075,31 @@ fn a_file_that_is_slowly_overwritten_is_joined_once_and_says_so_and_then_reads_a
 }
 
 #[test]
+fn deleted_rows_that_passed_for_a_file_of_state_are_told_of_once_the_logger_shows_otherwise() {
+    let grow = |logger: &mut Logger| logger.append("a.csv", "4\n");
+    let go_missing = |logger: &mut Logger| logger.rename("a.csv", ".away");
+    let link = |logger: &mut Logger| fs::hard_link(logger.path("a.csv"), logger.path("old.csv")).unwrap();
+    let signs = [(grow as fn(&mut Logger), true), (go_missing, true), (link, true), (|_| (), false)];
+    for (case, (sign, is_a_log)) in signs.into_iter().enumerate() {
+        let mut logger = Logger::with(|options| options.delete = true);
+        logger.append("a.csv", "1\n");
+        logger.pause_until_deleted("a.csv");
+        let replace = |logger: &mut Logger, text| {
+            logger.append("new.tmp", text);
+            logger.rename("new.tmp", "a.csv");
+            logger.round();
+        };
+        replace(&mut logger, "2\n");
+        replace(&mut logger, "3\n");
+        assert!(logger.is_unvouched("a.csv") && !logger.has_taken_over("a.csv"));
+        sign(&mut logger);
+        logger.round();
+        replace(&mut logger, "5\n");
+        assert_eq!(logger.has_taken_over("a.csv"), is_a_log, "{case}");
+    }
+}
+
+#[test]
 fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
     let mut logger = Logger::with(|options| options.delete = true);
     for (turn, text) in (0..).zip(["1\n", "2\n", "2\n3\n", "4\n"]) {

@@ -111,6 +111,9 @@ pub struct Cursor {
     /// That of the file which it replaced.
     #[n(24)]
     pub swelling_before: Option<Swelling>,
+    /// Whether it took its name from deleted rows with no takeover, since they passed for a file of state.
+    #[cbor(n(25), default)]
+    pub follows_state: bool,
 }
 
 /// How the start of a file was saved.
@@ -159,6 +162,7 @@ impl Cursor {
             takeover_at: None,
             has_grown: false,
             swelling_before: None,
+            follows_state: false,
         }
     }
 
