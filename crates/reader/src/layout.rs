@@ -100,6 +100,14 @@ impl Layout {
         Ok(pieces.iter().find(|piece| piece.end() == size).and_then(Piece::object).cloned())
     }
 
+    /// Where these bytes of the logger's file are read, unless some are cut out, or beyond its end.
+    pub fn place_of(&self, bytes: Range<u64>) -> Option<Range<u64>> {
+        let cuts = self.cuts.iter().map(|(_, cut)| cut).filter(|cut| cut.start < bytes.end);
+        let cut: u64 = cuts.clone().map(|cut| cut.end - cut.start).sum();
+        let place = bytes.start.checked_sub(cut)?..bytes.end.checked_sub(cut)?;
+        (cuts.clone().all(|cut| cut.end <= bytes.start) && place.end <= self.stat.size).then_some(place)
+    }
+
     /// The fingerprint that this file had when it ended with this part, at this size.
     pub fn fingerprint_at(&self, last: ObjectId, size: u64) -> Fingerprint {
         fingerprint(last, size, &self.cuts)
@@ -166,7 +174,12 @@ impl<'a> Parts<'a> {
 
     /// If the last object is an unmarked part: where it begins in its file, and its own bytes alone.
     pub fn lone_unmarked(&self) -> Option<(u64, Layout)> {
-        let part = self.last.details.part.filter(|part| part.marks.is_none())?;
+        self.lone_part().filter(|_| self.last.details.part.is_some_and(|part| part.marks.is_none()))
+    }
+
+    /// The same, for any part.
+    pub fn lone_part(&self) -> Option<(u64, Layout)> {
+        let part = self.last.details.part?;
         let stat = Stat { size: self.last.details.size, ..Stat::of(&self.last) };
         Some((part.offset, Layout::whole(stat, locate(&self.last))))
     }

@@ -59,6 +59,9 @@ impl Layout {
     async fn repeats(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
         // Only the parts of a file that grew have digests.
         self.stat.file?;
+        if conflict.cause == Cause::SavedAgain {
+            return self.has_bytes_of(conflict, evidence).await.map(|has_them| !has_them);
+        }
         if conflict.cause == Cause::Branch {
             if let Some((offset, part)) =
                 lone_unmarked(&conflict.other_name, conflict.version, evidence).await
@@ -82,6 +85,23 @@ impl Layout {
             return self.has_last_rows_of(conflict, evidence).await;
         }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
+    }
+
+    /// Whether this file has the bytes of that one part, where its own file had them.
+    async fn has_bytes_of(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
+        let (name, version) = (conflict.other_name.clone(), conflict.version);
+        let compare = async {
+            let part = evidence.query(move |snapshot, visibility| {
+                Ok(resolve(&name, Which::Version(version), snapshot, visibility)?
+                    .found()
+                    .and_then(|it| it.lone_part()))
+            });
+            let (offset, part) = part.await.ok()??;
+            let size = part.stat.size;
+            let ours = self.place_of(offset..offset.saturating_add(size))?;
+            Some(evidence.hash_of(self.clone(), ours).await? == evidence.hash_of(part, 0..size).await?)
+        };
+        remembered((self.stat.fingerprint, version, 0), evidence, compare).await
     }
 
     /// Whether this file begins with all the bytes of another version of its name.
@@ -116,17 +136,7 @@ impl Layout {
         evidence: &impl Evidence,
     ) -> Option<bool> {
         let pair = (self.stat.fingerprint, version, last_bytes);
-        if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
-            return Some(verdict);
-        }
-        let verdict = self.begins_with(name, version, last_bytes, evidence).await?;
-        if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
-            if verdicts.len() >= MAX_VERDICTS {
-                verdicts.clear();
-            }
-            verdicts.insert(pair, verdict);
-        }
-        Some(verdict)
+        remembered(pair, evidence, self.begins_with(name, version, last_bytes, evidence)).await
     }
 
     /// Compares the bytes, from where the two stop having the same parts to the other's end, or the last of those.
@@ -185,6 +195,25 @@ impl Reader {
         }
         kept
     }
+}
+
+/// The verdict on a pair, which is compared only if there is none yet.
+async fn remembered(
+    pair: (Fingerprint, ObjectId, u64),
+    evidence: &impl Evidence,
+    compare: impl Future<Output = Option<bool>>,
+) -> Option<bool> {
+    if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
+        return Some(verdict);
+    }
+    let verdict = compare.await?;
+    if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
+        if verdicts.len() >= MAX_VERDICTS {
+            verdicts.clear();
+        }
+        verdicts.insert(pair, verdict);
+    }
+    Some(verdict)
 }
 
 /// Where a part of the first format begins, and its own bytes. `None` for any other object.

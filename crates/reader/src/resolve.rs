@@ -169,6 +169,10 @@ impl<'a> Choice<'a> {
         self.parts.lone_unmarked()
     }
 
+    pub fn lone_part(&self) -> Option<(u64, Layout)> {
+        self.parts.lone_part()
+    }
+
     /// For a read. `known` are the doubts of a check that covered the name.
     pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
         let layout = self.parts.layout()?.clone();

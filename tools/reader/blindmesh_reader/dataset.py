@@ -188,7 +188,35 @@ class Dataset:
         lost = [*self._cut_off(latest), *self._taken_over(latest), *self._left_on_other_disks(latest)]
         cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
+        found += self._saved_again(latest)
         return [other for other in found if not self._is_settled(other)]
+
+    def _saved_again(self, latest):
+        """The retracted parts whose bytes are read all the same, from other parts."""
+        last, retracted = latest, []
+        while last and last.label.part:
+            parts = [o for o in self._parts[last.producer, last.label.part.file] if o.hidden and o.label.part.offset < o.end()]
+            file = derive("blindmesh/2 file", last.producer + last.label.part.file.to_bytes(8, "little"))
+            retracted += parts[-1:] if file in self._retracted else parts
+            start = last.label.part.file >> 40 == 0xFFFFFF and self._start_of(last)
+            last = start and self._version_before(start, with_retracted=True)
+        if not retracted or not _has_marks(latest):
+            return []
+        parts = self._parts[latest.producer, latest.label.part.file]
+        try:
+            cuts = [(o.label.part.offset, o.end()) for o in _line_to(parts, latest)[0] if o.hidden]
+            text = b"".join(self.contents(latest))
+        except (Refused, Unreadable):
+            return []
+
+        def is_read(part):
+            start, before = part.label.part.offset, [cut for cut in cuts if cut[0] < part.end()]
+            if any(start < end for _, end in before):
+                return False
+            place = part.sound_place()
+            return not place or text.startswith(b"".join(part.plaintext(place)), start - sum(b - a for a, b in before))
+
+        return list(filter(is_read, retracted))
 
     def _cut_off(self, last):
         """The last part of each earlier file of its name that no gateway saw the logger replace, and of the file after that."""
@@ -254,9 +282,9 @@ class Dataset:
         )
         return not is_renamed and (not needs_growth or self._had_grown(last))
 
-    def _version_before(self, part):
+    def _version_before(self, part, with_retracted=False):
         versions = self._trusted[self.roster.machines[part.producer].station, part.label.name]
-        earlier = (o for o in versions if not o.hidden and self._lateness(o) < self._lateness(part))
+        earlier = (o for o in versions if (with_retracted or not o.hidden) and self._lateness(o) < self._lateness(part))
         return max(earlier, key=self._lateness, default=None)
 
     def _displaced_by(self, part, needs_growth):
@@ -447,8 +475,8 @@ def _tips(latest_first):
             passed |= {(part.file, found.end(), part.after), (part.file, part.offset, part.before)}
 
 
-def _marked(parts, latest):
-    """Yields the file that ends with `latest`, by the way back that hides the fewest bytes."""
+def _line_to(parts, latest):
+    """The way back from `latest` that hides the fewest bytes, and the offset at which that ends."""
     best = {(0, 0): (0, None)}
     for part in sorted(filter(_has_marks, parts), key=Object.end):
         at, end = part.label.part, (part.end(), part.label.part.after)
@@ -464,7 +492,13 @@ def _marked(parts, latest):
             raise Unreadable(f"no folder has sound parts that lead to byte {joint[0]}")
         line.append(best[joint][1])
         joint = line[-1].label.part.offset, line[-1].label.part.before
-    yield from _unmarked(parts, joint[0])
+    return line, joint[0]
+
+
+def _marked(parts, latest):
+    """Yields the file that ends with `latest`."""
+    line, start = _line_to(parts, latest)
+    yield from _unmarked(parts, start)
     for part in reversed(line):
         yield from () if part.hidden else part.plaintext(part.sound_place())
 

@@ -110,6 +110,21 @@ class Watched(unittest.TestCase):
             self.write(b"3\n")
         self.assert_both_read(b"1\n3\n", lost=b"1\n2\n")
 
+    def test_a_retracted_row_that_a_restored_card_saves_again_is_named(self):
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.mesh.run("gauge", "sync")
+        self.take_image()
+        with self.watching():
+            self.write(b"-9\n")
+        self.retract_the_last_row()
+        self.put_image_back()
+        self.mesh.run("gauge", "sync")
+        with self.watching():
+            self.write(b"3\n")
+        self.assert_both_read(b"1\n-9\n3\n", lost=b"1\n-9\n")
+
     def rotate_and_go_back(self, is_the_gateways_card):
         rotated = self.log.with_name("level.csv.1")
         self.start_archives()

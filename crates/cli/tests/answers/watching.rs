@@ -1068,6 +1068,38 @@ fn a_dat_file_that_is_not_text_is_saved_whole_before_it_is_finished() -> Result<
 }
 
 #[test]
+fn a_retracted_row_that_another_card_saves_again_is_warned_of_until_that_is_settled() -> Result<()> {
+    for (is_wiped, rows, rivals) in
+        [(false, "1\n-9\n3\n", 1), (true, "1\n-9\n3\n", 1), (false, "1\n22\n3\n", 0)]
+    {
+        let station = Station::new()?;
+        station.watch(&[])?;
+        station.log("level.csv", "1\n")?;
+        station.sync_and_kill()?;
+        let image = Image::of(station.gateway())?;
+        station.watch(&[])?;
+        station.log("level.csv", "-9\n")?;
+        station.wait_to_read("level.csv", "1\n-9\n")?;
+        station.sync_and_kill()?;
+        let bad = station.versions("level.csv")?.remove(0).id;
+        assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
+        if is_wiped {
+            station.gateway().wipe()?;
+        } else {
+            image.restore(station.gateway())?;
+        }
+        station.gateway().set_flags([""; 0]);
+        station.gateway().sync()?;
+        fs::write(station.logger.join("level.csv"), rows)?;
+        station.watch(&[])?;
+        assert_eq!(station.wait_to_read("level.csv", rows)?, Read::against(rows, &["1\n-9\n"][..rivals]));
+        assert_eq!(exit_code(station.analyst(), &["settle", &bad])?, 0);
+        assert_eq!(station.read("level.csv")?, Read::plainly(rows));
+    }
+    Ok(())
+}
+
+#[test]
 fn many_uploads_at_once_fit_a_gateway() -> Result<()> {
     const UPLOADS: &str = "import os
 from concurrent.futures import ThreadPoolExecutor

@@ -118,8 +118,7 @@ impl Bucket {
             let mut doubts = Doubts::default();
             let file = answer.tell(&mut doubts);
             warnings.warn_of(&doubts);
-            let is_order_unknown =
-                |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause != Cause::BegunAgain);
+            let is_order_unknown = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if !matches!(it.cause, Cause::BegunAgain | Cause::SavedAgain));
             warnings.expect_whole_listing(&doubts.only(is_order_unknown))?;
             if let Some(file) = file {
                 listed.push((file, warnings.refuses_any(&doubts)));
