@@ -90,9 +90,8 @@ class FileSystem(AbstractFileSystem):
         def is_wanted(name):
             return matches(name) and (maxdepth is None or "**" not in pattern or name.count("/") < top + maxdepth)
 
-        # The two differ on brackets and braces, so the program gets only the part that has neither.
-        plain = re.split(r"[\[{\\]", pattern)[0]
-        return self._search(plain if plain == pattern else plain.rstrip("*") + "*", is_wanted, True, detail, since, until)
+        files = not str(path).endswith("/")
+        return self._search(_for_the_program(pattern), is_wanted, True, detail, since, until, files)
 
     # fsspec's own answer "no" to these three on any failure.
     def exists(self, path, **_):
@@ -155,14 +154,14 @@ class FileSystem(AbstractFileSystem):
         lines = self._program.lines("ls", view, *flags, "--", pattern)
         return [_folder(line["folder"][:-1]) if "folder" in line else _file(line) for line in lines]
 
-    def _search(self, pattern, is_wanted, withdirs, detail, since, until):
+    def _search(self, pattern, is_wanted, withdirs, detail, since, until, withfiles=True):
         period = [f"--{flag}={_moment(when)}" for flag, when in [("since", since), ("until", until)] if when]
         # A station's name alone would take in every station whose name begins with it, and their doubts.
-        if re.fullmatch(r"[^/*?\[{\\]+", pattern):
+        if pattern and "/" not in pattern and "**" not in pattern:
             pattern += "/"
         files = {file["name"]: file for file in self._list("--names", pattern, *period)}
         folders = {name[: slash.start()] for name in files for slash in re.finditer("/", name)} if withdirs else ()
-        entries = {name: _folder(name) for name in folders} | files
+        entries = {name: _folder(name) for name in folders} | (files if withfiles else {})
         found = {name: entries[name] for name in sorted(entries) if is_wanted(name)}
         return found if detail else list(found)
 
@@ -227,6 +226,18 @@ def _as_folder(path):
 
 def _escape(name):
     return re.sub(r"[*?\[\]{}\\]", r"\\\g<0>", name)
+
+
+def _for_the_program(pattern):
+    """A pattern that takes in all that fsspec's does. The two differ on braces and backslashes, and on odd brackets."""
+
+    def translate(match):
+        if len(match[0]) == 1:
+            return _escape(match[0])
+        is_plain = re.fullmatch(r"\[!?(\w(-\w)?)+\]", match[0])
+        return match[0] if is_plain and all(a <= b for a, b in re.findall(r"(\w)-(\w)", match[0])) else "?"
+
+    return re.sub(r"\[(?:!\]|\]|!(?!\])|(?![!\]]))[^\]/]*\]|[\[{}\\]", translate, pattern)
 
 
 def _moment(when):

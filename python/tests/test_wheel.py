@@ -133,6 +133,22 @@ class Reading(unittest.TestCase):
         self.assertRaises(FileNotFoundError, self.mesh.cat, "well/2014/07/32.csv")
         self.assertRaises(PermissionError, self.mesh.pipe, "ben/note.txt", b"")
 
+    def test_a_glob_that_ends_with_a_slash_gives_only_folders(self):
+        for name in ["slash/file", "slash/folder/file", "slash/both", "slash/both/file"]:
+            self.put(name, b"1")
+        self.assertEqual(self.mesh.glob("barometer/slash/*/"), ["barometer/slash/both", "barometer/slash/folder"])
+
+    def test_a_glob_with_brackets_has_no_doubts_about_what_it_leaves_out(self):
+        good, odd, bad = (self.put(f"bracket-{which}/a", b"1") for which in ["1", "{[", "3"])
+        run(self.program, "--dir", self.root / "ada", "retract", bad)
+        self.addCleanup(run, self.program, "--dir", self.root / "ada", "retract", "--undo", bad)
+        warnings.filterwarnings("error", "(?s).*retracted")
+        self.assertEqual(self.mesh.glob("barometer/bracket-[12]/*"), [good])
+        self.assertEqual(self.mesh.glob("b[e]n/bracket-*/*"), [])
+        for pattern in ["{[/*", "[{][[]/a", "[!9-1]?/a"]:
+            self.assertEqual(self.mesh.glob(f"barometer/bracket-{pattern}"), [odd])
+        self.assertRaises(sys.modules["blindmesh"].Doubt, self.mesh.glob, "barometer/bracket-[13]/*")
+
     def test_an_open_file_stays_one_version(self):
         name = self.put("odd [name]{*.txt", b"0123456789")
         with self.mesh.open(name, cache_type="none") as file:
