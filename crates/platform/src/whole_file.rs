@@ -1,6 +1,7 @@
 //! A file that appears whole or not at all.
 
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
@@ -73,6 +74,15 @@ impl WholeFile {
         let mut draft = match self.draft {
             Draft::Unnamed => {
                 let give_name = |path: &Path| files::give_name(&self.file, path);
+                if give_name(&self.path).is_ok() {
+                    return Ok(());
+                }
+                // Only a rename can replace a file. If a kill comes just before that, the next write finds the draft.
+                let draft = draft_of(&self.path);
+                remove_if_abandoned(&draft);
+                if self.file.try_lock().is_ok() && give_name(&draft).is_ok() {
+                    return fs::rename(&draft, &self.path).inspect_err(|_| drop(fs::remove_file(&draft)));
+                }
                 Builder::new().make_in(folder_of(&self.path), give_name)?.into_temp_path()
             }
             Draft::Hidden(draft) => draft,
@@ -95,6 +105,47 @@ impl Write for WholeFile {
     }
 }
 
+/// The same hidden name each time, and a short one.
+fn draft_of(path: &Path) -> PathBuf {
+    let mut hasher = DefaultHasher::new();
+    path.file_name().hash(&mut hasher);
+    folder_of(path).join(format!(".tmp{:016x}", hasher.finish()))
+}
+
+/// A writer that is alive has its draft locked.
+fn remove_if_abandoned(draft: &Path) {
+    if draft.is_file()
+        && let Ok(file) = File::open(draft)
+        && file.try_lock().is_ok()
+    {
+        _ = fs::remove_file(draft);
+    }
+}
+
 fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_draft_that_a_killed_writer_left_goes_with_the_next_write_and_a_live_ones_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a");
+        let write = |text: &str| {
+            let mut file = WholeFile::create(&path).unwrap();
+            file.write_all(text.as_bytes()).unwrap();
+            file.commit().unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), text);
+            fs::read_dir(folder.path()).unwrap().count()
+        };
+        assert_eq!(write("1"), 1);
+        let other = File::create(draft_of(&path)).unwrap();
+        other.lock().unwrap();
+        assert_eq!(write("2"), 2);
+        other.unlock().unwrap();
+        assert_eq!(write("3"), if files::create_unnamed(folder.path()).is_ok() { 1 } else { 2 });
+    }
 }
