@@ -14,13 +14,15 @@ mod fetch;
 mod holes;
 mod roll_call;
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster, Standing, StationName};
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,9 @@ use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
 use crate::{Error, Hint, Host, Logs, Network, Result, Store};
+
+/// The store's file of the suspect data that this machine's operator does not expect to see.
+const SUSPECTS_FILE: &str = "suspects-written-off";
 
 /// How long a user who will take what is at hand is kept waiting for something better.
 const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,6 +87,16 @@ impl Demand {
     }
 }
 
+/// How many rebuilds of the catalog one read's doubts allow for. Another read's check says nothing of that.
+#[derive(Default)]
+pub(crate) struct Followed(AtomicU64);
+
+impl Followed {
+    pub fn rebuilds(&self) -> u64 {
+        self.0.load(SeqCst)
+    }
+}
+
 /// Takes a read through the four steps.
 pub(crate) struct Checker {
     network: Arc<dyn Network>,
@@ -91,7 +106,7 @@ pub(crate) struct Checker {
     roll_calls: Arc<RollCalls>,
     fetcher: Fetcher,
     losses: Losses,
-    /// How many rebuilds of the catalog a check has followed.
+    /// How many rebuilds of the catalog any check has followed.
     rebuilds_checked: AtomicU64,
 }
 
@@ -117,30 +132,43 @@ impl Checker {
         self.roll_calls.run().await;
     }
 
-    pub async fn check(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+    /// For a read that begins now.
+    pub fn followed(&self) -> Followed {
+        Followed(AtomicU64::new(self.rebuilds_checked.load(SeqCst)))
+    }
+
+    pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
         let (lost, accounts) = (self.store.batches_lost(), self.losses.accounts(prefix));
-        let doubts = self.check_once(prefix, demand, &accounts).await?;
+        let doubts = self.check_once(prefix, demand, &accounts, followed).await?;
         // The scrub may have taken a batch away after we looked for those that we lack. And a report that came with the
         // archives' answers counts only against later ones.
         let later = self.losses.accounts(prefix);
         if self.store.batches_lost() == lost && !self.losses.would_differ(&accounts, &later) {
             return Ok(doubts);
         }
-        self.check_once(prefix, demand, &later).await
+        self.check_once(prefix, demand, &later, followed).await
     }
 
-    async fn check_once(&self, prefix: &str, demand: Demand, accounts: &Accounts) -> Result<Doubts> {
+    async fn check_once(
+        &self,
+        prefix: &str,
+        demand: Demand,
+        accounts: &Accounts,
+        followed: &Followed,
+    ) -> Result<Doubts> {
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
         let rebuilds = self.indexer.rebuilds();
         let mut sealed = self.sealed(&producers).await?;
-        if sealed.any_lack() && !doubts.is_cut_off() {
+        if sealed.any_sealed() && !doubts.is_cut_off() {
             self.await_keys(&producers, demand).await?;
             sealed = self.sealed(&producers).await?;
         }
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
+        // A read that hears no archive is warned that anything may be missing.
+        followed.0.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, accounts, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contests_under(&self.store.roster(), prefix));
@@ -148,25 +176,24 @@ impl Checker {
         Ok(doubts)
     }
 
-    /// Whether the catalog has been rebuilt since a check last looked at it.
-    pub fn is_outdated(&self) -> bool {
-        self.rebuilds_checked.load(SeqCst) < self.indexer.rebuilds()
-    }
-
     /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already
     /// told of its doubts.
-    pub async fn check_rebuilt(&self, demand: Demand) -> Result<()> {
+    pub async fn check_rebuilt(&self, demand: Demand, followed: &Followed) -> Result<()> {
         let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
         let is_offline = is_offline(&*self.network);
-        // Those have been warned that anything may be missing.
-        let is_warned = demand == Demand::AtOnce || demand == Demand::AtHand && is_offline;
-        let mut sealed = if is_warned { Doubts::default() } else { self.sealed(&producers).await? };
-        if sealed.any_lack() && !is_offline {
+        // That one is warned that anything may be missing.
+        let mut sealed =
+            if demand == Demand::AtOnce { Doubts::default() } else { self.sealed(&producers).await? };
+        if sealed.any_sealed() && !is_offline {
             self.await_keys(&producers, Demand::Whole).await?;
             sealed = self.sealed(&producers).await?;
         }
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
-        Demand::Whole.accept(sealed).map(drop)
+        if sealed.any_sealed() {
+            return Err(Error::NotWhole(sealed));
+        }
+        followed.0.fetch_max(rebuilds, SeqCst);
+        Ok(())
     }
 
     /// Lists what only archives that we cannot dial have. The follower fetches nothing from those.
@@ -192,9 +219,31 @@ impl Checker {
         self.fetcher.fetch_unlisted(&roll, &producers).await;
     }
 
-    pub fn write_off(&self) -> Result<u64> {
+    pub async fn write_off(&self) -> Result<u64> {
         self.indexer.forget_rotten();
-        self.losses.write_off()
+        Ok(self.losses.write_off()? + self.write_off_suspects().await?)
+    }
+
+    async fn write_off_suspects(&self) -> Result<u64> {
+        let suspects = self.indexer.query(|snapshot, visibility| {
+            let mut suspects = Vec::new();
+            for producer in snapshot.sealed_producers()? {
+                snapshot.each_sealed_batch(producer, |batch| suspects.push(batch))?;
+            }
+            suspects.retain(|batch| visibility.is_suspect_batch(batch));
+            Ok(suspects)
+        });
+        // A catalog that cannot be read must not keep other losses from being accepted.
+        let (suspects, mut known) = (suspects.await.unwrap_or_default(), suspects_written_off(&*self.store));
+        let sealed: u64 =
+            suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
+        // Nothing here says how many the cap has kept out.
+        let objects = sealed + self.logs.capped().into_iter().filter(|&it| known.1.insert(it)).count() as u64;
+        if objects > 0 {
+            let known = minicbor::to_vec(known).expect("a Vec takes any write");
+            files::save(&*self.store.disk(), SUSPECTS_FILE, &known)?;
+        }
+        Ok(objects)
     }
 
     async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
@@ -231,7 +280,11 @@ impl Checker {
             let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
             if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
-                doubts.extend(self.fetcher.fetch_unlisted(&roll, &asked).await);
+                doubts.extend(Doubt::ousted(&roster));
+                let unlisted = self.fetcher.fetch_unlisted(&roll, &asked).await;
+                let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
+                let is_news = |doubt: &Doubt| !matches!(doubt, Doubt::Absent(it) if it.why == Absence::Capped && accepted.contains(&it.producer()));
+                doubts.extend(unlisted.into_iter().filter(is_news));
                 let lacking = roll.lacking.iter().filter(|(producer, _)| asked.contains(producer));
                 doubts
                     .extend(lacking.filter_map(|(&producer, it)| self.losses.known_elsewhere(producer, it)));
@@ -244,7 +297,7 @@ impl Checker {
     async fn await_keys(&self, producers: &BTreeSet<MachineId>, demand: Demand) -> Result<()> {
         let opening = async {
             self.indexer.try_sealed().await?;
-            if self.sealed(producers).await?.any_lack()
+            if self.sealed(producers).await?.any_sealed()
                 && timeout(KEY_TIMEOUT, self.network.sync()).await == Ok(true)
             {
                 self.indexer.try_sealed().await?;
@@ -256,12 +309,13 @@ impl Checker {
         timeout(limit, opening).await.unwrap_or(Ok(()))
     }
 
-    /// The batches that could not be opened. Those of which no name could be read anyway are left out, and so are those
-    /// whose objects have opened in others.
+    /// The batches that could not be opened. Those whose objects have opened in others are left out. No name reads as a
+    /// suspect one, but a read must tell of it, and cannot know under which name.
     async fn sealed(&self, producers: &BTreeSet<MachineId>) -> Result<Doubts> {
         let (store, logs, producers) = (self.store.clone(), self.logs.clone(), producers.clone());
         let doubts = self.indexer.query(move |snapshot, visibility| {
-            let mut doubts = Doubts::default();
+            let (mut doubts, accepted) =
+                (Doubts::default(), LazyCell::new(|| suspects_written_off(&*store).0));
             for producer in snapshot.sealed_producers()?.into_iter().filter(|id| producers.contains(id)) {
                 // One that is written off may still have held a later version.
                 let mut absent = [Absence::Sealed, Absence::WrittenOff]
@@ -276,6 +330,20 @@ impl Checker {
                         absent[usize::from(store.is_written_off(batch))].add(batch.positions());
                     }
                 }
+                // Their positions say nothing, since they may be of a fork that the trusted runs do not show.
+                let mut suspect =
+                    Absent::new(&visibility.roster, producer, Absence::SealedSuspect).located_in(&[]);
+                for batch in sealed.iter().filter(|batch| visibility.is_suspect_batch(batch)) {
+                    let is_open = |other: &BatchRef| !sealed.contains(other);
+                    let is_known = accepted.contains(&batch.id)
+                        || store.is_written_off(batch)
+                        || logs.batches_at(producer, batch.first).iter().any(is_open)
+                            && is_all_elsewhere(snapshot, &*store, batch, is_open)?;
+                    if !is_known {
+                        suspect.add(batch.positions());
+                    }
+                }
+                doubts.extend(suspect.into_doubt());
                 let runs = logs.trusted_runs(producer);
                 doubts.extend(absent.into_iter().filter_map(|absent| absent.located_in(&runs).into_doubt()));
             }
@@ -283,6 +351,12 @@ impl Checker {
         });
         doubts.await
     }
+}
+
+/// The batches, and the producers that are past the cap. A file that cannot be read only brings the warnings back.
+fn suspects_written_off(store: &dyn Store) -> (BTreeSet<BatchId>, BTreeSet<MachineId>) {
+    let saved = files::load(&*store.disk(), SUSPECTS_FILE).ok().flatten();
+    saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
 }
 
 /// Whether each object of a batch is at the same position in another that `counts`.
