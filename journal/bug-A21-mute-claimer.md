@@ -1,13 +1,14 @@
-# A21: one hostile archive made every read wait a minute, one after another
+# A21: one hostile archive makes every read wait a minute, one after another
 
-**How it showed.** A tester of the core found it, on real processes. An archive named a run that did not exist, never answered when asked for it, and kept its connection busy. Two reads took 61 s and 124 s. Their bytes were right.
+**This bug is open.** It costs only time.
 
-**Cause.** A read waited out the whole query for a run that it could do without, under the producer's lock, and remembered nothing for the next read.
+**How it showed.** A tester of the core found it, on real processes. An archive named a run that did not exist, never answered when asked for it, and kept its connection busy. Two reads took 61 s and 124 s. Their bytes were right, and they named that archive as dark.
 
-**Fix.** An archive that alone claims something which cannot have been replicated has 10 s, twice what a silent one gets, and longer while its bytes are arriving. So an honest slow holder is still waited for ([W98](bug-W98-version-on-one-slow-archive.md)).
-One that has kept a read waiting in vain gets only the usual time of an answer for the next 30 s. The read names it as dark. Nothing changes for a run that may have been replicated.
+**Cause.** A read waits out the whole query for a run that only one archive claims, under the producer's lock, and remembers nothing for the next read.
 
-**Test.** On the real programs the tester's script took 61 s and 124 s without the fix, and 10 s and 10 s with it. There is no test in the suite yet: one with the lair of `attack/archives.rs` passed without the fix too, since the laptop gave up on that lair after 6 s.
+**Tried, and undone.** Such an archive was given 10 s, and longer while its bytes were arriving. The script's reads then took 10 s each. But a version whose only holder is honest, and slow to start on it, would have read as the one before,
+with a warning, which is [W98](bug-W98-version-on-one-slow-archive.md) again. A lost minute is the lesser harm. No test in the suite showed the change either, since a laptop gives up on that suite's hostile archive after 6 s.
 
-**Cost.** If the only holder of a new version talks, but takes over 10 s to start on it, a read gives the version before, and warns. A laptop that is not running waits the 10 s in each read.
-An archive that keeps sending 2 kB a second is waited for up to a frame's worth. That is no bug: an honest holder on a thin line looks the same until its frame ends.
+**Meanwhile,** remove the archive that the warning names.
+
+**Test.** Its script in `testing/known`.

@@ -6,27 +6,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, MachineId};
 use blindmesh_store::Run;
-use blindmesh_sync::limits::{COPIES, QUERY_SILENCE};
+use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
-use super::roll_call::{GRACE, POLL_INTERVAL, Roll, SHORT_GRACE_FOR};
+use super::roll_call::{POLL_INTERVAL, Roll};
 use super::{Absence, Absent, Doubt};
 use crate::hedge::{Hedger, Verdict};
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
 const PRODUCERS_AT_ONCE: usize = 16;
-/// How long an archive has to start on batches that only it claims. It is twice what a silent one is given.
-const SOLE_CLAIMER_WAIT: Duration = QUERY_SILENCE.saturating_mul(2);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -34,8 +31,6 @@ pub(super) struct Fetcher {
     hedger: Arc<Hedger>,
     /// A lock for each producer, so that reads which lack the same batches fetch them once.
     turns: Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>,
-    /// When each archive last kept a read waiting in vain for what only it claims.
-    missed: Mutex<BTreeMap<MachineId, Instant>>,
 }
 
 impl Roll {
@@ -71,7 +66,7 @@ impl Roll {
 
 impl Fetcher {
     pub fn new(network: Arc<dyn Network>, logs: Arc<dyn Logs>, hedger: Arc<Hedger>) -> Self {
-        Self { network, logs, hedger, turns: Mutex::default(), missed: Mutex::default() }
+        Self { network, logs, hedger, turns: Mutex::default() }
     }
 
     /// Returns a doubt for each producer of which something that matters could not be fetched.
@@ -106,7 +101,7 @@ impl Fetcher {
         for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
             let sources = claimers.iter().filter(|id| roll.answered.contains(id) && !failed.contains(*id));
             let sources: Vec<_> = sources.copied().collect();
-            match self.fetch_run(roll, producer, run, &sources).await {
+            match self.fetch_run(producer, run, &sources).await {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
@@ -140,7 +135,7 @@ impl Fetcher {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
             let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1, |_| true) & &roll.answered);
             // However it ends, what it leaves unlisted is told of.
-            _ = self.fetch_run(roll, producer, &run, &sources).await;
+            _ = self.fetch_run(producer, &run, &sources).await;
             unlisted.extend(self.logs.last_unlisted(producer, &run));
         }
         unlisted.retain(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
@@ -179,7 +174,6 @@ impl Fetcher {
     /// False if its sources do not hand all of it over.
     async fn fetch_run(
         &self,
-        roll: &Roll,
         producer: MachineId,
         run: &Run,
         sources: &[MachineId],
@@ -187,13 +181,7 @@ impl Fetcher {
         let mut sources = sources.to_vec();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
             let query = Query::Batches { producer, run: *run, positions: positions.clone() };
-            let answer = match sources[..] {
-                [only] if !roll.may_be_replicated(&*self.logs, producer, positions.end - 1) => {
-                    self.ask_sole_claimer(only, query).await
-                }
-                _ => self.ask_for_batches(&sources, query).await,
-            };
-            let Some((source, batches)) = answer else {
+            let Some((source, batches)) = self.ask_for_batches(&sources, query).await else {
                 sources.iter().for_each(|archive| self.hedger.penalise_as_slow(*archive));
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
@@ -206,21 +194,6 @@ impl Fetcher {
             }
         }
         Ok(true)
-    }
-
-    /// A read can do without these batches, so a false claim must not hold it up. An honest archive that is slow is
-    /// waited for while its bytes are arriving.
-    async fn ask_sole_claimer(&self, archive: MachineId, query: Query) -> Option<(MachineId, Vec<Bytes>)> {
-        let (sources, began) = ([archive], Instant::now());
-        let asking = self.ask_for_batches(&sources, query);
-        if self.missed.lock().get(&archive).is_some_and(|at| at.elapsed() < SHORT_GRACE_FOR) {
-            return timeout(self.hedger.timeout(1), asking).await.ok()?;
-        }
-        let answer = self.hedger.while_arriving(&sources, SOLE_CLAIMER_WAIT, asking).await.flatten();
-        if answer.is_none() && began.elapsed() > GRACE {
-            self.missed.lock().insert(archive, Instant::now());
-        }
-        answer
     }
 
     async fn ask_for_batches(&self, sources: &[MachineId], query: Query) -> Option<(MachineId, Vec<Bytes>)> {

@@ -37,7 +37,7 @@ pub struct Remove {
     // Lets a removal go ahead at once; there is no figure for that. Off, since it can retire the only holders
     // of an object. Give it when those machines are stolen, or gone for good. See
     // journal/bug-L07-remove-retires-the-only-holders.md.
-    /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left
+    /// Go ahead even if no admin, fewer than three archives, or fewer than three copies of an object would be left, or if an archive's copies cannot be counted
     #[arg(long)]
     force: bool,
     #[command(flatten)]
