@@ -1,6 +1,6 @@
 # H106: a scan in the midst of a write saved an empty part, and ended a hold
 
-**How it showed.** The lead saw `a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_put` fail in one full run, and in 2 of about 500 runs alone. Rows left that should have waited, or there were six objects for four.
+**How it showed.** `a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_put` failed in one full run, and in 2 of about 500 runs alone. Rows left that should have waited, or there were six objects for four.
 
 **Cause.** The kernel dates a write before it adds the bytes. A listing in between saw a file that had been written and had not grown, so the watcher saved a part with no bytes, to say that this was the latest under its name.
 Since [W132](bug-W132-write-with-no-row-is-gathered.md) such a part also ends a hold.
