@@ -511,6 +511,9 @@ fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
 #[test]
 fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() {
     let fleet = mesh_with_news(5);
+    // The read has to hear us before it can hear the others. They are paused first, so that none is left in mid-call to us.
+    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
+    others().for_each(Node::pause);
     let (lair, gateway) = (Lair::seize(&fleet), key_of(&fleet["gateway-0"]).id());
     let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
     let answer = |query| match (denial(Query::clone(&query)), query) {
@@ -521,9 +524,6 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
         }
         (reply, _) => reply,
     };
-    // The read has to hear us before it can hear the others.
-    let others = || (1..5).map(|number| &fleet[&*format!("archive-{number}")]);
-    others().for_each(Node::pause);
     let resume = || others().for_each(Node::resume);
     let get = lair.claim_and_answer(Vec::new(), &fleet["analyst-0"], "gateway-0/level", resume, answer);
     assert_eq!(get.stdout, b"1.42", "{get:?}");

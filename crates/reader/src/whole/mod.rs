@@ -207,11 +207,17 @@ impl Checker {
     }
 
     /// Lists what any archive has that is up. The follower does without those that are slow to answer, or to be dialled.
-    pub async fn list_all(&self) -> Result<()> {
-        if self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed) {
-            self.hear_archives("", Patience::Sync).await?;
-        }
-        Ok(())
+    /// Returns whether enough were dark to hide a replicated object.
+    pub async fn list_all(&self) -> Result<bool> {
+        let is_following = self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed);
+        Ok(is_following && self.hear_archives("", Patience::Sync).await?.are_of_enough_dark())
+    }
+
+    /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
+    pub async fn list_every_batch(&self) -> Result<Doubts> {
+        let doubts = self.hear_archives("", Patience::Full).await?;
+        Ok(doubts
+            .only(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(_)) && doubt.may_hide_replicated()))
     }
 
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
