@@ -19,3 +19,5 @@ It could guess, but a wrong guess would drop a row, which is worse than to repea
 
 For the same reason there is no warning if such a copy is first seen no longer than the deleted file and then grows, since a logger that appends must read whole. For a deleted file of 4 kB or more, that [ends once the copy has as much](bug-W154-copy-that-comes-over-several-looks.md).
 A copy that is first seen with its first 4 kB, but not all, is joined with a warning, since that much could be a header.
+
+**Attacked.** The script that first showed it now passes. Short files of state, with one dated row or three numbered ones, were overwritten under `--watch-delete`, and with no kill each read as its last content with no warning.

@@ -9,3 +9,5 @@
 **Test.** `rclone_does_not_take_a_file_whose_head_is_refused_for_an_empty_folder` fails without the fix.
 
 **Cost.** One more look in the catalog for each page that rclone lists.
+
+**Attacked.** A tester read the change, and played its script again, which passed. No other fault was tried.

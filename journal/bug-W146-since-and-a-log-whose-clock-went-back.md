@@ -9,3 +9,5 @@
 **Test.** `a_log_whose_clock_went_back_is_counted_however_many_rows_have_followed` fails without the fix.
 
 **Cost.** With `--since`, every object of each name that is too old is looked at in the catalog.
+
+**Attacked.** The script that showed it now passes. Over 20,000 old names `ls --since` took about 2 s on a busy machine, where `ls` took 0.7. Over four names with 40,000 old versions it took 0.3 s. Neither counted a file as left out.

@@ -13,3 +13,5 @@ The name then reads as the copy, and a read names the joined version until an ad
 **Cost.** A cursor gains a field. Up to 4 kB is sent twice, and S3 refuses the name until the warning is settled.
 
 **What is left** is part of [W129](bug-W129-longer-copy-of-a-short-file.md), since no hash of under 4 kB may outlive its file. Until the copy has that much, it looks just as rows that are appended do.
+
+**Attacked.** The script that showed it now passes. Sixty random loggers under `--watch-delete`, with stops or kills, repeated no row and lost none in silence, in four runs.

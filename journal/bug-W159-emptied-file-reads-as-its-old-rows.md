@@ -9,3 +9,5 @@
 **Test.** `a_file_of_rows_that_is_emptied_soon_reads_as_empty` fails without the fix.
 
 **Cost.** One more part with no bytes, for each file whose first row comes more than a look or two after it was made.
+
+**Attacked.** The script that showed it now passes. A tester ran 31 loggers that overwrite one name, of which 14 leave it empty for 4.5 s first, with and without `--watch-delete`, a stop and a kill. Bytes, warnings and counts of versions were the same as before the fix.

@@ -11,3 +11,5 @@ that joined file, settles only the join too. A settled part covers only the join
 **Test.** `settling_a_join_does_not_end_the_warning_that_its_rows_have_dropped_out` and `settling_a_join_that_ends_with_an_empty_part_does_not_settle_the_next` fail without the fix.
 
 **Cost.** One rule in FORMAT.md. An earlier build goes on warning of a join that this one has settled. A settlement that an earlier build signed does not say which warning was meant, so it still ends both.
+
+**Attacked.** A tester read the change, and played both scripts again, which passed. No other fault was tried.

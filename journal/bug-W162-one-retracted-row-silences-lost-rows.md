@@ -10,3 +10,5 @@ The same held for the rows that a restored card lacked.
 **Test.** `retracting_a_files_last_row_does_not_end_the_warning_that_the_others_have_dropped_out` fails without the fix, and the Python reader has its like. W32's test had required that a retraction end the warning, and now requires that it name the good rows.
 
 **Cost.** A warning that was ended by a retraction comes back until it is settled.
+
+**Attacked.** A tester read the change, and played its script again, which passed. The test that was changed asks for a warning where it had asked for none, and is as strict. No other fault was tried.

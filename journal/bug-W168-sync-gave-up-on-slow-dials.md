@@ -17,6 +17,8 @@ another. It goes on waiting for such an archive until that list has come and has
 **What `sync` does not prove.** Once its dials have failed, a laptop has caught up only with the archives in its reach, as before. Reads do not
 rest on that: each makes [its own test](../docs/DESIGN.md#whole-answers).
 
+**Attacked.** With one of five archives paused or killed, a laptop's `sync` and `get` took no longer than before the fix. No live archive's dial was made to hang.
+
 ## Found with it: the simulator did not know how long `slow_archive` lasts
 
 Seeds 4155607 and, with `--cards`, 4154925 ended with "an alert stands". In each a lying archive had held up an upload, and `slow_archive` rightly named it.
