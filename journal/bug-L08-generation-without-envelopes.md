@@ -39,3 +39,6 @@ The script now reads the object, with a gateway of the first release or of `313f
 
 **Cost.** An earlier gateway that has yet to hear of the current generation sends nothing while fewer than three archives are up and agree on their envelopes. Nothing could be replicated by fewer, but two of three would have taken copies.
 Any gateway may seal to each analyst in the moment between the two parts, at 1.2 kB a capsule for each.
+
+**Attacked again.** A tester removed gateways and restated the roster beside real gateways of the first release, of `313f794` and of this build, both running and run for each sync. With three archives up, all published at once.
+With one of the three down, the earlier ones could stand still after a removal, as the cost says. They went on within seconds of its return, or of a replacement's start.

@@ -10,3 +10,6 @@ The rest became whole, and `get` gave the older version in silence. It is [L24](
 **Test.** `a_laptop_that_cannot_count_retires_no_archive_without_force` saw the first removal succeed without the fix. It had expected that, under another name.
 
 **Cost.** To remove an archive offline takes `--force`. Gateways and laptops are removed as before.
+
+**Attacked.** A tester ran the script again, and it was refused. With a link, real archives were removed without `--force` in a mesh with no data, when one was dead, and just after all had restarted.
+`--sync-timeout 0s` now takes `--force`, and so does removing a mistyped archive before any has started.

@@ -19,4 +19,7 @@ One other test needed the note. `a_pin_only_warns_of_an_object_whose_one_copy_is
 It now cuts them off, and asserts all that it did. `a_pin_fails_for_an_object_that_two_restarted_archives_may_have_signed_for` keeps the restarts, and expects exit 3.
 
 **Cost.** A clean restart or an upgrade costs what a reboot does. Beside two dark archives it makes `get` warn and S3 refuse, until one of those is back or removed ([H76](bug-H76-one-restart-beside-two-dark.md)).
-So does a restart of all archives together beside one that is dead. Restarts one at a time beside one dead archive cost nothing, and writes always go on.
+So does a restart of all archives together beside one that is dead. Restarts one at a time beside one dead archive cost nothing, if each waits for the last one's `sync`, and writes always go on.
+
+**Attacked.** A tester restarted three and five real archives in turn, beside a dead one, and upgraded five from `313f794`. With a `sync` on each before the next, as the handbook says, every read was answered.
+Without it, in the mesh of five, three of the four that ran could not prove themselves, and S3 gave 503 until the dead one was removed with `--force`. `cannot_vouch` named it.

@@ -18,3 +18,6 @@ After a jump forward of more than a second, or a standstill of more than a minut
 Its connections are dead in both, and fresh random bytes tell it nothing. A reader that hears either of the other holders gets the right answer.
 
 **Meanwhile,** stop an archive before taking a snapshot, or restart it after putting one back. The script in `testing/known` shows what is left.
+
+**Attacked.** A tester paused one and all of three real archives for 63 s, and stepped the clocks of three and of five, 40 times in each run, under writes. All of over 700 reads gave the latest version.
+Beside a dead archive, steps on one archive at a time cost nothing. A step of 5 s on all at once made S3 give 503 until the dead one was back, as a restart of all does. Writes went on.

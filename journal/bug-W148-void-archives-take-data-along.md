@@ -15,3 +15,8 @@ That ends when they are back, or when an admin removes them, which then takes `-
 **What is open.** For that reason, archives do not count if a restatement has missed them and has left out their admitter too. In the roster they are just like those that a thief admits afterwards, on an earlier past, and a restatement must end a thief's outage.
 So if an admin restates with no link, without the laptop that has admitted three archives since it last synced, a read can miss what only those hold. A script in `testing/known` shows it.
 Archives could remember which others they have seen sign. But a thief's sign too, and the ones that remember may be dark or emptied, so that would only narrow it.
+
+**Attacked.** A tester followed the warning's advice on real processes, and readmitted the three one by one while they were off. After the first, only two were void, so the warning ended.
+`get` gave the older version, and said that it had all that was replicated. Those that have been readmitted now count towards the three, until the rest are back or removed. The roster's test has those cases, and failed before.
+So a thief's void archive keeps the warning up, and takes `--force`, if two of yours were void with it. The warning still ends at an admin's word: a forced removal that leaves fewer than three to count,
+or a restatement that lists them as out. Bringing them back by a restatement gave the latest version.

@@ -81,3 +81,6 @@ By reading, the second of two that it admitted one by one did the same.
 **No fix is possible** once such archives hold data. They have then served as a mesh of their own. In one history that admin is the founder of a new mesh, whose first write must be replicated. In the other, the true archives run elsewhere, and
 a laptop that reaches them all must be answered. Each side has had the same messages as if the other did not exist. A script in `testing/known` shows that "not found".
 Nor can such archives stop signing when they do hear of the others. The true ones would have to stop likewise, since all that either side knows of the other is what a stolen admin can make up: admissions on an early past, and archives that say they are established.
+
+**Attacked again.** A tester had two admins found three real archives each, and merged them before any had data. After a restart of all, and after each of four was emptied, writes were replicated at once.
+With one of the six dead, nothing was replicated, as the cost says, and `holders_dark` stood. If the first three had data, writes were replicated beside the dead one.

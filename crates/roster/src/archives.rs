@@ -7,7 +7,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use crate::past::Index;
 use crate::view::View;
-use crate::{Role, Roster, Standing};
+use crate::{Deed, Role, Roster, Standing};
 
 impl Roster {
     /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. The archives that
@@ -48,8 +48,20 @@ impl Roster {
         let is_unaware = |removal| {
             ousted.iter().flat_map(|&id| self.admissions_of(id)).any(|it| graph.are_concurrent(removal, it))
         };
-        let uncounted = removed.iter().filter(|&&id| graph.removals_of(id).any(is_unaware));
-        let could_have_all = !ousted.is_empty() && ousted.iter().chain(uncounted).nth(copies - 1).is_some();
+        // One that has been readmitted without them may be dark, and no other archive answers for what it shared with them.
+        let is_readmission = |id, record| {
+            matches!(graph.record(record).deed(), Deed::Admit { .. })
+                && self.admissions_of(id).any(|earlier| graph.saw(record, earlier))
+                && ousted.iter().flat_map(|&id| self.admissions_of(id)).any(|it| !graph.saw(it, record))
+                && view.is_authorised(record)
+                && View::new(graph, graph.past(record)).standing(id) == Standing::Void
+        };
+        let was_readmitted = |id| self.admissions_of(id).any(|record| is_readmission(id, record));
+        let uncounted =
+            removed.iter().copied().filter(|&id| graph.removals_of(id).any(is_unaware) || was_readmitted(id));
+        let others = uncounted.chain(self.archives().map(|it| it.id).filter(|&id| was_readmitted(id)));
+        let could_have_all =
+            !ousted.is_empty() && ousted.iter().copied().chain(others).nth(copies - 1).is_some();
         if could_have_all { ousted } else { Vec::new() }
     }
 

@@ -128,7 +128,18 @@ fn archives_that_go_out_with_no_admins_word_are_ousted_if_they_could_have_all_co
     let before = founded().enrols("a", Role::Archive, "old");
     let (two, three) = (before.enrols("b", Role::Archive, "x y"), before.enrols("b", Role::Archive, "x y z"));
     let (removed, restated) = (before.removes("a", "b"), before.restates("a b old"));
+    let readmits = |roster: &Roster, name| roster.then(|it| it.readmit(&signer("a"), &[id(name)], false));
+    let one_back = readmits(&removed.and(&three), "x");
+    let two_back = readmits(&one_back, "y");
+    let all_back = readmits(&two_back, "z");
+    let with_c = all_back.admits("a", "c");
     for (roster, count) in [
+        (one_back.removes("a", "x"), 2),
+        (one_back, 2),
+        (two_back, 1),
+        (all_back, 0),
+        (readmits(&removed.and(&two), "x"), 0),
+        (with_c.removes("a", "c").and(&with_c.enrols("c", Role::Archive, "later")), 0),
         (removed.and(&three), 3),
         (removed.and(&two), 0),
         (removed.removes("a", "old").and(&two), 2),
