@@ -295,6 +295,34 @@ fn another_reads_check_does_not_hide_a_rebuilt_catalog_from_a_listing() -> Resul
 }
 
 #[test]
+fn batches_that_rot_away_before_a_rebuild_take_no_name_from_a_listing_in_silence() -> Result<()> {
+    const NAMES: usize = 20_000;
+    let mesh = mesh()?;
+    let (analyst, data) = (&mesh["analyst-0"], mesh["analyst-0"].data_dir());
+    fs::write(analyst.dir().join("config.toml"), "keep = 'own'")?;
+    mesh["gateway-0"].put_many(&["--wait"], (0..NAMES).map(|number| (number.to_string(), "1")), drop)?;
+    assert_eq!(analyst.ls()?.len(), NAMES);
+    analyst.start()?;
+    let mut listing = analyst.command(["ls", "--names", "gateway-0/"]).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(listing.stdout.take().expect("it is piped")).lines();
+    lines.next().expect("there is a name")?;
+    // Meanwhile the first reads as far ahead as it will, and waits for its pipe.
+    analyst.output(analyst.command(["ls", "--names", "gateway-0/"]))?;
+
+    for files in [files_under(&data.join("segments")), vec![data.join("catalog/catalog.sqlite")]] {
+        for file in files {
+            let bytes = fs::metadata(&file)?.len();
+            (1..32).try_for_each(|part| spoil(&file, bytes * part / 32, usize::from(bytes > 0)))?;
+        }
+        attempt(analyst, &["verify"])?;
+    }
+    let (names, exit) = (1 + lines.count(), listing.wait()?);
+    assert!(names == NAMES || exit.code() == Some(UNHEALTHY), "{names} names, and {exit}");
+    assert_eq!(analyst.ls()?.len(), NAMES);
+    Ok(())
+}
+
+#[test]
 fn an_archive_that_claims_what_it_does_not_have_stops_no_read() -> Result<()> {
     let mut mesh = mesh()?;
     let liar = mesh.enrol(Role::Archive, 1)?.remove(0);

@@ -89,11 +89,15 @@ impl Demand {
 
 /// How many rebuilds of the catalog one read's doubts allow for. Another read's check says nothing of that.
 #[derive(Default)]
-pub(crate) struct Followed(AtomicU64);
+pub(crate) struct Followed {
+    rebuilds: AtomicU64,
+    /// How many batches the store had lost when its check began. A rebuild leaves out the names of any more.
+    batches_lost: AtomicU64,
+}
 
 impl Followed {
     pub fn rebuilds(&self) -> u64 {
-        self.0.load(SeqCst)
+        self.rebuilds.load(SeqCst)
     }
 }
 
@@ -134,7 +138,10 @@ impl Checker {
 
     /// For a read that begins now.
     pub fn followed(&self) -> Followed {
-        Followed(AtomicU64::new(self.rebuilds_checked.load(SeqCst)))
+        Followed {
+            rebuilds: self.rebuilds_checked.load(SeqCst).into(),
+            batches_lost: self.store.batches_lost().into(),
+        }
     }
 
     pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
@@ -156,6 +163,7 @@ impl Checker {
         accounts: &Accounts,
         followed: &Followed,
     ) -> Result<Doubts> {
+        followed.batches_lost.store(self.store.batches_lost(), SeqCst);
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
         let producers = producers_under(&self.store.roster(), prefix);
@@ -168,7 +176,7 @@ impl Checker {
         doubts.extend(sealed);
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         // A read that hears no archive is warned that anything may be missing.
-        followed.0.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
+        followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
         doubts.extend(self.losses.holes(&producers, accounts, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contests_under(&self.store.roster(), prefix));
@@ -176,8 +184,8 @@ impl Checker {
         Ok(doubts)
     }
 
-    /// Opens what a rebuild has left sealed. It fails if it cannot, since the read that it serves has already
-    /// told of its doubts.
+    /// Opens what a rebuild has left sealed. It fails if it cannot, or if batches have rotted away meanwhile, since the read
+    /// that it serves has already told of its doubts.
     pub async fn check_rebuilt(&self, demand: Demand, followed: &Followed) -> Result<()> {
         let (rebuilds, producers) = (self.indexer.rebuilds(), producers_under(&self.store.roster(), ""));
         let is_offline = is_offline(&*self.network);
@@ -192,7 +200,11 @@ impl Checker {
         if sealed.any_sealed() {
             return Err(Error::NotWhole(sealed));
         }
-        followed.0.fetch_max(rebuilds, SeqCst);
+        if demand != Demand::AtOnce && self.store.batches_lost() != followed.batches_lost.load(SeqCst) {
+            let why = "some lists of names rotted here during this read, and the next one fetches them again";
+            return Err(Error::NotWhole(Doubt::Unindexed(why.into()).into()));
+        }
+        followed.rebuilds.fetch_max(rebuilds, SeqCst);
         Ok(())
     }
 
