@@ -10,3 +10,5 @@ It could as well have taken a true lack out, and a read would then have given an
 **Test.** `a_go_between_can_neither_add_a_lack_to_an_answer_nor_take_one_out` found a changed answer believed without the fix.
 
 **Cost.** The usual answer is signed as before. One that tells of a lack is refused unless the laptop, the go-between and the archive all have this build, and that archive then counts as dark.
+
+**Attacked.** The tester's script found all well. Neither 313f794 nor bdbcb7d sends these fields, so their answers are signed as before.

@@ -10,3 +10,5 @@ The alert took any batch with nothing to open it, and that no archive claims, fo
 **Test.** `no_alert_asks_for_the_phrase_where_the_whole_capsule_is_missing` got the alert without the fix. The seed does not fix how faults interleave, and was not played again.
 
 **Cost.** None.
+
+**Attacked.** The change was read, and no hole was seen. No case was played.

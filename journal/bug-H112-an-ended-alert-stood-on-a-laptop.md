@@ -22,3 +22,5 @@ one that has heard the alert speaks again, or the gateway signs a greater number
 
 **Gateways of the first release** sign no alarms, so their alerts are hearsay, which a lying archive can invent in any case. For them
 the older rule holds: the laptop takes its stamps back to its clock at its next start or change of the roster.
+
+**Attacked.** The change was read, and no hole was seen. No case was played.

@@ -18,3 +18,5 @@ Now a cut takes the log that the thread waits for as unreadable, and goes on to 
 **Still open,** with a script. The unsent objects of that same log are held up, though they lie elsewhere in it: a log is read from its start, and the kernel reads ahead too.
 If the hang begins after the start, sending can still meet it, and waits, and a node that has a job in such a read may not stop on SIGTERM. After a restart later logs are sent.
 A time limit on every read of the outbox would end that. It was not made, since a card that is only slow would then be reported as failing, which stops reads of its station.
+
+**Attacked.** The change was read, and the script of what is still open was played. No other case was.

@@ -11,3 +11,5 @@
 **Cost.** Until there is room, each start makes the catalog again, and so does each command if no node runs. In memory, reads and the taking in of batches wait for each other.
 
 **The limit.** It takes at most 192 MiB, since a laptop's memory has a bound too (P111). A larger one has no place to be, so reads say that the disk is full, as before. That has not been tried.
+
+**Attacked.** The script found all well. A laptop whose catalog was in memory was given room again, pinned a folder, and was stopped. With no link, it then read and listed all that it had pinned.

@@ -36,3 +36,5 @@ A greater bound only moves it, and with none a stolen gateway could fill every a
 
 A build that names no lost object is still judged by positions, since it says nothing else. In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too.
 A hole that batches show must also be passed by position, as in W47, since the card that left it may have lost more than it named. That warns of a true loss, and `write-off` ends it.
+
+**Attacked once more.** The script of what is left still shows it. A machine of 313f794 takes a loss that is passed on for a silent visit, and that now has a stamp. With one to eight losses on each of six gateways, by radio and by courier, an archive and a laptop of that build still kept every alert, and reads exited 3.

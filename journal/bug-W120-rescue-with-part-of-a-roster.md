@@ -17,3 +17,5 @@ With the reports deleted it gave the older version and exited 0, since that look
 
 **Second fix.** An archive that has heard of a signed loss also keeps `files/had-losses`. If that is there and the reports are not, both readers call the folder damaged.
 `nor_does_it_if_they_have_been_deleted` found exit 0 without it. A folder that has lost both files is, byte for byte, that of an archive which had yet to hear of the loss.
+
+**Attacked again.** The tester's script, with the reports deleted, found all well after the second fix.

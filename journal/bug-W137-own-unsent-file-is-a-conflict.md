@@ -12,3 +12,5 @@ Removals mattered only because each begins a new life. A restart does too.
 **Test.** `an_unsent_file_is_no_conflict_though_the_link_went_before_the_last_batch_was_opened` warned without the fix. The tester's script, which had shown it four times in four, found all well.
 
 **Cost.** One read of the store for each sealed capsule, at each try to open it.
+
+**Attacked.** The tester's script found all well. A laptop saved some seventy versions over a slow link that was cut eight times, with four restarts. Each read of its own names gave the latest, and none spoke of another disk.

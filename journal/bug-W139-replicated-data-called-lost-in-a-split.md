@@ -22,3 +22,5 @@ Without step 22, the rot, it says that the object is "still on the way", and pas
 
 **Second fix.** A read that has not heard enough archives counts as lost only what is proved to be: each object that its gateway has named, and one before each batch that names none before it. A hole that has no such object is "either lost, or on archives that are not in reach", and no `write-off` is advised.
 Either stops the same reads as before, since it may be a loss. The same test now goes on with no link, and with a second loss. It was told of one lost object too many without the fix.
+
+**Attacked again.** The second fix was read, and changes only words. No case of it was played.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 The same tester found [W155](bug-W155-last-archive-that-knows-is-stopped.md).
+
+**Attacked.** The script found all well. After a `write-off` on that archive, reads said "not found" with no warning, as they should.

@@ -10,3 +10,6 @@ A `get` said that a replicated name was not found. If a station's batches alone 
 **Test.** `a_disk_budget_takes_no_name_from_under_a_listing` got a short listing without the fix. The tester's script finds all well.
 
 **Cost.** The lists of what a laptop has read or saved can take it over its budget. Its catalog, which has a row for each of those objects, was never within that. `data/files/spared` is no longer used.
+
+**Attacked.** The tester's script found all well. With lists of 60,000 names and a budget of 2 MB, 25 saves each left a listing whole, the store stayed under 7 MB, and a pinned name read with no link. Each save that was larger than the budget had the catalog rebuilt.
+Rot that the rebuild met made `ls` exit 3. Rot that `verify` had met before it did not: [W171](bug-W171-rot-before-a-rebuild.md).

@@ -11,3 +11,5 @@ so they stop no `get`, and `write-off` ends the warning for those that are there
 **Test.** `a_suspect_version_that_cannot_be_opened_yet_is_warned_of` got no warning without the fix. The tester's script finds all well.
 
 **Cost.** While such a batch stays sealed, each read of its station tries to open it, and may wait 5 s for a key, and S3 answers 409. After a theft that left some, each laptop needs a `write-off`. `data/files` gains `suspects-written-off`.
+
+**Attacked.** The tester's script found all well. `ls` of everything, of the station and of versions, `pin`, and `get` with `--stale` and `--no-wait` all warned, and none waited. After `write-off` the read was silent, as that is meant to be, and it warned again once the key had come.

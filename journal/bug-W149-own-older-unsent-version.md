@@ -11,3 +11,6 @@ And if the second's batch was still sealed, a read of the first had no doubt at 
 **Test.** `a_version_that_has_gone_past_an_unsent_one_is_the_latest_on_its_own_laptop_too` gave the first version without the fix. The tester's script finds all well.
 
 **Cost.** If the link goes just after a later save has passed an unsent file, that file takes `--stale` until the link is back.
+
+**Attacked.** The tester's script found all well. So did five versions, of which two were too large to send, with a restart and a cut link between them. The one older version that was given took `--stale`, and came with a warning.
+`ls --versions` marks the version that was passed with "wrong clock", though the clock is right.

@@ -13,3 +13,6 @@ A read or a `remove` heeds that if it does not hear the archive itself. It ends 
 **Cost.** Two trailing fields, which are sent only while something is lost, and one small file. An archive that invents a lack ([A17](bug-A17-invented-lack-names-nobody.md)) no longer ends the warning by going dark.
 
 **Limits.** About 256 stretches are passed on, as a reader takes 1,024 from the archive itself. If the third holder is emptied too, all three have lost their disks, and no machine knows of the file.
+
+**Attacked.** An archive of 313f794 among the others took the longer heartbeats with no complaint, and a laptop of this build warned. One of 313f794 says "not found", since it knows of no lacks.
+If that archive is stopped within a heartbeat of its `write-off`, the warning stays until it is back. While it was indexing, reads were silent: [W172](bug-W172-last-knower-is-indexing.md).

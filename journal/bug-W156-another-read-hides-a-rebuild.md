@@ -10,3 +10,5 @@ Someone then tried a `get`. `ls` ended with 8,192 of 20,000 names, and exited 0 
 **Test.** `another_reads_check_does_not_hide_a_rebuilt_catalog_from_a_listing` got a short listing without the fix. The tester's script finds all well.
 
 **Cost.** Every read that is under way at such a rebuild exits 3 if batches stay sealed, and not only the first.
+
+**Attacked.** The tester's script found all well. A rebuild after batches had rotted away still cut a listing short: [W171](bug-W171-rot-before-a-rebuild.md).

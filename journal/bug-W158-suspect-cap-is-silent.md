@@ -11,3 +11,5 @@ The cap was not lifted for reads, since it is all that bounds what a thief can m
 **Test.** `a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of` got no warning without the fix. The tester's script finds all well.
 
 **Cost.** S3 answers 409 for that station meanwhile. `write-off` counts all that the cap has kept out as one object.
+
+**Attacked.** The tester's script found all well. The change was read, and no other case was played.
