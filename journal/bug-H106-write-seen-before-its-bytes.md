@@ -1,6 +1,6 @@
 # H106: a scan in the midst of a write saved an empty part, and ended a hold
 
-**How it showed.** The lead saw `a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_put` fail in one full run, and in 2 of about 500 runs alone. Rows left that should have waited, or there were six objects for four.
+**How it showed.** `a_row_after_a_quiet_spell_leaves_at_once_and_the_next_wait_for_a_sync_or_a_put` failed in one full run, and in 2 of about 500 runs alone. Rows left that should have waited, or there were six objects for four.
 
 **Cause.** The kernel dates a write before it adds the bytes. A listing in between saw a file that had been written and had not grown, so the watcher saved a part with no bytes, to say that this was the latest under its name.
 Since [W132](bug-W132-write-with-no-row-is-gathered.md) such a part also ends a hold.
@@ -14,3 +14,5 @@ A write that really adds no row is treated as before.
 Without it, a second `stat` still lacked the bytes in 1,278 of 1,360 such sightings on ext4, and in 100 of 1,263 on tmpfs. With it, that was so in none of 621 and none of 1,353.
 
 **Cost.** One more call for each part with no bytes. On a file system that does not wait, such as FAT or a share, the gap is only narrower. Such a part costs some radio, and never a right answer.
+
+**Attacked.** A tester read the change, and found nothing. It was not tried on real processes.

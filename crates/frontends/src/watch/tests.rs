@@ -756,6 +756,23 @@ fn a_gateway_that_is_never_up_for_long_saves_what_follows_the_last_line() {
 }
 
 #[test]
+fn a_file_of_rows_that_is_emptied_soon_reads_as_empty() {
+    for is_restarted in [false, true] {
+        let mut logger = Logger::new();
+        logger.append("alarms.csv", "1\n");
+        logger.round();
+        fs::write(logger.path("alarms.csv"), "").unwrap();
+        for _ in 0..4 {
+            logger.round();
+            if is_restarted {
+                logger.restart();
+            }
+        }
+        assert_eq!((logger.saved.len(), logger.read("alarms.csv").as_str()), (2, ""), "{is_restarted}");
+    }
+}
+
+#[test]
 fn an_edit_far_back_in_a_file_that_never_rests_is_saved() {
     let mut logger = Logger::new();
     logger.append("a.csv", &rows("xyz", 300_000));
@@ -1072,6 +1089,31 @@ fn a_file_that_is_slowly_overwritten_is_joined_once_and_says_so_and_then_reads_a
     }
     logger.now += 5 * HOUR;
     logger.pause_until_deleted("state.txt");
+}
+
+#[test]
+fn deleted_rows_that_passed_for_a_file_of_state_are_told_of_once_the_logger_shows_otherwise() {
+    let grow = |logger: &mut Logger| logger.append("a.csv", "4\n");
+    let go_missing = |logger: &mut Logger| logger.rename("a.csv", ".away");
+    let link = |logger: &mut Logger| fs::hard_link(logger.path("a.csv"), logger.path("old.csv")).unwrap();
+    let signs = [(grow as fn(&mut Logger), true), (go_missing, true), (link, true), (|_| (), false)];
+    for (case, (sign, is_a_log)) in signs.into_iter().enumerate() {
+        let mut logger = Logger::with(|options| options.delete = true);
+        logger.append("a.csv", "1\n");
+        logger.pause_until_deleted("a.csv");
+        let replace = |logger: &mut Logger, text| {
+            logger.append("new.tmp", text);
+            logger.rename("new.tmp", "a.csv");
+            logger.round();
+        };
+        replace(&mut logger, "2\n");
+        replace(&mut logger, "3\n");
+        assert!(logger.is_unvouched("a.csv") && !logger.has_taken_over("a.csv"));
+        sign(&mut logger);
+        logger.round();
+        replace(&mut logger, "5\n");
+        assert_eq!(logger.has_taken_over("a.csv"), is_a_log, "{case}");
+    }
 }
 
 #[test]
