@@ -11,3 +11,5 @@ Where a disk has no unnamed files, as on macOS and Windows, a kill still leaves 
 **Test.** `the_draft_that_a_killed_writer_left_goes_with_the_next_write_and_a_live_ones_stays` fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester killed 75 runs of `get -r` beside two others in one mirror, and no draft was left. `get -o` wrote a new file, a private one, a link, a dangling link, a locked file and a name of 255 bytes, and 200 runs, eight at a time, all replaced one file.

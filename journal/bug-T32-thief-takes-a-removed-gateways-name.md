@@ -11,3 +11,6 @@ After it was removed no alert stood, and every file of the station was "not foun
 **Test.** `a_thiefs_key_cannot_take_the_name_of_a_station_whose_first_gateway_has_been_removed` failed without the fix. Both ways now end in a refusal on the real programs.
 
 **Cost.** One rule of the roster changes, and no bytes. Earlier builds go on giving the name to the thief's key until the `keep`. A thief can contest the name of a gateway that the stolen laptop admitted, until that is kept, as it could by renaming it.
+
+**Attacked.** Another tester played the theft on the real programs, and then removed the laptop, or restated the roster. Reads by name exited 3 until the `keep`, and then gave all the true files.
+With no thief, four stations whose gateways had been replaced kept their names when their admin was removed or left out.

@@ -10,3 +10,6 @@
 **Test.** `the_plain_name_of_a_station_never_chooses_an_admission_that_parts_a_namesake_from_it` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** Another tester played the theft on the real programs, and then removed the laptop, or restated the roster. Reads by name exited 3 until the `keep`, and then gave all the true files.
+With no thief, four stations whose gateways had been replaced kept their names when their admin was removed or left out.

@@ -20,3 +20,5 @@ Archives could remember which others they have seen sign. But a thief's sign too
 `get` gave the older version, and said that it had all that was replicated. Those that have been readmitted now count towards the three, until the rest are back or removed. The roster's test has those cases, and failed before.
 So a thief's void archive keeps the warning up, and takes `--force`, if two of yours were void with it. The warning still ends at an admin's word: a forced removal that leaves fewer than three to count,
 or a restatement that lists them as out. Bringing them back by a restatement gave the latest version.
+Another tester then readmitted the three one by one on real processes. Every read warned until they were up, and then gave the latest version with no alert.
+With the third removed by force instead, and the other two still dark, `get` gave the older version, named those two, and said that it had all that was replicated.

@@ -10,3 +10,5 @@ Both signs are needed, since some sensors frame their rows with control characte
 **Test.** `a_dat_file_that_is_not_text_is_saved_whole_before_it_is_finished` fails without the fix.
 
 **Cost.** Such a file is first saved one look later. A `.dat` with an unended line has 4 kB more read at each look.
+
+**Attacked.** A tester's binary `.dat` files read whole, whether they came at once or grew behind a header of text. Under `--watch-delete` they were still joined as rows are, which was [W173](bug-W173-binary-dat-is-joined.md).

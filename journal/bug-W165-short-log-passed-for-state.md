@@ -11,3 +11,5 @@ A joined file that lives on by a link counts as a log too. A logger that only ev
 **Test.** `deleted_rows_that_passed_for_a_file_of_state_are_told_of_once_the_logger_shows_otherwise` fails without the fix.
 
 **Cost.** One field in a cursor. A true file of state that does one of those things just then needs a `settle`.
+
+**Attacked.** A tester ran the sixty random loggers again under `--watch-delete`, with one seed that had shown it and a new one. No row was missing in silence.

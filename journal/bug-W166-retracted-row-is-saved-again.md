@@ -11,3 +11,5 @@ The same bytes are a conflict that names the retracted part, so `get` warns and 
 **Test.** `a_retracted_row_that_another_card_saves_again_is_warned_of_until_that_is_settled` fails without the fix, and the Python reader has its like.
 
 **Cost.** One rule in FORMAT.md. Once anything is retracted, the catalog's parts of a watched file are gone through once more. A retracted part whose place is taken is fetched, to compare it.
+
+**Attacked.** A tester retracted rows, whole logs and photographs, and then had the logger append, rotate and overwrite, also while the gateway was killed. None of that raised the warning. A wiped card raised it for just the three files that had retracted bytes again, one of them under its rotated name.

@@ -9,3 +9,5 @@
 **Test.** `test_a_glob_that_ends_with_a_slash_gives_only_folders` and `test_a_glob_with_brackets_has_no_doubts_about_what_it_leaves_out` fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester compared `glob` with fsspec's on a local folder, for 261 patterns with classes, braces, backslashes and letters beyond ASCII. Only two things differed: `x/**` leaves out the folder `x` itself, and a file's plain name with a last slash gives nothing.

@@ -11,3 +11,5 @@
 **Test.** `the_recovery_phrase_rewraps_what_a_laptop_that_keeps_only_its_own_has_never_listed` and `the_recovery_of_keys_warns_while_three_archives_are_dark` failed without the fix.
 
 **Cost.** One roll call. A laptop with `--keep own` fetches the lists of all batches, and also rewraps capsules that had no need of it, since it holds no copy that would show so.
+
+**Attacked.** A tester ran it on meshes of one, two and six archives, with the node running and not. It warned only with three dark, and refused with all dark. `--keep own` was not tried again.

@@ -13,3 +13,5 @@ and all that it saved is replicated. An archive's `sync` waits instead ([H95](bu
 **Test.** `a_laptops_sync_says_that_it_cannot_tell_as_soon_as_three_archives_are_dark` failed without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester ran `sync` with none, two and three of six archives stopped, and after they were back. It said that it could not tell only with three.

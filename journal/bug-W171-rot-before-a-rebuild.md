@@ -10,3 +10,5 @@
 **Test.** `batches_that_rot_away_before_a_rebuild_take_no_name_from_a_listing_in_silence` got a short listing without the fix.
 
 **Cost.** Such a read exits 3 even if the batches were another station's, or are back already.
+
+**Attacked.** Another tester ran the first script again on real processes, once, and it passed. No variant was tried.

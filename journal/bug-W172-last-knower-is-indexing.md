@@ -10,3 +10,5 @@ While it was stopped, `get` exited 3. While it was indexing, five reads of five 
 **Test.** `what_an_archive_has_told_others_that_it_lacks_counts_while_it_is_indexing`, in `roll_call.rs`. The case on real processes is too large for the suite: with 220 MB, the archive had finished indexing before it answered.
 
 **Cost.** None.
+
+**Attacked.** Another tester ran the first script again on real processes. All five reads exited 3 while the archive was catching up. No variant was tried.

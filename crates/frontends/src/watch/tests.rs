@@ -1133,6 +1133,26 @@ fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
 }
 
 #[test]
+fn a_deleted_dat_file_is_continued_only_if_it_was_text() {
+    for (old, new, read) in [("\0\x01\n", "\0\x02\n", "\0\x02\n"), ("1\n", "2\n", "1\n1\n2\n")] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        for text in [old, old] {
+            logger.append("a.dat", text);
+            logger.round();
+            logger.now += Duration::from_secs(5);
+            logger.round();
+        }
+        logger.pause_until_deleted("a.dat");
+        logger.append("a.dat", new);
+        logger.round();
+        logger.now += Duration::from_secs(5);
+        logger.round();
+        assert_eq!(logger.read("a.dat"), read);
+        assert!(read != new || logger.has_taken_over("a.dat"));
+    }
+}
+
+#[test]
 fn a_deleted_file_that_is_made_again_empty_does_not_read_as_it_was_unless_rows_come() {
     let mut logger = Logger::with(|options| options.delete = true);
     for (name, rows, read) in [("alarms.txt", "", ""), ("a.csv", "2\n", "1\n2\n")] {

@@ -96,7 +96,7 @@ pub struct Cursor {
     /// Once it is deleted, if its rows have times.
     #[n(19)]
     pub ending: Option<Ending>,
-    /// Whether it is kept as deleted only for the files that it continued. Something else took its own away.
+    /// Whether it is kept as deleted, though no file may continue it: something else took its own away, or that was binary.
     #[cbor(n(20), default)]
     pub is_taken_away: bool,
     /// Set if it may have [taken its name](super::takeover) from deleted rows.
