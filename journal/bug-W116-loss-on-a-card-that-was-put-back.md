@@ -34,5 +34,8 @@ A developer showed that on real processes, and the read was silent. Each now has
 **What is left.** The read is still silent if eight losses further on are first heard of after the image's, from a card that had not been shown it, as when couriers' files come late. A script in `testing/known` shows that.
 A greater bound only moves it, and with none a stolen gateway could fill every archive's memory. To warn for good once any had been dropped would stop S3 for each station that has ever had nine losses.
 
+A card that had never synced, and is put back after a later card's loss, still gives its older version with exit 0 and a warning, which breaks P40. Somebody who checked the changed tests showed that with a second script.
+It sends just what a new card does that saved after the loss, so one answer must serve for both. Exit 3 was tried, and refused the new card's right version, which breaks P30 and P61.
+
 A build that names no lost object is still judged by positions, since it says nothing else. In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too.
 A hole that batches show must also be passed by position, as in W47, since the card that left it may have lost more than it named. That warns of a true loss, and `write-off` ends it.
