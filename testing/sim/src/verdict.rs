@@ -57,7 +57,7 @@ impl World {
         let Err(violation) = self.run_until(check) else { return Ok(()) };
         for machine in self.members() {
             let status = self.status(machine);
-            if status.alerts.iter().any(|alert| self.names_a_liar(alert)) {
+            if status.alerts.iter().any(|alert| self.names_a_liar(machine, alert)) {
                 self.ledger.held_up.insert(status.name);
             }
         }
@@ -69,8 +69,11 @@ impl World {
         self.run_within(named_until.saturating_sub(self.now), check)
     }
 
-    fn names_a_liar(&self, alert: &Alert) -> bool {
-        let mut liars = self.machines.iter().filter(|it| self.ledger.liars.contains(&it.id()));
+    /// Only a liar that is still a member counts, since its removal ends the alert at once.
+    fn names_a_liar(&self, machine: usize, alert: &Alert) -> bool {
+        let is_member = |id| self.machines[machine].roster.member(id).is_some();
+        let mut liars =
+            self.machines.iter().filter(|it| self.ledger.liars.contains(&it.id()) && is_member(it.id()));
         alert.code == "slow_archive" && liars.any(|it| alert.message.ends_with(&format!(": {}", it.name)))
     }
 
@@ -113,7 +116,7 @@ impl World {
         let is_grounded = |alert: &Alert| match alert.code.as_str() {
             "damaged" => lost > 0 && has_rotted,
             "keys_lost" => lost > 0 && has_rotted && self.has_batch_without_keys(machine, held),
-            "slow_archive" => self.ledger.held_up.contains(&status.name) && self.names_a_liar(alert),
+            "slow_archive" => self.ledger.held_up.contains(&status.name) && self.names_a_liar(machine, alert),
             "gateway_slow_archive" => {
                 alert.gateways.iter().all(|it| self.ledger.held_up.contains(it)) && !alert.gateways.is_empty()
             }
