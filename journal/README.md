@@ -140,6 +140,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L25](bug-L25-laptop-that-counts-no-copies.md) | A laptop with `--keep own` retired an archive without counting copies |
 | [L26](bug-L26-remove-of-an-emptied-archive.md) | `remove` retired the last holder together with an emptied archive |
 | [L27](bug-L27-remove-of-the-last-that-knows.md) | `remove` retired the last archive that knew of a file |
+| [L28](bug-L28-offline-remove-of-the-last-holder.md) | A laptop with no link removed the last holder |
+| [L29](bug-L29-bucket-that-gives-nothing-back.md) | A bucket that gave no data back passed for well |
 
 ### Wrong answers
 
@@ -235,14 +237,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W89](bug-W89-sync-past-holders-it-cannot-dial.md) | A laptop's `sync` succeeded without what only archives behind a firewall held |
 | [W90](bug-W90-deleted-rows-are-never-replaced.md) | Three more ways for deleted rows to drop out of a name in silence |
 | [W91](bug-W91-rotation-ends-a-warning.md) | A rotation onto a deleted log's name ended the warning of the file's old name |
-| [W92](bug-W92-deleted-rows-that-are-still-silent.md) | Deleted rows can still drop out of a name in silence (open) |
+| [W92](bug-W92-deleted-rows-that-are-still-silent.md) | Deleted rows can still drop out of a name in silence |
 | [W93](bug-W93-second-round-of-receipts.md) | The second round of receipts could count a stale one too |
 | [W94](bug-W94-whole-within-two-seconds.md) | A signer that is wiped and whole again within 2 s still counts |
 | [W95](bug-W95-kill-in-a-gathering.md) | A kill during a gathering parted a file from its deleted rows |
-| [W96](bug-W96-rotated-before-it-is-saved.md) | A file that is rotated before it is saved takes the warning of deleted bytes away (open) |
-| [W97](bug-W97-rotation-during-a-stop.md) | A rotation onto a deleted log's name, during a stop, warns of rows that were only renamed (open) |
+| [W96](bug-W96-rotated-before-it-is-saved.md) | A file that is rotated before it is saved takes the warning of deleted bytes away |
+| [W97](bug-W97-rotation-during-a-stop.md) | A rotation onto a deleted log's name, during a stop, warns of rows that were only renamed |
 | [W98](bug-W98-version-on-one-slow-archive.md) | A version that only one slow archive has is missed with no warning |
-| [W99](bug-W99-daily-log-is-spliced.md) | A log that is begun again each day was joined to the last in silence (partly open) |
+| [W99](bug-W99-daily-log-is-spliced.md) | A log that is begun again each day was joined to the last in silence |
 | [W100](bug-W100-archive-that-cannot-serve.md) | An archive that could not serve just then passed for one that had lost its disk |
 | [W101](bug-W101-read-errors-on-the-last-holder.md) | Read errors on the last holder made a read say "not found" |
 | [W102](bug-W102-query-mixes-two-versions.md) | DuckDB mixed two versions of a name |
@@ -273,7 +275,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W128](bug-W128-restart-forgets-what-was-declined.md) | After a restart, an archive no longer said what its allowance had kept out |
 | [W129](bug-W129-longer-copy-of-a-short-file.md) | A longer copy of a short deleted file repeats its first rows |
 | [W130](bug-W130-snapshot-of-a-running-archive.md) | An archive that is put back with its memory vouches for its old disk |
-| [W131](bug-W131-gateways-card-from-before-a-rotation.md) | A gateway's own card from before a rotation loses rows in silence (partly open) |
+| [W131](bug-W131-gateways-card-from-before-a-rotation.md) | A gateway's own card from before a rotation loses rows in silence |
 | [W132](bug-W132-write-with-no-row-is-gathered.md) | A write that added no row was gathered into older rows, and lost its place |
 | [W133](bug-W133-killed-put-overtakes-the-next.md) | A killed `put` overtook the next one of the same name |
 | [W134](bug-W134-loser-takes-the-stations-name.md) | After a restatement, the loser of a station took its name |
@@ -284,6 +286,37 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W139](bug-W139-replicated-data-called-lost-in-a-split.md) | In a split, replicated data is called lost, if its gateway once lost something |
 | [W140](bug-W140-hidden-name-beside-three-dark.md) | A name whose known versions were hidden was "not found" beside three dark archives |
 | [W141](bug-W141-write-off-says-that-nothing-is-lost.md) | `write-off` said that nothing more was lost, as it gave up a replicated file |
+| [W142](bug-W142-backlog-of-a-running-clone.md) | The backlog of a clone that still runs is called lost |
+| [W143](bug-W143-deleted-database-is-begun-again.md) | A deleted database was begun again with no warning |
+| [W144](bug-W144-budget-under-a-read.md) | A laptop's disk budget took batches from under a read |
+| [W145](bug-W145-rclone-of-one-doubtful-file.md) | `rclone copy` of one doubtful file kept an old copy, and succeeded |
+| [W146](bug-W146-since-and-a-log-whose-clock-went-back.md) | `--since` left out a log whose clock had gone back, and did not say so |
+| [W147](bug-W147-sealed-suspect-version.md) | A suspect version that could not be opened yet was left out in silence |
+| [W148](bug-W148-void-archives-take-data-along.md) | Three archives that became void took replicated data with them |
+| [W149](bug-W149-own-older-unsent-version.md) | A laptop read its own older version, which it had yet to send |
+| [W150](bug-W150-pandas-mixes-two-versions.md) | Pandas mixed two versions of a Parquet file |
+| [W151](bug-W151-put-of-two-tar-streams.md) | `put --tar` hid or dropped a file of a second stream |
+| [W152](bug-W152-version-among-the-options.md) | `fsspec.open(url, version=ID)` read the latest version |
+| [W153](bug-W153-verify-read-the-buckets-cache.md) | `verify` checked its cache of the bucket |
+| [W154](bug-W154-copy-that-comes-over-several-looks.md) | A deleted file that was downloaded again had every row twice, with no warning |
+| [W155](bug-W155-last-archive-that-knows-is-stopped.md) | While the last archive that knew of a file was stopped, reads said "not found" |
+| [W156](bug-W156-another-read-hides-a-rebuild.md) | Another read hid a rebuilt catalog from a listing that was under way |
+| [W157](bug-W157-rows-that-an-earlier-build-dropped.md) | Rows that an earlier build dropped from a name stay out after the upgrade |
+| [W158](bug-W158-suspect-cap-is-silent.md) | A laptop's cap on suspect data kept out a replicated version in silence |
+| [W159](bug-W159-emptied-file-reads-as-its-old-rows.md) | An emptied file of rows read as its old rows |
+| [W160](bug-W160-settled-join-silences-later-warnings.md) | Settling a join silenced later warnings that nobody had looked at |
+| [W161](bug-W161-command-renews-a-parting-note.md) | Any command on a stopped archive renewed its parting note |
+| [W162](bug-W162-one-retracted-row-silences-lost-rows.md) | Retracting a file's last row silenced the loss of all its others |
+| [W163](bug-W163-two-mirrors-splice-a-copy.md) | Two overlapping runs of `get -r` spliced two versions into one copy |
+| [W164](bug-W164-binary-dat-is-cut-at-a-newline.md) | A binary `.dat` was cut at its last newline |
+| [W165](bug-W165-short-log-passed-for-state.md) | A short deleted log passed for a file of state, and its rows dropped out in silence |
+| [W166](bug-W166-retracted-row-is-saved-again.md) | A restored or wiped card brought back a retracted row, with no warning |
+| [W167](bug-W167-python-glob-gives-files-for-folders.md) | Python's `glob` gave files for a pattern of folders |
+| [W168](bug-W168-sync-gave-up-on-slow-dials.md) | A laptop's `sync` returned without a replicated batch that it knew of |
+| [W169](bug-W169-recover-keys-on-keep-own.md) | `recover keys` passed over capsules, and said that it had missed none |
+| [W170](bug-W170-laptops-sync-beside-three-dark.md) | A laptop's `sync` said "Nothing is wrong" while it lacked a replicated object |
+| [W171](bug-W171-rot-before-a-rebuild.md) | Batches that rotted under a listing were left out of it in silence |
+| [W172](bug-W172-last-knower-is-indexing.md) | While the last archive that knew of a file rebuilt its index, reads said "not found" |
 
 ### What a thief can do
 
@@ -320,6 +353,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [T29](bug-T29-swapped-names.md) | A thief's names for gateways outlasted its removal, in silence |
 | [T30](bug-T30-generation-for-nobody.md) | A stolen admin can make the phrase necessary, and more than once |
 | [T31](bug-T31-thief-moves-a-replacement.md) | A thief took a replacement gateway out of its station |
+| [T32](bug-T32-thief-takes-a-removed-gateways-name.md) | A thief's own key took the name of a station whose first gateway had been removed |
+| [T33](bug-T33-keep-chooses-the-thiefs-admission.md) | `keep gauge/gauge~ID` chose the thief's admission of a replacement that had its station's name |
 
 ### What one hostile archive can do
 
@@ -343,6 +378,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [A16](bug-A16-run-that-ends-before-it-starts.md) | A run that ends before it starts could stop a follower |
 | [A17](bug-A17-invented-lack-names-nobody.md) | An archive that invented a lack could not be found |
 | [A18](bug-A18-unserved-claim-after-a-crash.md) | A hostile archive can keep the others catching up, if all of them crash |
+| [A19](bug-A19-go-between-changes-a-lack.md) | A go-between could add a lack to a signed answer, or take one out |
+| [A20](bug-A20-batch-of-another-producer.md) | One hostile archive stopped every read of a station |
+| [A21](bug-A21-mute-claimer.md) | One hostile archive makes every read wait a minute, one after another |
 
 ### Standing still, and false alerts
 
@@ -451,3 +489,16 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H103](bug-H103-scrub-stuck-at-a-bad-sector.md) | A scrub never got past a bad sector in the midst of a batch |
 | [H104](bug-H104-lab-did-not-wait-for-the-scrub.md) | The lab judged the disks before the scrub had ended |
 | [H105](bug-H105-founding-beside-an-archive-that-never-starts.md) | An archive that never starts stops a mesh that two admins found |
+| [H106](bug-H106-write-seen-before-its-bytes.md) | A scan in the midst of a write saved an empty part, and ended a hold |
+| [H107](bug-H107-keys-lost-without-a-capsule.md) | `keys_lost` asked for the phrase where that could open nothing |
+| [H108](bug-H108-rescue-of-a-running-archive.md) | `recover read` called a healthy running archive damaged |
+| [H109](bug-H109-import-doubts-what-it-has-proved.md) | `import` said that an object would wait, when none did |
+| [H110](bug-H110-rotten-key-replaces-its-spare.md) | A start copied a rotten key over its good spare |
+| [H111](bug-H111-unfinished-version-passes-for-a-rival.md) | An unfinished version passed for another disk's |
+| [H112](bug-H112-an-ended-alert-stood-on-a-laptop.md) | An alert that had ended stood on a laptop after a liar's removal |
+| [H113](bug-H113-python-glob-takes-in-other-doubts.md) | Python's `glob` had the doubts of stations that it left out |
+| [H114](bug-H114-killed-mirror-leaves-a-draft.md) | A killed `get -r` left a hidden file in the mirror |
+| [H115](bug-H115-no-margin-for-uploads.md) | A gateway that took many uploads had no margin of memory |
+| [H116](bug-H116-rot-just-after-a-rotation.md) | Rot just after a rotation warns of a file that the logger removed |
+| [H117](bug-H117-photographs-pass-for-a-database.md) | Photographs that had been growing pass for a database |
+| [H118](bug-H118-rotation-while-a-gateway-is-put-back.md) | A rotation while a gateway is put back from an image passes for lost rows |

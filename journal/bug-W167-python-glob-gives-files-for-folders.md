@@ -1,11 +1,11 @@
-# W167 and H113: Python's `glob` took in too much
+# W167: Python's `glob` gave files for a pattern of folders
 
-**How it showed.** A tester of the clients found both. `glob("dir/*/")` gave files as well as folders (W167). `glob("gauge-[12]/*")` had the doubts of every other `gauge-` station, which could warn or refuse (H113).
+**How it showed.** A tester of the clients found it. `glob("dir/*/")` gave files as well as folders.
 
-**Cause.** The last slash was stripped before it was looked at. And since the program's patterns differ a little from fsspec's, it was given only what came before the first bracket.
+**Cause.** The last slash was stripped before it was looked at.
 
-**Fix.** A pattern that ends with a slash gives only folders. The whole pattern is translated for the program: a plain class stays as it is, an odd one becomes `?`, and braces and backslashes are escaped.
+**Fix.** A pattern that ends with a slash gives only folders.
 
-**Test.** `test_a_glob_that_ends_with_a_slash_gives_only_folders` and `test_a_glob_with_brackets_has_no_doubts_about_what_it_leaves_out` fail without the fix.
+**Test.** `test_a_glob_that_ends_with_a_slash_gives_only_folders` fails without the fix.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# W71: a card that was swapped between two looks lost its rows in silence (partly open)
+# W71: a card that was swapped between two looks lost its rows in silence
 
 **How it showed.** The logger began its file again on a blank card, and `get` gave only the new rows, with no warning. A tester of the clients found it.
 
@@ -8,10 +8,14 @@
 
 **Test.** `a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing` got no warning without the fix.
 
-**Cost.** Three more calls for each card at each look. Before Linux 6.8, two cards whose file systems give no id can still look alike, and other systems have only the device to go by.
+**Cost.** Three more calls for each card at each look.
 
 **Attacked.** A tester read the change, and played its script again, which passed. No other fault was tried.
 
-**What is left.** A tester showed the case of the older kernels on real processes, with a filter that refuses the call for a mount's unique number. Two cards with no id, mounted in turn from one reader between two looks, pass for one,
-and the first card's rows drop out with no warning. They stay in `ls --versions`. That breaks P60. The script is in `testing/known`, and no real older kernel was tried.
-A watch on the kernel's table of mounts might narrow it, but that does not say which mount changed. No such fix has been tried. A look that finds no card mounted is enough for a warning.
+**Before Linux 6.8.** A tester showed that case on real processes, with a filter that refuses the call for a mount's unique number. Two cards with no id, mounted in turn from one reader between two looks, passed for one.
+On such a kernel, any change in the table of mounts now counts as a new card, if the folder is on a disk other than the system's.
+`a_card_that_is_mounted_again_is_noticed_though_the_kernel_gives_it_the_same_numbers` got no warning without that. No real older kernel was tried.
+
+It costs a false warning there, if a logger replaces its file between the very two looks in which something else is mounted.
+
+**Other systems** have only the device to go by, which on Windows is the volume's serial number. So on a Mac two cards could still pass for one. None was at hand to try.

@@ -4,8 +4,11 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, StatxFlags};
 use rustix::io::ReadWriteFlags;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -18,12 +21,29 @@ pub(crate) fn die_with_parent(should: bool) -> io::Result<()> {
 }
 
 /// Numbers that change if another file system takes the place of this folder's, or if it is mounted again.
-///
-/// Before Linux 6.8 a mount's number is used again, so two cards whose file systems give no id may look alike.
 pub fn mount_of(folder: &Path) -> io::Result<[u64; 3]> {
     const MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-    let mount = rustix::fs::statx(CWD, folder, AtFlags::empty(), MNT_ID_UNIQUE).map_or(0, |it| it.stx_mnt_id);
-    Ok([Stat::at(folder)?.id.device, mount, rustix::fs::statvfs(folder)?.f_fsid])
+    let device = Stat::at(folder)?.id.device;
+    let mount = match rustix::fs::statx(CWD, folder, AtFlags::empty(), MNT_ID_UNIQUE) {
+        Ok(found) if found.stx_mask & MNT_ID_UNIQUE.bits() != 0 => found.stx_mnt_id,
+        // Before Linux 6.8 two cards in one reader can have all the same numbers, so any mount may have been this one.
+        _ if rustix::fs::major(device) != 0 && device != Stat::at(Path::new("/"))?.id.device => {
+            mounts_changed()
+        }
+        _ => 0,
+    };
+    Ok([device, mount, rustix::fs::statvfs(folder)?.f_fsid])
+}
+
+/// How often this has found that something was mounted or unmounted since its last call.
+fn mounts_changed() -> u64 {
+    static TABLE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/mounts").ok());
+    static CHANGES: AtomicU64 = AtomicU64::new(0);
+    let has_changed = TABLE.as_ref().is_some_and(|table| {
+        poll(&mut [PollFd::new(table, PollFlags::PRI)], Some(&Timespec::default()))
+            .is_ok_and(|ready| ready > 0)
+    });
+    CHANGES.fetch_add(has_changed.into(), Relaxed) + u64::from(has_changed)
 }
 
 /// Exactly `len` bytes, if they can be had without waiting for the medium.

@@ -172,6 +172,49 @@ fn a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing()
     Ok(())
 }
 
+/// Refuses the call for a mount's unique number, which Linux has had since 6.8.
+const OLD_KERNEL: &str = "
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stddef.h>
+#include <stdlib.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#define MNT_ID_UNIQUE 0x4000
+__attribute__((constructor)) static void refuse_unique_numbers(void) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_statx, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[3])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, MNT_ID_UNIQUE, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {sizeof steps / sizeof *steps, steps};
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) || prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter)) abort();
+}
+";
+
+#[test]
+fn a_card_that_is_mounted_again_is_noticed_though_the_kernel_gives_it_the_same_numbers() -> Result<()> {
+    let station = Station::new()?;
+    let Some(_card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    preload(station.gateway(), OLD_KERNEL)?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.wait_to_read("level.csv", "1\n2\n")?;
+    // An empty folder of the same disk stands for a blank card that gives no id of its own.
+    let blank = station.logger.join(".blank");
+    fs::create_dir(&blank)?;
+    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
+    let read = station.log("level.csv", "3\n").and_then(|()| station.wait_to_read("level.csv", "3\n"));
+    station.gateway().kill();
+    Command::new("umount").arg(&station.logger).status()?;
+    assert_eq!(read?.rivals, ["1\n2\n"]);
+    Ok(())
+}
+
 #[test]
 fn a_file_that_a_look_could_not_list_goes_on_as_itself() -> Result<()> {
     let station = Station::new()?;
