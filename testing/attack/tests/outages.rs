@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use blindmesh_attack::*;
+use blindmesh_store::Disk;
 use blindmesh_sync::affinity;
 use blindmesh_sync::wire::{Frame, Message};
 
@@ -211,4 +212,52 @@ fn a_laptops_sync_does_not_wait_for_a_slow_dial_to_archives_that_have_nothing_ne
     let sync = (ADMIN, ring.engine(ADMIN).sync(now));
     ring.run_for(2 * SECOND);
     assert!(ring.synced.contains(&sync));
+}
+
+fn has_alert_of_loss(ring: &mut Ring, archive: Who) -> bool {
+    let now = ring.now;
+    ring.engine(archive).status(now).alerts.iter().any(|alert| alert.code == "gateway_saved_lost")
+}
+
+/// The archives, once a laptop has told them of a loss and stopped.
+fn archives_told_of_a_laptops_loss() -> Ring {
+    let mut ring = gateway_and_archives();
+    ring.offline = Some(ADMIN);
+    ring.start(ADMIN, |_| {});
+    ring.save_quietly(ADMIN);
+    ring.stop(ADMIN);
+    let disk = ring.disk(ADMIN);
+    for (log, _) in disk.files().iter().filter(|(path, _)| path.starts_with("outbox/0")) {
+        disk.remove(log).unwrap();
+    }
+    ring.offline = None;
+    ring.restart(ADMIN);
+    ring.run_for(10 * SECOND);
+    ring.stop(ADMIN);
+    assert!(ARCHIVES.into_iter().all(|archive| has_alert_of_loss(&mut ring, archive)));
+    ring
+}
+
+#[test]
+fn a_laptop_that_runs_only_to_sync_stays_until_the_end_of_its_alert_has_been_heard() {
+    for lost_visits in 0..3 {
+        let (mut ring, mut to_lose) = (archives_told_of_a_laptops_loss(), lost_visits);
+        ring.tap = Box::new(move |_, sent| match message(sent.clone()) {
+            Some(Message::Visit { report: Some(report), .. }) if report.alarm.is_some() && to_lose > 0 => {
+                to_lose -= 1;
+                Vec::new()
+            }
+            _ => vec![sent],
+        });
+        ring.start(ADMIN, |_| {});
+        let now = ring.now;
+        let sync = (ADMIN, ring.engine(ADMIN).sync(now));
+        while !ring.synced.contains(&sync) {
+            assert!(ring.now < now + 60 * SECOND, "{lost_visits} lost");
+            ring.run_for(SECOND / 8);
+        }
+        ring.stop(ADMIN);
+        ring.run_for(10 * SECOND);
+        assert!(!ARCHIVES.into_iter().any(|it| has_alert_of_loss(&mut ring, it)), "{lost_visits} lost");
+    }
 }

@@ -117,6 +117,14 @@ impl Publisher {
         self.owes_word() || is_visiting && (self.told.tells_of_holes() || self.told.alarm.is_some())
     }
 
+    /// Whether a word on its alerts is owed, or has yet to be welcomed. `since` is when that was first so. Any later visit
+    /// will do, or a liar could go on asking for another.
+    pub fn is_alarm_unheard(&self, cx: &mut Cx, since: &mut Option<u64>) -> bool {
+        let is_visiting = self.session.as_ref().is_some_and(|session| session.is_visiting_since(0));
+        (self.alarm.is_asked_for() || is_visiting && self.told.alarm.is_some())
+            && self.welcomed < *since.get_or_insert_with(|| cx.next_number())
+    }
+
     /// What is known to be lost is not waiting, even before the cutter has come to it.
     fn waiting_from(&self) -> Option<u64> {
         let is_waiting = self.unreplicated() > 0 && self.outbox().pending() > 0;

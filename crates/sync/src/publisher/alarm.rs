@@ -46,6 +46,11 @@ impl OwnAlarm {
         is_due.then(|| Alarm::sign(cx.signer, self.serial, faults))
     }
 
+    /// The visit that had it was never welcomed, so the next has it too.
+    pub fn on_unheard(&mut self) {
+        (self.is_due, self.is_asked_for) = (true, true);
+    }
+
     /// A courier's file always has it, since nobody can ask for it there. It is a new one, since this disk may have been put
     /// back to before the last that was signed.
     pub fn for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Alarm {
