@@ -432,6 +432,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H44](bug-H44-messages-change-places.md) | The last message said "No longer so" of an alert that stood |
 | [H45](bug-H45-short-spells-keep-the-first-page-in.md) | Short spells of link and one hanging address kept a gateway's first page in |
 | [H46](bug-H46-a-need-is-parked.md) | An archive lacked the same objects for minutes, with an idle line |
+| [H47](bug-H47-a-fifth-thread.md) | A gateway ran a fifth thread |
 | [H48](bug-H48-slow-twin.md) | A twin that was slow to fetch raised `below_three` |
 | [H49](bug-H49-budget-overshoot.md) | An upload went on past the monthly budget |
 | [H50](bug-H50-thin-line-behind-a-proxy.md) | An archive that filled a thin line through a proxy called healthy archives dark |
@@ -502,3 +503,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H116](bug-H116-rot-just-after-a-rotation.md) | Rot just after a rotation warns of a file that the logger removed |
 | [H117](bug-H117-photographs-pass-for-a-database.md) | Photographs that had been growing pass for a database |
 | [H118](bug-H118-rotation-while-a-gateway-is-put-back.md) | A rotation while a gateway is put back from an image passes for lost rows |
+| [H119](bug-H119-sync-left-before-its-alert-had-ended.md) | A laptop's `sync` left before it had ended its alert |
