@@ -17,3 +17,8 @@ welcome, the next visit has the word again. One visit is enough for each `sync`,
 soon as its `sync` returns. It failed without the fix.
 
 **Cost.** A round trip or two in the `sync` of a laptop that has a loss to tell or an alert to end, and a change of archive if the first does not answer.
+
+**Attacked.** A tester played it on real processes, with four archives. With one archive's flushes stalled, the alert outlasted a wiped laptop's `sync` in three cases of four before the fix, and in none after it.
+No `sync` hung that had not before: with an alert that stood, with each archive in turn paused, killed or unable to dial, and with archives of `313f794`. Those show the alert until they are upgraded, as they did before.
+A stalled archive cost a laptop that had a word to tell about 5 s, which is as long as an admin's commands wait for their sync. Four cost 11 s.
+No liar was played. By the code, one that withholds its welcome and claims a queue can keep such a `sync` waiting for two minutes or more, and can ask for that visit if it has kept an old alert of the laptop's.

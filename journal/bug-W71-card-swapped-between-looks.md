@@ -19,3 +19,7 @@ On such a kernel, any change in the table of mounts now counts as a new card, if
 It costs a false warning there, if a logger replaces its file between the very two looks in which something else is mounted.
 
 **Other systems** have only the device to go by, which on Windows is the volume's serial number. So on a Mac two cards could still pass for one. None was at hand to try.
+
+**Attacked again.** With the same filter, the script got its warning four times in four, and so did a card that was swapped inside the watched folder. Appending while other things were mounted, and mounting the same card again, gave no warning.
+But the false warning is not only for two looks. If a logger deletes its file, and anything is mounted or unmounted at any time before it makes it again, the read warns of lost rows (three times in three).
+So it is for every file of a watched folder that has a card in it. The bytes were right.
