@@ -317,6 +317,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W170](bug-W170-laptops-sync-beside-three-dark.md) | A laptop's `sync` said "Nothing is wrong" while it lacked a replicated object |
 | [W171](bug-W171-rot-before-a-rebuild.md) | Batches that rotted under a listing were left out of it in silence |
 | [W172](bug-W172-last-knower-is-indexing.md) | While the last archive that knew of a file rebuilt its index, reads said "not found" |
+| [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 
 ### What a thief can do
 
@@ -504,3 +505,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H117](bug-H117-photographs-pass-for-a-database.md) | Photographs that had been growing pass for a database |
 | [H118](bug-H118-rotation-while-a-gateway-is-put-back.md) | A rotation while a gateway is put back from an image passes for lost rows |
 | [H119](bug-H119-sync-left-before-its-alert-had-ended.md) | A laptop's `sync` left before it had ended its alert |
+| [H120](bug-H120-lock-on-a-copy-holds-up-a-mirror.md) | Another program's lock on one copy held up `get -r` |
+| [H121](bug-H121-any-mount-passes-for-a-new-card.md) | Before Linux 6.8, any mount passes for a new card |

@@ -5,7 +5,7 @@ which was as long as the old copy. The first run added the old version's rows to
 
 **Cause.** Before it added to a copy, a run checked only its length.
 
-**Fix.** It checks that the copy still has the stamp with which it asked, under a lock on Unix. Otherwise that file fails with "something else is writing to it", as it did for another length.
+**Fix.** It checks that the copy still has the stamp with which it asked, under a lock on Unix. Otherwise that file fails with "something else is writing to it", as it did for another length. It [does not wait](bug-H120-lock-on-a-copy-holds-up-a-mirror.md) for that lock.
 
 **Test.** `rows_are_not_added_to_another_version_that_another_run_has_put_in_the_copys_place` fails without the fix.
 

@@ -16,7 +16,7 @@
 On such a kernel, any change in the table of mounts now counts as a new card, if the folder is on a disk other than the system's.
 `a_card_that_is_mounted_again_is_noticed_though_the_kernel_gives_it_the_same_numbers` got no warning without that. No real older kernel was tried.
 
-It costs a false warning there, if a logger replaces its file between the very two looks in which something else is mounted.
+It costs a false warning there, if anything is mounted between the last look at a file and the first at its successor ([H121](bug-H121-any-mount-passes-for-a-new-card.md)).
 
 **Other systems** have only the device to go by, which on Windows is the volume's serial number. So on a Mac two cards could still pass for one. None was at hand to try.
 
