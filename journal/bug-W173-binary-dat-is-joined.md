@@ -10,3 +10,6 @@ The logger then wrote 8,000 others under that name. `get` gave all 17,000, and e
 **Test.** `a_deleted_dat_file_is_continued_only_if_it_was_text` fails without the fix.
 
 **Cost.** If a logger did mean to append to such a file, its parts are now versions, and S3 refuses the name until an admin settles that, as for any other binary log. One of 4 kB or more that is only overwritten takes a `settle` too.
+
+**Attacked.** A tester reran the first script, which now passes, and tried 17 pairs of files, with and without a kill of the gateway after the deletion. Random bytes and floats read as the new file, with a warning, also as `.DAT` or `.dat.1`, and when the next was longer, empty or text.
+Rows were still joined, even with zeros among them. Rows that ended in 3 kB of noise were not, and the read warned. But a binary file whose last 4 kB pass for text is still joined in silence, which is [W174](bug-W174-padded-binary-dat-is-joined.md).
