@@ -166,6 +166,9 @@ impl Cursor {
         if !would_have_stayed || self.origin == Origin::Lost || self.habit == Habit::Rewrites || may_be_copy {
             return Ok(None);
         }
+        if files::has_binary_end(name, file, next.stamp.len)? {
+            return Ok(None);
+        }
         let earlier = Earlier {
             len: self.earlier.len.saturating_add(self.saved.len),
             mark: self.mark,

@@ -31,6 +31,8 @@ const MAX_NAME_BYTES: usize = 255;
 const SEARCH_BYTES: u64 = 64 << 10;
 /// So much of a file's end is looked at, to tell whether it is text.
 const SAMPLE_BYTES: u64 = 4096;
+/// Less than this may be a row or two, of which half is framing.
+const LEAST_SAMPLES_BYTES: usize = 64;
 
 /// Differs whenever a file may have changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -270,7 +272,14 @@ pub fn is_binary(name: &str, file: &File, len: u64) -> io::Result<bool> {
     let is_no_text =
         used.contains(&0) || used.iter().filter(|byte| !byte.is_ascii()).count() * 4 > used.len();
     let controls = used.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
-    Ok(is_no_text && controls * 32 > used.iter().filter(|&&byte| byte != 0).count())
+    // In small samples of two bytes, every other one is a control character.
+    Ok(is_no_text && controls * 32 > used.iter().filter(|&&byte| byte != 0).count()
+        || used.len() >= LEAST_SAMPLES_BYTES && controls * 20 > used.len() * 9)
+}
+
+/// The same, of either end of it. A binary file may be padded, or have a trailer of text.
+pub fn has_binary_end(name: &str, file: &File, len: u64) -> io::Result<bool> {
+    Ok(is_binary(name, file, len)? || is_binary(name, file, len.min(SAMPLE_BYTES))?)
 }
 
 /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.

@@ -1133,6 +1133,24 @@ fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
 }
 
 #[test]
+fn no_dat_files_are_joined_if_either_begins_as_binary() {
+    let (padded, samples) = ("\0\x01\n".repeat(1000) + &"pad\n".repeat(2000), "X\x02".repeat(50) + "\n");
+    for (old, new) in [(&*padded, "2\n"), ("1\n", &*padded), (&*samples, "2\n")] {
+        let mut logger = Logger::with(|options| options.delete = true);
+        for (is_new, text) in [(false, old), (false, old), (true, new)] {
+            if is_new {
+                logger.pause_until_deleted("a.dat");
+            }
+            logger.append("a.dat", text);
+            logger.round();
+            logger.now += Duration::from_secs(5);
+            logger.round();
+        }
+        assert!(logger.read("a.dat") == new && logger.has_taken_over("a.dat"));
+    }
+}
+
+#[test]
 fn a_deleted_dat_file_is_continued_only_if_it_was_text() {
     for (old, new, read) in [("\0\x01\n", "\0\x02\n", "\0\x02\n"), ("1\n", "2\n", "1\n1\n2\n")] {
         let mut logger = Logger::with(|options| options.delete = true);

@@ -59,7 +59,7 @@ impl Tracker {
                 // No row could show that the next file was to replace a binary one, so that is never joined to it.
                 cursor.is_taken_away = file
                     .as_ref()
-                    .is_some_and(|it| files::is_binary(name, it, cursor.saved.len).unwrap_or(false));
+                    .is_some_and(|it| files::has_binary_end(name, it, cursor.saved.len).unwrap_or(false));
                 file.iter().for_each(|file| cursor.note_if_database(file));
                 let rows = file.filter(|_| files::has_lines(name));
                 cursor.ending = rows.and_then(|file| Ending::of(&file, cursor.saved.len));
