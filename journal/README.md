@@ -318,7 +318,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W171](bug-W171-rot-before-a-rebuild.md) | Batches that rotted under a listing were left out of it in silence |
 | [W172](bug-W172-last-knower-is-indexing.md) | While the last archive that knew of a file rebuilt its index, reads said "not found" |
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
-| [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passes for text is joined to the next |
+| [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 
 ### What a thief can do
 

@@ -1,16 +1,16 @@
-# W174: a binary `.dat` whose end passes for text is joined to the next
-
-**This bug is open.**
+# W174: a binary `.dat` whose end passed for text was joined to the next
 
 **How it showed.** A tester who attacked the fix of [W173](bug-W173-binary-dat-is-joined.md) found it, on real processes, with no fault. A logger wrote 9,000 binary bytes to `burst.dat` over three looks, and then 5,000 zeros. `--watch-delete` deleted it.
 The logger made another under that name. `get` gave both as one, and exited 0 with no word. With no padding, or named `.bin`, it read as the new file, and warned of the old.
 
 So it was with padding of `0xFF`, with a trailer of text, and when a binary file followed one of text. Samples of 16 bits near 600, with no padding, were joined with a warning, which ended when the new file grew.
 
-**Cause.** That fix asks `files::is_binary`, which judges only the last 4 kB, and only of the deleted file. It takes zeros at the end for no sign, and needs both control characters and either zeros or many bytes beyond ASCII.
+**Cause.** That fix judged only the last 4 kB, and only of the deleted file. It also needed either zeros or many bytes beyond ASCII, and small samples have neither.
 
-**Why it is not fixed.** No fix has been tried. To judge the start of both files too would probably do for all but those samples.
+**Fix.** Two `.dat` files are not joined if either end of either is binary. Bytes of which nearly half are control characters count as binary too.
 
-**Meanwhile** give binary files another ending, such as `.bin`, or a new name each time.
+**Test.** `no_dat_files_are_joined_if_either_begins_as_binary` fails without the fix. The tester's script now finds all well. Of its 17 pairs of files, only the two of text are joined, and the rest read as the new file, with a warning.
 
-**Test.** Its script in `testing/known`.
+**Cost.** Such a name warns until an admin settles that. A binary file of which both ends pass for rows is taken for rows, as in [W99](bug-W99-daily-log-is-spliced.md).
+
+Nobody else has attacked this fix.
