@@ -10,6 +10,6 @@ So `Keys::recount` does not run, and the tree of rewraps keeps the id. The tree'
 
 A spool rotted in the same instant, and has no part in this: its object was sent again from the start.
 
-**Why it is not fixed.** It was found in the last half hour of the last session, with no time to test a fix. None has been tried. Rot that a read of a key finds should be told as the scrub's is.
+**Why it is not fixed.** No fix has been tried. Rot that a read of a key finds should be told as the scrub's is.
 
 **Meanwhile** the other archives have the rewrap. By the code, the reseal still opens the capsule for the members, as does the recovery phrase, and a restart of the archive makes it count its rewraps afresh and pull the one that it lacks. Neither was tried in this run.
