@@ -90,6 +90,8 @@ impl Listener {
 }
 
 fn create(options: &ServerOptions, name: &str) -> io::Result<NamedPipeServer> {
+    // A pipe that is dropped closes only once its runtime has seen its last read cancelled, and a node's may have shut down.
+    let _entered = CALLERS.enter();
     // SAFETY: the attributes outlive the call.
     with_private_attributes(|private| unsafe {
         options.create_with_security_attributes_raw(name, std::ptr::from_mut(private).cast())
