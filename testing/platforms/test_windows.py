@@ -105,6 +105,7 @@ class Windows(MeshTest):
         ada.run("retract", name)
         self.assertEqual(ada.attempt("get", name).returncode, 1)
         ada.run("retract", "--undo", name)
+        ada.run("settle", ada.json("ls", "--exact", name)[0]["id"])
         self.assertEqual(ada.json("allow", "1GB")[0]["monthly_bytes"], 10**9)
         ada.run("remove", "--yes", "--trust-nothing", self.gauge.name)
         self.assertEqual([it["name"] for it in ada.json("members") if it["removed"]], [self.gauge.name])

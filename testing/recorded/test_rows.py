@@ -44,3 +44,8 @@ class Rows(unittest.TestCase):
 
     def test_every_test_that_is_named_exists(self):
         self.assertEqual(sorted(set(re.findall(r"`(\w+)`", self.others)) - defined_names()), [])
+
+    def test_the_readmes_cargo_run_names_one_program(self):
+        """That is P114. The lab is built by default too."""
+        self.assertIn("cargo run --release -- demo", (REPOSITORY / "README.md").read_text())
+        self.assertIn('default-run = "blindmesh"', (REPOSITORY / "crates/cli/Cargo.toml").read_text())
