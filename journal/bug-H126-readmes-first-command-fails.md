@@ -4,8 +4,8 @@
 
 **Cause.** The lab is a default member of the workspace too, and `default-run` had been dropped from the program's manifest.
 
-**Fix.** It is back.
+**Fix.** The README names the package. To put `default-run` back was tried, and broke the build with planted bugs.
 
-**Test.** `test_the_readmes_cargo_run_names_one_program` fails without it. It only reads the manifest. Nobody else has attacked this fix.
+**Test.** `test_the_readmes_cargo_run_names_one_program` fails without it. It only reads the README. Nobody else has attacked this fix.
 
 **Cost.** None.

@@ -47,5 +47,4 @@ class Rows(unittest.TestCase):
 
     def test_the_readmes_cargo_run_names_one_program(self):
         """That is P114. The lab is built by default too."""
-        self.assertIn("cargo run --release -- demo", (REPOSITORY / "README.md").read_text())
-        self.assertIn('default-run = "blindmesh"', (REPOSITORY / "crates/cli/Cargo.toml").read_text())
+        self.assertIn("cargo run --release -p blindmesh -- demo", (REPOSITORY / "README.md").read_text())
