@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use blindmesh_seal::MachineId;
-use blindmesh_sync::LinkCosts;
+use blindmesh_sync::{LinkCosts, START_OF_2020};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -17,7 +17,6 @@ use tokio::time::Instant;
 use crate::context::Context;
 use crate::driver::Driver;
 use crate::net::Meter;
-use crate::options::START_OF_2020;
 use crate::{Fault, LinkStatus, replace_file};
 
 /// How often the calendar is looked at, and a save that failed is tried again.

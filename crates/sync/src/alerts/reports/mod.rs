@@ -24,7 +24,7 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::limits::CARRIED_REPORTS;
 use crate::wire::{Alarm, Backlog, LostObject, Message, RelayedReport, Report, Span, Takeover, Unused};
-use crate::{ConnId, HAD_LOSSES_FILE, Now, REPORTS_FILE};
+use crate::{ConnId, HAD_LOSSES_FILE, Now, REPORTS_FILE, START_OF_2020};
 
 /// Figures are gathered for this long before they are passed on, and alerts before they are saved.
 const GATHER_FOR: Duration = Duration::from_secs(2);
@@ -767,8 +767,10 @@ fn front_in(report: &Report) -> u64 {
     report.takeover.map_or(0, |it| it.waiting.start)
 }
 
+/// Since 2020. Whole seconds would not order a gateway's visits to two archives that come close together.
 fn clock_ms(cx: &Cx) -> u64 {
-    (cx.config.clock)().map_or(0, |seconds| u64::from(seconds) * 1_000)
+    let exact_ms = (cx.config.clock_ns)().and_then(|ns| (ns / 1_000_000).checked_sub(START_OF_2020 * 1_000));
+    (cx.config.clock)().map_or(0, |seconds| exact_ms.unwrap_or(u64::from(seconds) * 1_000))
 }
 
 /// An analyst reports only losses. Its other visits are kept too, since they say that a loss has been made good.

@@ -100,6 +100,23 @@ fn an_alert_that_a_partition_held_up_yields_to_its_cure_and_is_corrected_at_once
 }
 
 #[test]
+fn of_two_visits_to_two_archives_within_one_second_the_later_wins() {
+    const SECOND_NS: u64 = (START_OF_2020 + 100) * 1_000_000_000;
+    for (earlier, later) in [(None, Some(ailing())), (Some(ailing()), None)] {
+        let [mut first, mut second] =
+            [ARCHIVES[0], ARCHIVES[1]].map(|it| Node::new(it).with_clock(|| Some(100)));
+        first.kit.config.clock_ns = || Some(SECOND_NS + 200_000_000);
+        second.kit.config.clock_ns = || Some(SECOND_NS + 300_000_000);
+        (0..2).for_each(|_| first.visit(earlier));
+        second.visit(later);
+        let (of_first, of_second) = (first.news(), second.news());
+        first.hear(of_second);
+        second.hear(of_first);
+        assert_eq!([first.is_ailing(), second.is_ailing()], [later.is_some(); 2]);
+    }
+}
+
+#[test]
 fn a_cure_reaches_a_laptop_that_was_shut_through_any_archive_even_after_restarts() {
     let [mut visited, mut other, mut analyst] = [ARCHIVES[0], ARCHIVES[1], ADMIN].map(Node::new);
     visited.visit(Some(ailing()));
