@@ -1,14 +1,15 @@
-# H122: a replacement after a gap is told as lost rows
-
-**This bug is open.**
+# H122: a replacement after a gap was told as lost rows
 
 **How it showed.** A tester of the recorded check found it, in history 990293 of `testing/together`, and then with a script. A gateway was removed in the midst of a backlog, so the newest rows of its log had arrived, and some before them had not.
 Its replacement watched the same file, which had every row. Reads gave the right bytes, but said that the file lacked rows that it had had. `313f794` gives no such warning.
 
-**Cause,** by reading. To see whether the new file goes on from the old, a read compares the old one's last megabyte (`reader/src/repeats.rs`). If that has a gap, nothing can be compared, and the warning of [W03](bug-W03-rows-that-drop-out.md) stays.
+**Cause.** To see whether the new file goes on from the old, a read compares the old one's last megabyte (`reader/src/repeats.rs`). If that had a gap, nothing was compared, and the warning of [W03](bug-W03-rows-that-drop-out.md) stayed.
 
-**Why it is not fixed.** Comparing only what follows the last gap would probably do. That changes a rule of FORMAT.md, and has not been tried.
+**Fix.** A read compares what follows the gap, and then the last rows before it in the same way (`has_last_rows_of`). Comparing only what follows would be simpler, but that can be one short row, and the new file could
+have lost the rows before the gap in silence. FORMAT.md has the rule. The Python reader compares every part that arrived, as it compares all of a file that has no gap.
 
-**Meanwhile** an admin ends the warning with `settle`.
+**Test.** `a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_rows` got the warning without the fix. It also requires the warning if any stretch differs. The tester's script finds all well. The Python reader's rule is tested alone, in `test_parts.py`.
 
-**Test.** Its script in `testing/known`.
+**Cost.** Up to a megabyte more is fetched for each gap. No stored byte changes.
+
+**What cannot be told.** The warning stays if no bytes follow the last gap, since nothing then shows that the new file has the rows that the old one ended with. So it does beyond 64 gaps.

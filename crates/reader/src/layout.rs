@@ -100,6 +100,28 @@ impl Layout {
         Ok(pieces.iter().find(|piece| piece.end() == size).and_then(Piece::object).cloned())
     }
 
+    /// Of this file's parts that are shown and begin before an offset, the name and id of the one that ends last, if any.
+    /// `None` if that cannot be told, as when bytes before the offset are cut out.
+    pub async fn last_part_before(
+        &self,
+        offset: u64,
+        catalog: &impl Lookup,
+    ) -> Option<Option<(String, ObjectId)>> {
+        self.place_of(0..offset)?;
+        let (last, before) = (self.last.clone()?, offset.checked_sub(1)?);
+        let found = catalog.query(move |snapshot, visibility| {
+            let mut found = None::<Object>;
+            snapshot.parts_beside(&last, 0..=before, |part| {
+                let ends_later = found.as_ref().is_none_or(|it| it.part_end() <= part.part_end());
+                if ends_later && part.details.size > 0 && visibility.shows(&part) {
+                    found = Some(part);
+                }
+            })?;
+            Ok(found.map(|part| (part.key.name, part.key.id)))
+        });
+        found.await.ok()
+    }
+
     /// Where these bytes of the logger's file are read, unless some are cut out, or beyond its end.
     pub fn place_of(&self, bytes: Range<u64>) -> Option<Range<u64>> {
         let cuts = self.cuts.iter().map(|(_, cut)| cut).filter(|cut| cut.start < bytes.end);

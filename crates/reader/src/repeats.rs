@@ -21,6 +21,8 @@ use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Stat, Version};
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
 /// A file that has this much of the end of an earlier one, in the same place, has not been cut back.
 const LAST_ROWS_BYTES: u64 = 1 << 20;
+/// A file with more gaps than this among its last rows is not compared.
+const MAX_GAPS: usize = 64;
 
 const MAX_VERDICTS: usize = 16_384;
 
@@ -125,7 +127,28 @@ impl Layout {
         {
             return Some(true);
         }
-        self.is_known_to_begin_with(&conflict.other_name, version, LAST_ROWS_BYTES, evidence).await
+        let (mut name, mut version) = (conflict.other_name.clone(), version);
+        for _ in 0..=MAX_GAPS {
+            let verdict = self.is_known_to_begin_with(&name, version, LAST_ROWS_BYTES, evidence).await;
+            if verdict.is_some() {
+                return verdict;
+            }
+            // What follows a gap may be a few bytes that any file has, so what came before it is compared too.
+            let theirs = layout_of(&name, version, evidence).await?;
+            let gap = theirs.gaps().last()?;
+            let rest = theirs.stat.size - gap.end;
+            if !(1..LAST_ROWS_BYTES).contains(&rest) {
+                return None;
+            }
+            if !self.is_known_to_begin_with(&name, version, rest, evidence).await? {
+                return Some(false);
+            }
+            match theirs.last_part_before(gap.end, evidence).await? {
+                Some(part) => (name, version) = part,
+                None => return Some(true),
+            }
+        }
+        None
     }
 
     async fn is_known_to_begin_with(
@@ -155,6 +178,7 @@ impl Layout {
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }
+        theirs.pieces_within(&range).ok()?;
         let ours = layout_of(&self.stat.name, self.stat.id, evidence).await?;
         Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
     }

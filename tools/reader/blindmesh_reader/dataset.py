@@ -181,12 +181,20 @@ class Dataset:
             except (Unreadable, Refused):
                 return False
 
+        def has_rows_of(other, one):
+            try:
+                text = b"".join(self.contents(one))
+                parts = self._parts[other.producer, other.label.part.file]
+                return begins_with(other, one) or not self._is_whole(other) and _has_all_that_came(text, parts, other)
+            except (Unreadable, Refused):
+                return False
+
         versions = self._versions[latest.producer, latest.label.name]
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
         lost = [*self._cut_off(latest), *self._taken_over(latest), *self._left_on_other_disks(latest)]
-        cut_off = {other.id: other for other, heir in lost if not begins_with(other) and not begins_with(other, heir)}.values()
+        cut_off = {other.id: other for other, heir in lost if not any(has_rows_of(other, it) for it in [latest, heir])}.values()
         found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
         found += self._saved_again(latest)
         return [other for other in found if not self._is_settled(other)]
@@ -462,6 +470,17 @@ def _is_joined(last):
 
 def _is_unfinished(last):
     return bool(last.label.part and last.label.part.more_follows)
+
+
+def _has_all_that_came(text, parts, last):
+    """Whether a text has the bytes of each part of a file with gaps, and some of those end that file."""
+    shown = [it for it in parts if not it.hidden and it.label.part.offset < min(it.end(), last.end())]
+
+    def has(part):
+        place = part.sound_place()
+        return place and text.startswith(b"".join(part.plaintext(place)), part.label.part.offset)
+
+    return any(it.end() == last.end() for it in shown) and all(map(has, shown))
 
 
 def _tips(latest_first):

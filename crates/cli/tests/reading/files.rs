@@ -144,3 +144,40 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
     assert_eq!(run(["get", "gateway-0/torn", "--version", earliest["id"].as_str().unwrap()])?, b"ab");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_rows() -> Result {
+    const UNVOUCHED: u64 = 0xFF_FFFF << 40;
+    let fleet = mesh(1, 3, 1)?;
+    let gateway = adopt(&fleet["gateway-0"]).await?;
+    // What arrived of the earlier file, the file that took its name, and whether a read warns.
+    let torn = [(0, "ab"), (4, "ef"), (8, "i"), (9, "j")];
+    let cases: [(&[_], _, _); 8] = [
+        (&torn, "abcdefghijk", false),
+        (&torn, "abcdefghij", false),
+        (&torn[1..], "abcdefghijk", false),
+        (&torn, "abcdefghi", true),
+        (&torn, "abcdefgh?jk", true),
+        (&torn, "abcd?fghijk", true),
+        (&torn, "?bcdefghijk", true),
+        (&[(0, "ab"), (4, "")], "abcde", true),
+    ];
+    for (case, (arrived, next, _)) in (1..).zip(cases) {
+        let earlier = arrived.iter().map(|&(offset, text)| (case, offset, text));
+        for (file, offset, text) in earlier.chain([(UNVOUCHED | case, 0, next)]) {
+            let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
+            let part = Part { file, offset, marks: Some(marks), more_follows: false, takeover: None };
+            let meta = Meta { part: Some(part), ..Meta::named(format!("log-{case}")) };
+            gateway.save(meta, text.as_bytes()).await?;
+        }
+    }
+    gateway.sync().await?;
+    gateway.shutdown().await;
+
+    for (case, (_, next, warns)) in (1..).zip(cases) {
+        let read = fleet["analyst-0"].plain_command(["get", &format!("gateway-0/log-{case}")]).output()?;
+        assert!(read.status.success() && read.stdout == next.as_bytes(), "{read:?}");
+        assert_eq!(String::from_utf8_lossy(&read.stderr).contains("lacks rows"), warns, "{case}: {read:?}");
+    }
+    Ok(())
+}
