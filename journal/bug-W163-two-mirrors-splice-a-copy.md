@@ -11,4 +11,4 @@ which was as long as the old copy. The first run added the old version's rows to
 
 **Cost.** A lock and one more look at each file that has grown.
 
-**Attacked.** A tester ran three loops of `get -r` on one mirror for a minute, while twenty logs grew and were replaced. No copy was spliced in about 2,000 runs, and 228 exited 1, nearly all for that reason. Four times a file failed as if its name differed from another's only in case. But the lock is waited for without limit, which is [H120](bug-H120-lock-on-a-copy-holds-up-a-mirror.md).
+**Attacked.** A tester ran three loops of `get -r` on one mirror for a minute, while twenty logs grew and were replaced. No copy was spliced in about 2,000 runs, and 228 exited 1, nearly all for that reason. Four times a file failed as if its name differed from another's only in case ([H128](bug-H128-overlapping-mirrors-blame-case.md)). But the lock is waited for without limit, which is [H120](bug-H120-lock-on-a-copy-holds-up-a-mirror.md).
