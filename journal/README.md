@@ -319,6 +319,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W172](bug-W172-last-knower-is-indexing.md) | While the last archive that knew of a file rebuilt its index, reads said "not found" |
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
+| [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
 
 ### What a thief can do
 

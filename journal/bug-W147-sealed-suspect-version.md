@@ -6,7 +6,7 @@ gave the version before with no warning, and said "not found" of a new name. So 
 **Cause.** The check left out sealed batches that are suspect, since no name reads as those. But the warning of a later suspect version needs its name.
 
 **Fix.** A read waits for their keys as for any others. If they stay sealed, every read and listing of that station warns, but for names that a successor has saved. A thief can make batches that never open,
-so they stop no `get`, and `write-off` ends the warning for those that are there. Once one opens, its names warn as usual.
+so they stop no `get`, and `write-off` ends the warning for those that are there ([once it has been given](bug-W175-write-off-ends-a-warning-that-never-came.md)). Once one opens, its names warn as usual.
 
 **Test.** `a_suspect_version_that_cannot_be_opened_yet_is_warned_of` got no warning without the fix. The tester's script finds all well.
 

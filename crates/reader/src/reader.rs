@@ -95,7 +95,9 @@ impl Reader {
     /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
-        self.parts.checker.check(prefix, self.demand, &self.followed).await
+        let doubts = self.parts.checker.check(prefix, self.demand, &self.followed).await?;
+        self.parts.checker.note_told(&doubts);
+        Ok(doubts)
     }
 
     /// Lists these producers' batches, as far as the archives in reach hand them over.
@@ -123,7 +125,7 @@ impl Reader {
         indexer.catch_up().await?;
         indexer.try_sealed().await?;
         for prefix in pins.prefixes()? {
-            self.check(&prefix).await?;
+            checker.check(&prefix, self.demand, &self.followed).await?;
         }
         pins.fetch_owed().await?;
         pins.make_durable().await

@@ -74,6 +74,8 @@ fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
         assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
         Ok(String::from_utf8_lossy(&read.stderr).into_owned())
     };
+    // No read has warned of it yet, so this one is meant for something else.
+    attempt(&laptop, &["write-off"])?;
     assert!(warning()?.contains("is suspect, and cannot be opened"));
     laptop.output(laptop.command(["write-off"]))?;
     assert!(!warning()?.contains("suspect"));
@@ -113,6 +115,7 @@ fn a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of() -> Result<(
         assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
         Ok(String::from_utf8_lossy(&read.stderr).into_owned())
     };
+    attempt(laptop, &["write-off"])?;
     assert!(warning()?.contains("is suspect, and beyond what this laptop takes"));
     laptop.output(laptop.command(["write-off"]))?;
     assert!(!warning()?.contains("suspect"));

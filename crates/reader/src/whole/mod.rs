@@ -25,6 +25,7 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -42,6 +43,8 @@ use crate::{Error, Hint, Host, Logs, Network, Result, Store};
 
 /// The store's file of the suspect data that this machine's operator does not expect to see.
 const SUSPECTS_FILE: &str = "suspects-written-off";
+/// The store's file of the producers whose suspect data a read has warned of, since any was last written off.
+const WARNED_FILE: &str = "suspects-warned-of";
 
 /// How long a user who will take what is at hand is kept waiting for something better.
 const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -112,6 +115,8 @@ pub(crate) struct Checker {
     losses: Losses,
     /// How many rebuilds of the catalog any check has followed.
     rebuilds_checked: AtomicU64,
+    /// Held while either file of suspects is changed.
+    suspect_files: Mutex<()>,
 }
 
 impl Checker {
@@ -129,6 +134,7 @@ impl Checker {
             fetcher,
             losses,
             rebuilds_checked: AtomicU64::default(),
+            suspect_files: Mutex::default(),
         }
     }
 
@@ -242,6 +248,25 @@ impl Checker {
         Ok(self.losses.write_off()? + self.write_off_suspects().await?)
     }
 
+    /// Notes that these doubts go to a user. A `write-off` may be meant for anything, and reads say no more of the suspect
+    /// data that it accepts, so it accepts only what they have warned of.
+    pub fn note_told(&self, doubts: &Doubts) {
+        let told = BTreeSet::from_iter(doubts.iter().filter_map(|doubt| match doubt {
+            Doubt::Absent(it) if matches!(it.why, Absence::SealedSuspect | Absence::Capped) => {
+                Some(it.producer())
+            }
+            _ => None,
+        }));
+        if !told.is_empty() {
+            let _changing = self.suspect_files.lock();
+            let warned = suspects_warned_of(&*self.store);
+            if !told.is_subset(&warned) {
+                // If that fails, the warning only goes on.
+                _ = save_cbor(&*self.store, WARNED_FILE, &warned | &told);
+            }
+        }
+    }
+
     async fn write_off_suspects(&self) -> Result<u64> {
         let suspects = self.indexer.query(|snapshot, visibility| {
             let mut suspects = Vec::new();
@@ -252,14 +277,18 @@ impl Checker {
             Ok(suspects)
         });
         // A catalog that cannot be read must not keep other losses from being accepted.
-        let (suspects, mut known) = (suspects.await.unwrap_or_default(), suspects_written_off(&*self.store));
+        let (mut suspects, mut capped) = (suspects.await.unwrap_or_default(), self.logs.capped());
+        let _changing = self.suspect_files.lock();
+        let (warned, mut known) = (suspects_warned_of(&*self.store), suspects_written_off(&*self.store));
+        suspects.retain(|it| warned.contains(&it.producer));
+        capped.retain(|it| warned.contains(it));
         let sealed: u64 =
             suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
         // Nothing here says how many the cap has kept out.
-        let objects = sealed + self.logs.capped().into_iter().filter(|&it| known.1.insert(it)).count() as u64;
+        let objects = sealed + capped.into_iter().filter(|&it| known.1.insert(it)).count() as u64;
         if objects > 0 {
-            let known = minicbor::to_vec(known).expect("a Vec takes any write");
-            files::save(&*self.store.disk(), SUSPECTS_FILE, &known)?;
+            save_cbor(&*self.store, SUSPECTS_FILE, known)?;
+            save_cbor(&*self.store, WARNED_FILE, BTreeSet::<MachineId>::new())?;
         }
         Ok(objects)
     }
@@ -373,8 +402,20 @@ impl Checker {
 
 /// The batches, and the producers that are past the cap. A file that cannot be read only brings the warnings back.
 fn suspects_written_off(store: &dyn Store) -> (BTreeSet<BatchId>, BTreeSet<MachineId>) {
-    let saved = files::load(&*store.disk(), SUSPECTS_FILE).ok().flatten();
+    load_cbor(store, SUSPECTS_FILE)
+}
+
+fn suspects_warned_of(store: &dyn Store) -> BTreeSet<MachineId> {
+    load_cbor(store, WARNED_FILE)
+}
+
+fn load_cbor<T: Default + for<'b> minicbor::Decode<'b, ()>>(store: &dyn Store, name: &str) -> T {
+    let saved = files::load(&*store.disk(), name).ok().flatten();
     saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
+}
+
+fn save_cbor(store: &dyn Store, name: &str, value: impl minicbor::Encode<()>) -> Result<()> {
+    Ok(files::save(&*store.disk(), name, &minicbor::to_vec(value).expect("a Vec takes any write"))?)
 }
 
 /// Whether each object of a batch is at the same position in another that `counts`.
