@@ -31,13 +31,25 @@ unless it has heard a batch that followed the loss. A card is sent about 130 byt
 A developer showed that on real processes, and the read was silent. Each now has a stamp, and the oldest goes. Cards that reported the later ones had been shown it by then. The furthest in each outbox is still never dropped for its age, so a false stamp cannot end that doubt.
 `what_an_image_loses_is_not_forgotten_for_eight_earlier_losses_of_its_original` got the older version without that. It costs 8 bytes for each loss that is passed on.
 
-**What is left.** The read is still silent if eight losses further on are first heard of after the image's, from a card that had not been shown it, as when couriers' files come late. A script in `testing/known` shows that.
-A greater bound only moves it, and with none a stolen gateway could fill every archive's memory. To warn for good once any had been dropped would stop S3 for each station that has ever had nine losses.
+**Eight late losses.** The read was still silent if eight losses further on were first heard of after the image's, from a card that had not been shown it, as when couriers' files come late.
+A greater bound only moves that, and with none a stolen gateway could fill every archive's memory. But the forgotten loss is not needed. It was heard of before the one that took its place, so a card that has been *shown* that one has saved after both.
+So once eight are kept, positions on one disk prove nothing, and a version's card must have been shown each (`Named::may_hide_another`). That takes no new state, and no change of format.
+`nor_is_it_for_eight_that_are_heard_of_after_it` got exit 0 without that, and the script that showed it then found all well.
+The cost falls on a station that has had eight losses. What it saves between a loss and its next sync or import is in doubt, as its older files are, until it is saved again.
 
-A card that had never synced, and is put back after a later card's loss, still gives its older version with exit 0 and a warning, which breaks P40. Somebody who checked the changed tests showed that with a second script.
-It sends just what a new card does that saved after the loss, so one answer must serve for both. Exit 3 was tried, and refused the new card's right version, which breaks P30 and P61.
+From reading the code, and with no script, two ways are left for a forgotten loss to be later than all eight. The stamps can be in the wrong order, if archives that are cut off from each other have wrong clocks, or one lies.
+And if the eight are of eight different cards, a ninth can be dropped as it comes.
+
+**What is left.** A card that had never synced, and is put back after a later card's loss, still gives its older version with exit 0 and a warning, which breaks P40. Somebody who checked the changed tests showed that with a script, which is in `testing/known`.
+No fix is possible. Take two histories, each with two new cards:
+
+1. Card A saves `level` and is taken out. Card B saves `level`, loses it, and reports that. A is put in, and syncs.
+2. B saves `level`, loses it, and reports that. A saves `level`, and is switched off. It is switched on, and syncs.
+
+In both, A has heard nothing when it saves, and B never hears of A. So each writes and sends the same in both, but for its clock's readings, and those too if A's clock is behind in the second, as that of a gateway on a new card may be.
+P40 asks for exit 3 in the first. P30 and P61 ask for A's version in the second, and P29 forbids a clock to choose. Exit 3 was tried, and refused the new card's right version. The second is what happens whenever a rotten card is replaced, so it has its answer, with a warning.
 
 A build that names no lost object is still judged by positions, since it says nothing else. In 2 of 60 histories, what an image saved was still in doubt after it had heard of every loss. Both were so before the fix too.
 A hole that batches show must also be passed by position, as in W47, since the card that left it may have lost more than it named. That warns of a true loss, and `write-off` ends it.
 
-**Attacked once more.** The script of what is left still shows it. A machine of 313f794 takes a loss that is passed on for a silent visit, and that now has a stamp. With one to eight losses on each of six gateways, by radio and by courier, an archive and a laptop of that build still kept every alert, and reads exited 3.
+**Attacked once more,** before the fix for late losses. A machine of 313f794 takes a loss that is passed on for a silent visit, and that now has a stamp. With one to eight losses on each of six gateways, by radio and by courier, an archive and a laptop of that build still kept every alert, and reads exited 3.

@@ -213,7 +213,8 @@ impl<'a> Choice<'a> {
     }
 
     /// Whether it was saved after each of those that are named. Any copy of the disk may have lost one, at any time, so positions
-    /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first.
+    /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first. So it must where a loss
+    /// may have been forgotten, since what was heard of later is all that is left to show that it came after that one.
     fn follows(&self, absent: &Absent) -> Result<bool> {
         let Parts { last, snapshot, .. } = &self.parts;
         let named = absent.named_by(last.producer());
@@ -224,12 +225,14 @@ impl<'a> Choice<'a> {
         let dots = Vec::from_iter(last.dot.iter().chain(last.details.unsent_dots.iter().flatten()).copied());
         let past = history.past_of(dots.iter().copied(), Follow::All);
         let reaches = |dot: Dot| history.reaches(&past, dot) || dots.iter().any(|it| it.includes(dot));
-        Ok(named.iter().map(|it| it.object).all(|lost| {
+        Ok(named.iter().all(|named| {
+            let lost = named.object;
             let is_behind = lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX);
             // A disk that cannot tell which life had saved the object names a later one.
             let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
-            reaches(lost.news()) || !is_behind && (reaches(itself) || last.dot.is_some_and(leads_to_it))
+            let is_on_its_disk = || reaches(itself) || last.dot.is_some_and(leads_to_it);
+            reaches(lost.news()) || !named.may_hide_another && !is_behind && is_on_its_disk()
         }))
     }
 

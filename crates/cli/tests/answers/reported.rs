@@ -434,6 +434,44 @@ fn what_an_image_loses_is_not_forgotten_for_eight_earlier_losses_of_its_original
 }
 
 #[test]
+fn nor_is_it_for_eight_that_are_heard_of_after_it() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    let sticks =
+        Vec::from_iter((0..9).map(|it| mesh.root().join(format!("stick-{it}")).display().to_string()));
+    gateway.put_replicated("first", b"1.42")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("second", b"1.43")?;
+    for stick in &sticks[..8] {
+        lose(gateway, "photo")?;
+        assert_eq!(
+            [exit_code(gateway, &["export", stick])?, exit_code(gateway, &["write-off"])?],
+            [UNHEALTHY, 0]
+        );
+    }
+    gateway.put("rating.txt", b"older")?;
+    assert_eq!(exit_code(gateway, &["export", &sticks[8]])?, 0);
+
+    image.restore(gateway)?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!([exit_code(gateway, &["sync"])?, exit_code(gateway, &["write-off"])?], [1, 0]);
+    gateway.sync()?;
+    analyst.sync()?;
+    for stick in &sticks {
+        assert_eq!(exit_code(analyst, &["import", stick])?, 0);
+    }
+    analyst.sync()?;
+    assert_eq!(exit_code(analyst, &GET)?, UNHEALTHY);
+
+    wait_until("a save that has heard of them all", || {
+        gateway.sync()?;
+        gateway.put_replicated("rating.txt", b"newest")?;
+        let read = attempt(analyst, &GET)?;
+        Ok(read.stdout == b"newest" && !String::from_utf8_lossy(&read.stderr).contains("lost"))
+    })
+}
+
+#[test]
 fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Result<()> {
     let mut fleet = Fleet::found(BINARY)?;
     let archives = fleet.enrol(Role::Archive, 6)?;

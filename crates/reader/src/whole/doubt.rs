@@ -87,6 +87,8 @@ pub(crate) struct Named {
     pub object: LostObject,
     /// A position of the new disk that has taken the place of the one that lost it, if any has.
     pub later_disk: Option<u64>,
+    /// Whether it may have taken the place of a loss that was heard of earlier, which any copy of the disk may have had.
+    pub may_hide_another: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

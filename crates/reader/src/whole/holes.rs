@@ -217,10 +217,13 @@ fn with_reports(
         add_overruled_loss(log, runs, &mut holes, loss);
     }
     holes.extend(hole_that_was_filled(log, runs, &holes, latest));
+    // Those that were only unread are the first to make room, so no loss has had to while one is kept.
+    let may_hide_another = latest.lost.iter().all(|it| it.is_some_and(|it| !it.is_kept));
     // While anything waits, a report does not say that the log is done as far as its last loss.
     for lost in &named {
         holes.extend(named_loss(log, runs, &holes, latest, lost));
-        let named = Named { object: *lost, later_disk: later_disk(log, runs, latest, lost, false) };
+        let later_disk = later_disk(log, runs, latest, lost, false);
+        let named = Named { object: *lost, later_disk, may_hide_another };
         holes.iter_mut().filter(|hole| hole.has(lost)).for_each(|hole| hole.named.push(named));
     }
     holes
