@@ -7,7 +7,7 @@ A read gave the first rows twice, and said that the file was joined. P58 says th
 
 **Fix.** The gateway need not know that it is a copy. If the new file has the time of the deleted one's last row in the same place, it is a copy or was begun again, and in neither case does it go on from that (`Cursor::is_retold_by`).
 So it is saved as a file of its own, and a [takeover](bug-W92-deleted-rows-that-are-still-silent.md). A reader compares the bytes: a copy reads as itself with no warning, and any other names the earlier rows.
-That time is now kept of fewer than eight rows too, if it has a date and a time of day, or counts the rows from 0 or 1. It is then used for nothing else.
+That time is now kept of fewer than eight rows too, if it has a date and a time of day, or counts the rows from 0 or 1. It is then used only to tell what may be a copy.
 
 **Test.** `a_short_deleted_file_is_not_continued_by_one_that_has_its_last_time_in_the_same_place` fails without the fix. The tester's script then read each row once.
 
@@ -19,5 +19,15 @@ It could guess, but a wrong guess would drop a row, which is worse than to repea
 
 For the same reason there is no warning if such a copy is first seen no longer than the deleted file and then grows, since a logger that appends must read whole. For a deleted file of 4 kB or more, that [ends once the copy has as much](bug-W154-copy-that-comes-over-several-looks.md).
 A copy that is first seen with its first 4 kB, but not all, is joined with a warning, since that much could be a header.
+
+**A growing copy of a few rows.** With under eight rows, the last time was compared only if the copy came in one go. One that came row by row passed for a logger that appends, and repeated its rows in silence for good.
+Now its first row is compared, as after a longer file. If that is no later than the deleted file's last, the join stays in doubt, and the read gives the `--range` of the copy. `a_copy_of_a_few_deleted_rows_that_comes_row_by_row_is_in_doubt` fails without that.
+The cost is a warning where a logger that appends starts its count again, or has its clock put back, after a file of so few rows. The rows are still read twice, so this only ends the silence.
+
+**Where it stays silent.** Take two histories, in which the deleted file had the row `0` three times, and the next gains one such row at each look. In one a tool copies the old file slowly. In the other a logger appends new readings.
+Every look finds the same, so no rule is right for both. An attempt doubted every join after a short file with no times. That ends the silence, but such a logger then warns for good, and S3 refuses its file after each deletion.
+It failed `a_join_is_in_doubt_unless_something_shows_that_the_logger_appends` and `a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it`, and was dropped.
+Where the rows differ, the bytes would tell. But the gateway may keep no hash of so few (P69), and a reader is not told where a sure join lies. Telling it would change the format, and was not tried.
+A first row is not compared either if its date does not begin with the year and no header is before it, or if it follows a day's log of 4 kB or more.
 
 **Attacked.** The script that first showed it now passes. Short files of state, with one dated row or three numbered ones, were overwritten under `--watch-delete`, and with no kill each read as its last content with no warning.
