@@ -18,7 +18,15 @@ Archives could remember which others they have seen sign. But a thief's sign too
 
 **Attacked.** A tester followed the warning's advice on real processes, and readmitted the three one by one while they were off. After the first, only two were void, so the warning ended.
 `get` gave the older version, and said that it had all that was replicated. Those that have been readmitted now count towards the three, until the rest are back or removed. The roster's test has those cases, and failed before.
-So a thief's void archive keeps the warning up, and takes `--force`, if two of yours were void with it. The warning still ends at an admin's word: a forced removal that leaves fewer than three to count,
-or a restatement that lists them as out. Bringing them back by a restatement gave the latest version.
+So a thief's void archive keeps the warning up, and takes `--force`, if two of yours were void with it. The warning still ended at a forced removal that left fewer than three to count,
+or a restatement that listed them as out. Bringing them back by a restatement gave the latest version.
 Another tester then readmitted the three one by one on real processes. Every read warned until they were up, and then gave the latest version with no alert.
 With the third removed by force instead, and the other two still dark, `get` gave the older version, named those two, and said that it had all that was replicated.
+
+**A word on one is no word on the rest.** Removing one of three with `--force` ended the warning for the two that nobody had decided on. So did any later restatement, which lists them among the removed and asks nothing, and one that brought only some back.
+Now one that was removed or brought back while it was out counts towards the three, as a readmitted one did. And while their admitter is an admin, a restatement decides on an archive only if it found it a member.
+The roster's test has these cases. Two of its rows had expected the silence, and now expect the warning. The cost is that each of them must be removed or brought back.
+
+When the last has been decided on, the warning ends. If that was by `--force`, and the others are back in the roster but still dark, a read names those two and can give the older version.
+That is what `--force` does to any one of three dark archives: it is the admin's word that nothing is left there, and `remove` refuses without it. The roster is the same if the two have since handed everything over and gone dark again, and two dark archives must then cost no answer.
+Only the other archives could tell which, by a change of protocol, and that was not tried.

@@ -7,7 +7,7 @@ use blindmesh_seal::{Heads, MachineId};
 
 use crate::past::Index;
 use crate::view::View;
-use crate::{Deed, Role, Roster, Standing};
+use crate::{Role, Roster, Standing};
 
 impl Roster {
     /// The current archives whose admitter knew of fewer than `bound` of the others, each with those. The archives that
@@ -34,13 +34,17 @@ impl Roster {
     /// Any number can become void with their admitter, or miss a restatement. Nobody has then counted what they hold.
     pub fn ousted_archives(&self, copies: usize) -> Vec<MachineId> {
         let (graph, view) = (self.graph(), LazyCell::new(|| self.view()));
+        let before = |record| View::new(graph, graph.past(record));
+        let restated =
+            LazyCell::new(|| Vec::from_iter(graph.restatements.iter().map(|&it| (it, before(it)))));
         let was_missed = |id| {
-            let was_seen = |record| graph.restatements.iter().any(|&it| graph.saw(it, record));
+            // A restatement that found it out already has not been shown what it holds either.
+            let left_it_out = |(it, past): &(Index, View)| !graph.lists(*it, id) && past.is_member(id);
             // What a thief signs must count for nothing once a restatement has left it out.
             let is_an_admins = |record| view.has_authority(graph.record(record).author());
             graph.removals_of(id).next().is_none()
-                && !self.admissions_of(id).any(was_seen)
                 && self.admissions_of(id).any(is_an_admins)
+                && !restated.iter().any(left_it_out)
         };
         let (ousted, removed): (Vec<_>, Vec<_>) =
             self.lost_archives().partition(|&id| self.standing(id) == Standing::Void || was_missed(id));
@@ -48,18 +52,19 @@ impl Roster {
         let is_unaware = |removal| {
             ousted.iter().flat_map(|&id| self.admissions_of(id)).any(|it| graph.are_concurrent(removal, it))
         };
-        // One that has been readmitted without them may be dark, and no other archive answers for what it shared with them.
-        let is_readmission = |id, record| {
-            matches!(graph.record(record).deed(), Deed::Admit { .. })
-                && self.admissions_of(id).any(|earlier| graph.saw(record, earlier))
+        // Nor has whoever removed one of their number, or brought it back, without them. That one may be dark or gone, and no
+        // other archive answers for what it shared with them.
+        let found_it_out = |id, record| {
+            let is_out = |past: View| !past.is_member(id) && past.removals_of(id).next().is_none();
+            self.admissions_of(id).any(|earlier| graph.saw(record, earlier))
                 && ousted.iter().flat_map(|&id| self.admissions_of(id)).any(|it| !graph.saw(it, record))
                 && view.is_authorised(record)
-                && View::new(graph, graph.past(record)).standing(id) == Standing::Void
+                && is_out(before(record))
         };
-        let was_readmitted = |id| self.admissions_of(id).any(|record| is_readmission(id, record));
+        let was_out = |id| self.admissions_of(id).chain(graph.removals_of(id)).any(|it| found_it_out(id, it));
         let uncounted =
-            removed.iter().copied().filter(|&id| graph.removals_of(id).any(is_unaware) || was_readmitted(id));
-        let others = uncounted.chain(self.archives().map(|it| it.id).filter(|&id| was_readmitted(id)));
+            removed.iter().copied().filter(|&id| graph.removals_of(id).any(is_unaware) || was_out(id));
+        let others = uncounted.chain(self.archives().map(|it| it.id).filter(|&id| was_out(id)));
         let could_have_all =
             !ousted.is_empty() && ousted.iter().copied().chain(others).nth(copies - 1).is_some();
         if could_have_all { ousted } else { Vec::new() }
