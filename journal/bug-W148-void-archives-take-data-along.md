@@ -10,10 +10,19 @@ That ends when they are back, or when an admin removes them, which then takes `-
 
 **Test.** `reads_warn_while_three_archives_that_became_void_could_have_the_only_copies` read the older version in silence without the fix. `archives_that_go_out_with_no_admins_word_are_ousted_if_they_could_have_all_copies` came with the rule. The script now finds a warning.
 
-**Cost.** Availability. Three void archives of a thief's stop S3 until they are removed, as three dark ones do. A restatement that leaves the thief out ends that for good.
+**Cost.** Availability. Three void archives of a thief's stop S3 until they are removed, as three dark ones do. A restatement that has seen them, and leaves the thief out, ends that.
 
-**What is open.** For that reason, archives do not count if a restatement has missed them and has left out their admitter too. In the roster they are just like those that a thief admits afterwards, on an earlier past, and a restatement must end a thief's outage.
-So if an admin restates with no link, without the laptop that has admitted three archives since it last synced, a read can miss what only those hold. A script in `testing/known` shows it.
+**A restatement that misses them.** For that reason, archives at first did not count if a restatement had missed them and had left out their admitter too. So if an admin restated with no link, without the laptop that had admitted three archives since it last synced, a read missed what only those held.
+Now they count, until a later restatement has seen them or a second has left that laptop out. `reads_warn_until_each_archive_that_a_restatement_missed_is_back_or_removed` has the case that showed it.
+That costs P91. A thief who has admitted three archives that the restatement did not see, or does so afterwards on an earlier past and has a member pass that on, stops S3 until they are removed, or the roster is restated once more.
+That was accepted, since it is less bad than a wrong answer, and a thief's three archives can have the only copies of a write too. The roster's test had expected no warning there, and now expects none after the second restatement.
+
+**What is open.** A read is still silent if the admin restates a second time without them, or had seen them void at the first. A script in `testing/known` shows it. Wherever the line is drawn, there are two histories:
+
+1. Ben admits three archives, which the older ones do not hear of until they have heard that he was left out. They take a write.
+2. A thief with Ben's key waits until he has been left out, signs the same admissions on the same past, and has them passed on.
+
+The admin's laptop and the older archives get the same records in the same order. If those count, the thief can stop S3 anew after every restatement, with no end. If not, the first history has a wrong answer. So only a bounded number of restatements can be covered.
 Archives could remember which others they have seen sign. But a thief's sign too, and the ones that remember may be dark or emptied, so that would only narrow it.
 
 **Attacked.** A tester followed the warning's advice on real processes, and readmitted the three one by one while they were off. After the first, only two were void, so the warning ended.

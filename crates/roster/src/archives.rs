@@ -40,10 +40,20 @@ impl Roster {
         let was_missed = |id| {
             // A restatement that found it out already has not been shown what it holds either.
             let left_it_out = |(it, past): &(Index, View)| !graph.lists(*it, id) && past.is_member(id);
-            // What a thief signs must count for nothing once a restatement has left it out.
-            let is_an_admins = |record| view.has_authority(graph.record(record).author());
+            // A thief can sign more on an earlier past at any time. So what an admin that is left out has signed counts only
+            // until a restatement has seen it, or a second has left that admin out.
+            let is_unseen = || {
+                !self
+                    .admissions_of(id)
+                    .any(|record| graph.restatements.iter().any(|&it| graph.saw(it, record)))
+            };
+            let counts = |record| {
+                let author = graph.record(record).author();
+                let without_it = graph.restatements.iter().filter(|&&it| !graph.spares(it, record, author));
+                view.has_authority(author) || without_it.count() == 1 && is_unseen()
+            };
             graph.removals_of(id).next().is_none()
-                && self.admissions_of(id).any(is_an_admins)
+                && self.admissions_of(id).any(counts)
                 && !restated.iter().any(left_it_out)
         };
         let (ousted, removed): (Vec<_>, Vec<_>) =

@@ -170,14 +170,14 @@ fn so_does_its_first_while_those_dials_still_hang() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies() -> Result<()> {
+/// The latest version is only on three archives that `analyst-0` has not heard of. Every machine is off.
+fn with_three_archives_of_another_admins() -> Result<Mesh> {
     let mut mesh = Mesh::running(1, 3, 2)?;
     mesh["gateway-0"].put_replicated("level", b"first")?;
     mesh["analyst-0"].stop();
     let added: Vec<_> =
         (0..3).map(|_| mesh.admit_and_start("analyst-1", Role::Archive)).collect::<Result<_>>()?;
-    let (admin, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
+    let gateway = &mesh["gateway-0"];
     mesh.await_roster_of("analyst-1", "archive-0 archive-1 archive-2 archive-3 archive-4 archive-5")?;
     added.iter().try_for_each(|archive| archive.sync().map(drop))?;
     gateway.sync()?;
@@ -185,7 +185,34 @@ fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies()
     older.iter().for_each(|archive| _ = archive.stop());
     gateway.put_replicated("level", b"second")?;
     added.iter().map(|it| &**it).chain([gateway, &mesh["analyst-1"]]).for_each(|node| _ = node.stop());
+    Ok(mesh)
+}
 
+#[test]
+fn reads_warn_until_each_archive_that_a_restatement_missed_is_back_or_removed() -> Result<()> {
+    let mesh = with_three_archives_of_another_admins()?;
+    let admin = &mesh["analyst-0"];
+    let warns = || -> Result<bool> {
+        let read = admin.command(["get", "gateway-0/level"]).output()?;
+        Ok(String::from_utf8_lossy(&read.stderr).contains("no admin has removed them"))
+    };
+    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes", OFFLINE])?;
+    ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|&name| mesh[name].start())?;
+    wait_until("the warning", warns)?;
+    for archive in ["archive-3", "archive-4", "archive-5"] {
+        assert!(warns()? && admin.remove(archive, &[]).is_err(), "{archive}");
+        admin.remove(archive, &["--force"])?;
+    }
+    assert!(!warns()?);
+    Ok(())
+}
+
+#[test]
+fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies() -> Result<()> {
+    let mesh = with_three_archives_of_another_admins()?;
+    let admin = &mesh["analyst-0"];
+    let older = ["archive-0", "archive-1", "archive-2"].map(|name| &mesh[name]);
+    let added = ["archive-3", "archive-4", "archive-5"].map(|name| &mesh[name]);
     admin.remove("analyst-1", &[OFFLINE])?;
     older.into_iter().chain([admin]).try_for_each(|node| node.start())?;
     wait_until("the void archives", || Ok(admin.status()?.has_alert("void_members")))?;

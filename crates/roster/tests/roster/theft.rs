@@ -158,7 +158,11 @@ fn archives_that_go_out_with_no_admins_word_are_ousted_if_they_could_have_all_co
         (restated.and(&three).restates("a b old x y z").restates("a b old"), 0),
         (restated.and(&three).restates("a old"), 0),
         (three.restates("a b old"), 0),
-        (before.restates("a old").and(&three), 0),
+        (before.restates("a old").and(&three), 3),
+        (removed.restates("a old").and(&three), 3),
+        (before.restates("a old").and(&two), 0),
+        (before.restates("a old").and(&three).restates("a old"), 0),
+        (before.restates("a old").restates("a old").and(&three), 0),
     ] {
         assert_eq!(roster.ousted_archives(3).len(), count);
     }

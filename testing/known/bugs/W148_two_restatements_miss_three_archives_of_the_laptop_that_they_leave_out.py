@@ -1,4 +1,4 @@
-"""An admin with no link restates the roster without another admin, who had admitted three archives that it has not heard of.
+"""An admin with no link twice restates the roster without another admin, who had admitted three archives that it has not heard of.
 They are left out, with the only copies of a write, and `get` gives the version before with no warning.
 
 Right: the latest version, or a warning. (--control: the admin had synced.)
@@ -26,7 +26,8 @@ with Mesh() as mesh:
         archive.stop()
     (mesh.root / "phrase").write_text(mesh.phrase)
     words = "--yes", "--phrase-file", mesh.root / "phrase", "--sync-timeout", "0s"
-    mesh.admin.call("recover", "restate", "--without", "ben", *words)
+    for _ in range(2):
+        mesh.admin.call("recover", "restate", "--without", "ben", *words)
     for archive in mesh.archives:
         archive.start()
     mesh.admin.call("sync", "--timeout", "20s", check=False)
