@@ -509,7 +509,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H120](bug-H120-lock-on-a-copy-holds-up-a-mirror.md) | Another program's lock on one copy held up `get -r` |
 | [H121](bug-H121-any-mount-passes-for-a-new-card.md) | Before Linux 6.8, any mount passes for a new card |
 | [H122](bug-H122-replacement-after-a-gap.md) | A replacement after a gap is told as lost rows |
-| [H123](bug-H123-rotten-rewrap-is-not-fetched-again.md) | A rewrap that a read finds rotten is not fetched again |
+| [H123](bug-H123-rotten-rewrap-is-not-fetched-again.md) | A rewrap that a read found rotten was not fetched again |
 | [H124](bug-H124-windows-command-never-ends.md) | On Windows, a command with no node running did its work and never ended |
 | [H125](bug-H125-gateway-build-has-outgrown-8-mb.md) | The gateway build for armv7 has outgrown its 8 MB |
 | [H126](bug-H126-readmes-first-command-fails.md) | The README's first command did not run |

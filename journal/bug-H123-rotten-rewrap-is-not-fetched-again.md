@@ -1,15 +1,16 @@
-# H123: a rewrap that a read finds rotten is not fetched again
+# H123: a rewrap that a read found rotten was not fetched again
 
-**This bug is open.**
+**How it showed.** A run of the simulator found it: `blindmesh-sim --erasure --replay 4321580` failed with "objects are missing". At 29.9 s a bit flipped in archive-1's key log. At 31.7 s archive-3 asked it for a rewrap, and got nothing.
+Ten minutes later archive-1 still listed that rewrap, had never asked for it, and counted no damage, though the other two archives had it. That broke P19. It was not shown on real processes.
 
-**How it showed.** A run of the simulator found it: `blindmesh-sim --erasure --replay 4321580` fails with "objects are missing". At 29.9 s a bit flips in archive-1's key log. At 31.7 s archive-3 asks it for the rewrap `f4fde3f7`, and gets nothing.
-At 72.6 s archive-1 still lists that rewrap, and it never asks for it. Ten minutes after the rot it says that it holds all 96 objects, with 0 damaged, though the other two archives list the rewrap too. The scan of its disk finds three of gateway-2's objects intact, and their capsule `f8cf3b4e` with neither a reader seal nor a rewrap that opens. That breaks P19. It has not been shown on real processes.
+**Cause.** `Store::read_key` forgot a record that had rotted, and told only the log. The scrub goes by the index, so it never met that record, and nothing sent `News::Damaged`.
+So `Keys::recount` did not run, and the tree of rewraps kept the id. The tree's root was then the same as the peers', and nothing was pulled.
 
-**Cause,** from that story and from reading the code. `Store::read_key` forgets a record that has rotted, and tells only the log. The scrub goes by the index, so it never meets that record, and nothing sends `News::Damaged`.
-So `Keys::recount` does not run, and the tree of rewraps keeps the id. The tree's root is then the same as the peers', and nothing is pulled. The old seal had been erased, but the archive's reseal counts as a rewrap, so the batches stay on the held shelf.
+**Fix.** The store counts the keys that reads find rotten. An archive or a laptop takes that count at its next housekeeping, and tells it as it does the scrub's.
+It waits for a survey of the keys to end first: damage begins that anew, and a disk with many rotten keys would otherwise be surveyed once for each.
 
-A spool rotted in the same instant, and has no part in this: its object was sent again from the start.
+The count was not left for the scrub's next step to report, since on a small store that can be many minutes away.
 
-**Why it is not fixed.** No fix has been tried. Rot that a read of a key finds should be told as the scrub's is.
+**Test.** `a_rewrap_that_a_read_finds_rotten_is_counted_and_fetched_again` failed without the fix. The seed is now among those of `erasure_leaves_a_way_in_and_nothing_for_a_thief`.
 
-**Meanwhile** the other archives have the rewrap. By the code, the reseal still opens the capsule for the members, as does the recovery phrase, and a restart of the archive makes it count its rewraps afresh and pull the one that it lacks. Neither was tried in this run.
+**Cost.** Such rot costs an archive one survey of its keys, as the scrub's does. The torn erasure of [H31](bug-H31-power-cut-passed-for-damage.md) now counts once as damage if a read meets it first, too.

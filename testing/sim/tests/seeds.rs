@@ -30,8 +30,8 @@ fn the_first_three_hundred_seeds_keep_every_promise() {
 
 #[test]
 fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
-    // These found torn and rotten seals that were left in the files.
-    let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550];
+    // These found torn and rotten seals that were left in the files. The last found a rotten rewrap that was not fetched again.
+    let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550, 4_321_580];
     let rewraps = (0..15).chain(once_failed).map(|seed| match blindmesh_sim::run_erasure(seed, false) {
         Ok(tally) => tally.rewraps,
         Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --erasure --replay {seed}"),

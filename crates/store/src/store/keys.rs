@@ -367,8 +367,17 @@ impl Store {
         };
         match self.read_row(row)? {
             Found::Intact(record) => Ok(Some(record)),
-            Found::Erased | Found::Damaged => Ok(None),
+            Found::Erased => Ok(None),
+            Found::Damaged => {
+                self.rotten_keys += 1;
+                Ok(None)
+            }
         }
+    }
+
+    /// How many capsules, seals and notes reads have found rotten since the last call. No scrub will meet them.
+    pub fn take_rotten_keys(&mut self) -> u64 {
+        std::mem::take(&mut self.rotten_keys)
     }
 
     /// Reads the record that a row names. Unless it is intact, the row is forgotten.

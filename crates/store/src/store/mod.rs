@@ -122,6 +122,8 @@ pub struct Store {
     rotten_indexes: u64,
     /// Those that a start has found damaged, and forgotten, since a scrub last said so.
     rotten_envelopes: u64,
+    /// The capsules, seals and notes that reads have found damaged, and forgotten, since the owner last asked.
+    rotten_keys: u64,
     /// How many have been given up since the start, because the disk did not answer.
     hung_indexes: u32,
     batches_lost: u64,

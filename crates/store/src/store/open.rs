@@ -98,6 +98,7 @@ impl Store {
             epoch: Epoch::default(),
             rotten_indexes: 0,
             rotten_envelopes: 0,
+            rotten_keys: 0,
             hung_indexes: 0,
             batches_lost: 0,
             has_found_again: false,

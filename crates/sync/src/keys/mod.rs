@@ -40,6 +40,7 @@ use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
 
 use crate::cx::Cx;
+use crate::follower::note_damage;
 use crate::limits::{NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
@@ -237,6 +238,11 @@ impl Keys {
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx) {
+        // A survey reads the keys, and damage begins it anew. So all that one finds is told together, at its end.
+        if !self.is_surveying() {
+            let records = cx.store.writable(WRITES).take_rotten_keys();
+            note_damage(cx, records);
+        }
         self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);

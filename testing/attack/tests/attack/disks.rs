@@ -1,6 +1,8 @@
-//! What an honest archive says of a large object when its own disk lets it down.
+//! What an honest archive says of a large object or a rewrap when its own disk lets it down.
 
-use blindmesh_sync::wire::{Lane, Message};
+use blindmesh_seal::{Note, SeededEntropy, Subject};
+use blindmesh_sync::wire::{Lane, Message, NoteMessage};
+use blindmesh_unseal::OpeningKey;
 
 use crate::*;
 
@@ -58,4 +60,34 @@ fn an_upload_that_a_full_disk_turned_away_at_its_end_can_be_resumed_from_there()
         let is_hint = |heard: &Message| matches!(heard, Message::Resume { offset, .. } if *offset == size);
         assert!(ring.overhear(line).iter().any(is_hint), "{fills_during_hash}");
     }
+}
+
+#[test]
+fn a_rewrap_that_a_read_finds_rotten_is_counted_and_fetched_again() {
+    let (mut ring, mut roster, admin) = (archives(), CAST.roster.clone(), &CAST.signers[ADMIN]);
+    let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 10);
+    let line = ring.break_in(STOLEN_GATEWAY, ARCHIVE);
+    ring.write(line, &forged.parcel(Lane::Urgent));
+    let removal = roster.remove(admin, vec![distrust(GATEWAY)]).unwrap();
+    let key = OpeningKey::generate(&mut SeededEntropy::new([9; 32])).sealing_key();
+    let (mint, now) = (roster.mint(admin, key).unwrap(), ring.now);
+    ring.engine(ARCHIVE).add_records(now, &[removal.bytes().clone(), mint.bytes().clone()]).unwrap();
+    ring.run_for(10 * SECOND);
+    let subject = Subject::Rewrap { capsule: forged.capsule.id() };
+    let rewrap = Note::sign(admin, roster.heads(), mint.id(), subject, &[0; 48]).unwrap();
+    let line = ring.break_in(ADMIN, ARCHIVE);
+    ring.say(line, &Message::Notes(NoteMessage::Push(vec![rewrap.bytes().clone()])));
+    ring.run_for(10 * SECOND);
+    assert!(ARCHIVES.iter().all(|&archive| ring.engine(archive).holdings().has_note(&rewrap.id())));
+
+    // It is the last record of the key log.
+    let (path, len) = ring.disk(ARCHIVE).files().into_iter().find(|it| it.0.starts_with("keys/")).unwrap();
+    assert!(ring.disk(ARCHIVE).flip_bit(&path, 8 * len - 1));
+    ring.say(line, &Message::Notes(NoteMessage::Want { step: 1, ids: vec![rewrap.id()] }));
+    assert!(!ring.engine(ARCHIVE).holdings().has_note(&rewrap.id()));
+
+    ring.run_for(10 * SECOND);
+    assert!(ring.engine(ARCHIVE).holdings().has_note(&rewrap.id()));
+    let now = ring.now;
+    assert_eq!(ring.engine(ARCHIVE).status(now).counters.damaged, 1);
 }
