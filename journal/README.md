@@ -513,3 +513,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H124](bug-H124-windows-command-never-ends.md) | On Windows, a command with no node running did its work and never ended |
 | [H125](bug-H125-gateway-build-has-outgrown-8-mb.md) | The gateway build for armv7 has outgrown its 8 MB |
 | [H126](bug-H126-readmes-first-command-fails.md) | The README's first command did not run |
+| [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
