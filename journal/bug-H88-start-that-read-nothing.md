@@ -14,3 +14,6 @@ For what it had yet to send, saving the name again did not help.
 **Still open,** with a script. What such a start saves cannot name what was unsent and unreadable just then. A name that is among both warns, until it is saved again after a sync. The tester's own history ends so.
 A capsule is fixed when it is first used, and that start has read nothing to name. Positions prove nothing, since an image that could read nothing skips the same ones, and its original may have saved the name later.
 Only a new kind of signed statement, made once the disk has read both, could order them.
+
+Two other ways were weighed, and neither was built. A copy of the trail outside the outbox would cost each save a second page, and helps only on a card that fails every read of one folder and none of the next.
+Refusing to save until the trail can be read would give up readings to avoid a warning.
