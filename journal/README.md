@@ -509,10 +509,11 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H119](bug-H119-sync-left-before-its-alert-had-ended.md) | A laptop's `sync` left before it had ended its alert |
 | [H120](bug-H120-lock-on-a-copy-holds-up-a-mirror.md) | Another program's lock on one copy held up `get -r` |
 | [H121](bug-H121-any-mount-passes-for-a-new-card.md) | Before Linux 6.8, any mount passes for a new card |
-| [H122](bug-H122-replacement-after-a-gap.md) | A replacement after a gap was told as lost rows |
-| [H123](bug-H123-rotten-rewrap-is-not-fetched-again.md) | A rewrap that a read finds rotten is not fetched again |
+| [H122](bug-H122-replacement-after-a-gap.md) | A replacement after a gap is told as lost rows |
+| [H123](bug-H123-rotten-rewrap-is-not-fetched-again.md) | A rewrap that a read found rotten was not fetched again |
 | [H124](bug-H124-windows-command-never-ends.md) | On Windows, a command with no node running did its work and never ended |
 | [H125](bug-H125-gateway-build-has-outgrown-8-mb.md) | The gateway build for armv7 has outgrown its 8 MB |
 | [H126](bug-H126-readmes-first-command-fails.md) | The README's first command did not run |
 | [H127](bug-H127-earlier-visit-overrules-a-later.md) | A gateway's earlier visit could overrule a later one |
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
+| [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
