@@ -172,6 +172,76 @@ fn a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing()
     Ok(())
 }
 
+/// Holds up a look as it reads a file for which `CUES` has a cue. That is renamed, and the look goes on once it has gone.
+const HELD_LOOK: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+static void hold(const char *path) {
+    char cue[4096], held[4096];
+    const char *name = strrchr(path, '/');
+    if (!name || (strcmp(name, "/mounted") && strcmp(name, "/mounted-below") && strcmp(name, "/a.csv"))) return;
+    snprintf(cue, sizeof cue, "CUES%s.cue", name);
+    snprintf(held, sizeof held, "CUES%s.held", name);
+    if (!rename(cue, held)) while (!access(held, F_OK)) usleep(1000);
+}
+int open64(const char *path, int flags, int mode) {
+    hold(path);
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}
+ssize_t pread64(int fd, void *bytes, size_t len, off64_t at) {
+    char link[64], path[4096] = "";
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0) hold(path);
+    return ((ssize_t (*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, bytes, len, at);
+}
+"#;
+
+/// Swaps the card as a look reads the file `moment`. Just before that look, each of `grown` gains the start of a row.
+fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
+    let station = Station::new()?;
+    let (cues, blank) = (station.mesh.root(), station.mesh.root().join("blank"));
+    let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
+    station.watch(&[])?;
+    station.log("a.csv", "0\n")?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.wait_to_read("level.csv", "1\n2\n")?;
+    let cue = |name: &str| fs::write(cues.join(format!("{name}.cue")), "");
+    let held = |name: &str| cues.join(format!("{name}.held"));
+    // A look reads this before it lists the folder.
+    cue("mounted")?;
+    wait_until("a look to begin", || Ok(held("mounted").exists()))?;
+    for name in grown {
+        File::options().append(true).open(station.logger.join(name))?.write_all(b"9")?;
+    }
+    cue(moment)?;
+    fs::remove_file(held("mounted"))?;
+    wait_until("the look to go on", || Ok(held(moment).exists()))?;
+    fs::write(blank.join("level.csv"), "3\n")?;
+    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
+    fs::remove_file(held(moment))?;
+    let read = station.wait_to_read("level.csv", "3\n");
+    station.gateway().kill();
+    Command::new("umount").arg(&station.logger).status()?;
+    drop((other, card));
+    assert_eq!(read?.rivals, ["1\n2\n"]);
+    Ok(())
+}
+
+#[test]
+fn a_card_that_is_swapped_just_after_a_listing_is_noticed() -> Result<()> {
+    swap_in_mid_look("mounted-below", &[])
+}
+
+#[test]
+fn a_card_that_is_swapped_as_a_look_opens_its_files_is_noticed() -> Result<()> {
+    swap_in_mid_look("a.csv", &["a.csv", "level.csv"])
+}
+
 /// Refuses the call for a mount's unique number, which Linux has had since 6.8.
 const OLD_KERNEL: &str = "
 #include <errno.h>

@@ -26,6 +26,16 @@ pub struct Presence {
     cards: BTreeMap<PathBuf, [u64; 3]>,
 }
 
+/// What the folder, and each card in it, was on as a look began.
+pub struct Glance(Vec<(PathBuf, Option<[u64; 3]>)>);
+
+impl Glance {
+    /// Whether a card has been changed since. The look may then have seen some of each.
+    pub fn is_outdated(&self) -> bool {
+        self.0.iter().any(|(path, card)| mount_of(path).ok() != *card)
+    }
+}
+
 impl Presence {
     pub fn new(state: &Path, own: Vec<PathBuf>) -> Self {
         Self { mounted_file: state.join(MOUNTED_FILE), own, cards: BTreeMap::new() }
@@ -55,6 +65,13 @@ impl Presence {
             trouble.note(RECORD, error);
         }
         Ok(())
+    }
+
+    /// It does not touch the `silent` cards.
+    pub fn glance(&self, folder: &Path, silent: &[PathBuf]) -> Glance {
+        let inside = self.cards.keys().map(PathBuf::as_path).filter(|&path| path != folder);
+        let paths = inside.chain([folder]).filter(|path| !silent.iter().any(|card| path.starts_with(card)));
+        Glance(paths.map(|path| (path.to_owned(), mount_of(path).ok())).collect())
     }
 
     /// Whether any card has come or been changed since this was last asked. It does not touch the `silent` ones.

@@ -297,6 +297,7 @@ impl Tracker {
         }
         self.cards.try_all(folder);
         let silent = self.cards.silent();
+        let glance = self.presence.glance(folder, &silent);
         let Listed { mounts, has_failed } = self.take_in(before, &silent, now);
         let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
         self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
@@ -307,6 +308,7 @@ impl Tracker {
         }
         let mut scan = Scan {
             folder,
+            glance: &glance,
             cursors: &mut self.cursors,
             trouble: &mut self.trouble,
             entropy: &mut *self.entropy,
@@ -317,7 +319,7 @@ impl Tracker {
         };
         self.matcher.assign(&mut scan, &mut self.found);
         self.has_displaced = scan.has_displaced;
-        if is_out_of_sight {
+        if is_out_of_sight || glance.is_outdated() {
             self.matcher.lose_sight();
         }
         self.note_held_names();
