@@ -8,7 +8,7 @@ but `get` gave the killed command's version with no warning, ten times in ten. I
 **Fix.** The node queues an object only if its command is still there, and asks that under the queue's lock (`Saver::queue_unless`). So whatever begins after a command has gone comes after all that it saved.
 
 **Test.** `a_killed_put_saves_nothing_later_since_that_could_overtake_the_next` found the killed command's object without the fix. The first case now gives the later version, ten times in ten.
-An S3 client that closed its connection after its last byte had nothing saved, seven times in seven, even before the fix.
+An S3 client that closed its connection after its last byte had nothing saved, seven times in seven, even before the fix. But S3 had the same bug in two other ways ([W185](bug-W185-abandoned-upload-overtakes-the-next.md)).
 
 **Cost.** One system call for each object of a `put`. A killed `put` saves less of what it has printed no line for.
 

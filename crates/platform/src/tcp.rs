@@ -1,6 +1,7 @@
 //! Making TCP connections, tuned for long, thin and lossy links.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 #[cfg(unix)]
 use std::os::fd::AsFd as AsSocket;
@@ -145,6 +146,21 @@ pub fn restart_bbr(_stream: &TcpStream) {
         if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0")) {
             socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(b"bbr")).ok();
         }
+    }
+}
+
+/// Whether the other end has closed by now. Only Linux tells that before all that it sent has been read.
+pub fn has_closed(stream: &TcpStream) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        if poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1) {
+            return true;
+        }
+    }
+    match SockRef::from(stream).peek(&mut [MaybeUninit::uninit()]) {
+        Ok(len) => len == 0,
+        Err(error) => !matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted),
     }
 }
 

@@ -5,6 +5,7 @@ import contextlib
 import email.utils
 import hashlib
 import hmac
+import http.client
 import io
 import itertools
 import json
@@ -95,6 +96,24 @@ def put_signed(key, body, headers):
     request = AWSRequest("PUT", f"{s3['url']}/{BUCKET}/{key}", headers, body)
     SigV4Auth(Credentials(s3["access_key"], s3["secret_key"]), "s3", "us-east-1").add_auth(request)
     return send(request.url, body, dict(request.headers))
+
+
+@contextlib.contextmanager
+def paused(node):
+    pid = NODES[node]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def begin(method, url, body):
+    """A connection on which a whole request has been sent."""
+    url = urllib.parse.urlsplit(url)
+    connection = http.client.HTTPConnection(url.netloc, timeout=120)
+    connection.request(method, f"{url.path}?{url.query}", body)
+    return connection
 
 
 def crc32(data):
@@ -340,6 +359,48 @@ def an_upload_is_completed_though_its_client_has_given_up():
     version = gateway.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["VersionId"]
     settle()
     assert [saved["id"] for saved in blindmesh("analyst-0", "ls")] == [version]
+
+
+def a_put_that_was_given_up_does_not_pass_the_next():
+    keys, url = [f"state-{number}" for number in range(200)], client("gateway-0").generate_presigned_url
+    for number, key in enumerate(keys):
+        link = url("put_object", {"Bucket": BUCKET, "Key": key})
+        with paused("gateway-0"):
+            begin("PUT", link, random.randbytes(100 + number % 6 * 8000)).close()
+            later = begin("PUT", link, b"later")
+        assert later.getresponse().status == 200
+        later.close()
+    settle()
+    listed = client("analyst-0").list_objects_v2(Bucket=BUCKET)["Contents"]
+    assert {it["Key"]: it["Size"] for it in listed} == {f"gateway-0/{key}": 5 for key in keys}
+
+
+def a_completion_that_was_given_up_does_not_pass_a_later_write():
+    gateway, analyst, part = client("gateway-0"), client("analyst-0"), random.randbytes(8 * MIB)
+    Path("by-put").write_bytes(b"later")
+    writes = {"by-s3": lambda: gateway.put_object(Bucket=BUCKET, Key="by-s3", Body=b"later")}
+    writes["by-put"] = lambda: blindmesh("gateway-0", "put", "by-put")
+    for name, write in writes.items():
+        key = {"Bucket": BUCKET, "Key": f"gateway-0/{name}"}
+        upload = key | {"UploadId": gateway.create_multipart_upload(**key)["UploadId"]}
+        tags = {number: gateway.upload_part(**upload, PartNumber=number, Body=part)["ETag"] for number in (1, 2, 3, 4)}
+        parts = {"Parts": [{"PartNumber": number, "ETag": tag} for number, tag in tags.items()]}
+        with contextlib.suppress(ReadTimeoutError):
+            client("gateway-0", read_timeout=0.02).complete_multipart_upload(**upload, MultipartUpload=parts)
+        write()
+        # An abort waits for the join.
+        with contextlib.suppress(gateway.exceptions.NoSuchUpload):
+            gateway.abort_multipart_upload(**upload)
+        settle()
+        assert analyst.head_object(**key)["ContentLength"] == 5, name
+
+    # One whose client waits for it comes after whatever was written before.
+    upload = key | {"UploadId": gateway.create_multipart_upload(**key)["UploadId"]}
+    parts = [{"PartNumber": 1, "ETag": gateway.upload_part(**upload, PartNumber=1, Body=b"last")["ETag"]}]
+    write()
+    gateway.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    settle()
+    assert analyst.get_object(**key)["Body"].read() == b"last"
 
 
 def an_upload_is_either_aborted_or_saved():

@@ -77,6 +77,8 @@ tests! {
     a_doubtful_file_that_is_empty_is_not_read_from_its_listing: 1,
     a_list_of_versions_goes_on_after_a_file_that_has_grown: 1,
     an_upload_is_completed_though_its_client_has_given_up: 1,
+    a_put_that_was_given_up_does_not_pass_the_next: 1,
+    a_completion_that_was_given_up_does_not_pass_a_later_write: 1,
     an_upload_is_either_aborted_or_saved: 1,
     odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size: 0,
     no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder: 1,

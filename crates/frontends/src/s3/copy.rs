@@ -14,12 +14,13 @@ use super::details::{KeptHeaders, md5_tag};
 use super::doubt::Warnings;
 use super::error::{conditional_write, to_s3};
 use super::read::{Opened, target};
+use super::socket::Client;
 
 impl Bucket {
     /// Answers only once the copy is saved.
     pub(super) async fn copy(
         &self,
-        S3Request { input, headers, .. }: S3Request<CopyObjectInput>,
+        S3Request { input, headers, extensions, .. }: S3Request<CopyObjectInput>,
         warnings: &mut Warnings,
     ) -> Answer<CopyObjectOutput> {
         if headers.contains_key("if-match") || headers.contains_key("if-none-match") {
@@ -53,7 +54,7 @@ impl Bucket {
         };
         let mut body = Body::of_file(file.read(0..file.stat().size).map_err(to_s3)?);
         body.digests.keep(algorithm.or(details.checksum.map(|checksum| checksum.algorithm)));
-        let written = self.write(heading, body).await?;
+        let written = self.write(heading, body, Client::of(&extensions)).await?;
 
         let checksum = fields(written.checksum.as_ref());
         let mut result = CopyObjectResult {

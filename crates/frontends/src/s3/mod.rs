@@ -44,7 +44,7 @@ use tokio::net::TcpListener;
 use self::bucket::Bucket;
 pub use self::credentials::Credentials;
 pub use self::doubt::REFUSED_DOUBTS;
-use self::socket::Socket;
+use self::socket::{Client, Socket};
 use self::spool::Spools;
 use self::turns::Turns;
 use crate::accept::{self, Queue};
@@ -122,9 +122,11 @@ async fn serve(socket: Socket, mut queue: Queue, service: S3Service) -> hyper::R
 }
 
 async fn converse(socket: Socket, service: S3Service, signed: &guard::Signed) -> hyper::Result<()> {
+    let client = Client::on(&socket);
     let answer = |mut request: hyper::Request<hyper::body::Incoming>| async {
         copy_head(&mut request);
         request.extensions_mut().insert(signed.clone());
+        request.extensions_mut().insert(client.clone());
         // `hyper` sends no `100 Continue` for an empty body. The AWS CLI would then take this status for its next request's too.
         let must_close = request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let mut response = match guard::screen(request.method(), request.uri(), request.headers()) {

@@ -121,14 +121,14 @@ impl Writer {
     }
 
     /// Its turn ends when it is queued, so that many can share an fsync. One of a few bytes needs none.
-    pub async fn finish(mut self, meta: Meta) -> S3Result<Saving> {
+    pub async fn finish(mut self, meta: Meta, is_abandoned: impl FnOnce() -> bool) -> S3Result<Saving> {
         let is_small = self.buffers.is_none() && self.backlog.is_in_memory();
         if is_small {
             self.catch_up().await?
         } else {
             self.take_turn().await?
         }
-        Box::pin(self.upload.finish(meta)).await.map_err(to_s3)
+        Box::pin(self.upload.finish_unless(meta, is_abandoned)).await.map_err(to_s3)
     }
 
     async fn catch_up(&mut self) -> S3Result<()> {

@@ -11,6 +11,7 @@ use super::checksum::{Checksum, copy_checksums, fields};
 use super::details::{Details, KeptHeaders, KeptPart, md5_tag};
 use super::error::{conditional_write, to_s3};
 use super::key;
+use super::socket::Client;
 use super::turns::Writer;
 use crate::watch::WatchedNames;
 
@@ -38,7 +39,8 @@ impl Bucket {
         if input.if_match.is_some() || input.if_none_match.is_some() || input.write_offset_bytes.is_some() {
             return Err(conditional_write());
         }
-        let written = self.write(self.heading(&input.key, input.content_type, headers)?, body).await?;
+        let heading = self.heading(&input.key, input.content_type, headers)?;
+        let written = self.write(heading, body, Client::of(&request.extensions)).await?;
         let checksum = fields(written.checksum.as_ref());
         let mut output = PutObjectOutput {
             e_tag: Some(md5_tag(written.md5)),
@@ -70,12 +72,13 @@ impl Bucket {
         Ok(Heading { meta: Meta { media_type: label.media_type, ..Meta::named(label.name) }, headers })
     }
 
-    pub(super) async fn write(&self, heading: Heading, mut body: Body) -> S3Result<Written> {
+    /// Saves nothing once the client has gone, since that may have written the key again.
+    pub(super) async fn write(&self, heading: Heading, mut body: Body, client: Client) -> S3Result<Written> {
         let mut upload = self.writer()?;
         while let Some(bytes) = upload.wait_for(body.next()).await? {
             upload.write(bytes).await?;
         }
-        heading.save(&self.node, upload, body.finish()?, Vec::new()).await
+        heading.save(&self.node, upload, body.finish()?, Vec::new(), || client.has_gone()).await
     }
 
     pub(super) fn writer(&self) -> S3Result<Writer> {
@@ -84,16 +87,21 @@ impl Bucket {
 }
 
 impl Heading {
+    pub fn name(&self) -> &str {
+        &self.meta.name
+    }
+
     pub async fn save(
         self,
         node: &Node,
         upload: Writer,
         sums: Sums,
         parts: Vec<KeptPart>,
+        is_abandoned: impl FnOnce() -> bool,
     ) -> S3Result<Written> {
         let details = Details { md5: Some(sums.md5), checksum: sums.checksum, headers: self.headers, parts };
         WatchedNames::of(node).await.note_taken(&self.meta.name).await.map_err(to_s3)?;
-        let saving = upload.finish(details.add_to(self.meta)).await?;
+        let saving = upload.finish(details.add_to(self.meta), is_abandoned).await?;
         let saved = saving.await.map_err(to_s3)?;
         Ok(Written { version: saved.id.to_string(), md5: sums.md5, checksum: details.checksum })
     }

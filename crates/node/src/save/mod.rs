@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use held::Gatherer;
 pub use marks::OutboxMarks;
-pub use saver::{Saver, Saving, Unsaved};
+pub use saver::{Saver, Saving, Tally, Unsaved};
 pub use upload::Upload;
 
 /// What is said of an object. It is sealed with the object, and the node adds the time.

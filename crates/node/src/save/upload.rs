@@ -98,8 +98,13 @@ impl Upload {
     ///
     /// This waits only while the queue is full, so that a stream of small objects can share fsyncs.
     pub async fn finish(self, meta: Meta) -> Result<Saving> {
+        self.finish_unless(meta, || false).await
+    }
+
+    /// The same, unless it has been [given up](Saver::queue_unless) when its turn comes.
+    pub async fn finish_unless(self, meta: Meta, is_abandoned: impl FnOnce() -> bool) -> Result<Saving> {
         let saver = self.saver.clone();
-        saver.queue(self.seal(meta).await?).await
+        saver.queue_unless(self.seal(meta).await?, is_abandoned).await
     }
 
     /// Ends the object, and leaves it to the caller to have it saved.

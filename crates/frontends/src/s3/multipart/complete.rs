@@ -13,6 +13,7 @@ use crate::s3::bucket::Bucket;
 use crate::s3::checksum::{Checksum, copy_checksums, fields};
 use crate::s3::details::{KeptPart, md5_tag};
 use crate::s3::error::conditional_write;
+use crate::s3::socket::Client;
 use crate::s3::write::Written;
 
 /// S3's own bound, for every part but the last.
@@ -30,7 +31,7 @@ impl Bucket {
     /// Answers only once the object is saved.
     pub(in crate::s3) async fn complete_upload(
         &self,
-        S3Request { input, headers, .. }: S3Request<CompleteMultipartUploadInput>,
+        S3Request { input, headers, extensions, .. }: S3Request<CompleteMultipartUploadInput>,
     ) -> S3Result<CompleteMultipartUploadOutput> {
         if input.if_match.is_some() || input.if_none_match.is_some() {
             return Err(conditional_write());
@@ -50,7 +51,7 @@ impl Bucket {
         let written = match earlier {
             Some(written) => written,
             None => {
-                let written = self.join_parts(&input, headers).await?;
+                let written = self.join_parts(&input, headers, Client::of(&extensions)).await?;
                 self.note_completed(&input.upload_id, Completed { request, written: written.clone() });
                 written
             }
@@ -73,11 +74,24 @@ impl Bucket {
         &self,
         input: &CompleteMultipartUploadInput,
         mut headers: HeaderMap,
+        client: Client,
     ) -> S3Result<Written> {
-        let (heading, wanted, parts) = self.uploads.with(&input.upload_id, &input.key, |upload| {
-            (upload.heading.clone(), upload.checksum, upload.choose(listed_parts(input)))
+        let (heading, rivals, wanted, parts) = self.uploads.with(&input.upload_id, &input.key, |upload| {
+            (
+                upload.heading.clone(),
+                upload.rivals.clone(),
+                upload.checksum,
+                upload.choose(listed_parts(input)),
+            )
         })?;
         let parts = parts?;
+        // It must not pass what its client has written since giving up. Only a write that comes while that is still
+        // there is surely no such one.
+        let earlier = rivals.count();
+        if earlier > 0 && client.has_gone() {
+            return Err(s3_error!(OperationAborted));
+        }
+        let is_overtaken = || rivals.count() > earlier && client.has_gone();
         let total: u64 = parts.iter().map(|part| part.len).sum();
         if input.mpu_object_size.is_some_and(|size| u64::try_from(size) != Ok(total)) {
             return Err(s3_error!(InvalidRequest, "The parts do not add up to the size that was given."));
@@ -99,7 +113,7 @@ impl Bucket {
         let mut sums = digests.check(&HeaderMap::new())?;
         sums.checksum = sums.checksum.or(composite);
         let kept = parts.iter().map(|part| KeptPart { size: part.len, checksum: part.sums.checksum.clone() });
-        heading.save(&self.node, whole, sums, kept.collect()).await
+        heading.save(&self.node, whole, sums, kept.collect(), is_overtaken).await
     }
 
     fn note_completed(&self, id: &str, upload: Completed) {

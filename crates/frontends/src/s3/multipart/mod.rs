@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use blindmesh_node::Tally;
 use blindmesh_seal::{Entropy, OsEntropy};
 use parking_lot::Mutex;
 use s3s::dto::*;
@@ -22,6 +23,7 @@ use super::body::Body;
 use super::bucket::Bucket;
 use super::checksum::{Algorithm, copy_checksums, fields};
 use super::details::{KeptHeaders, MAX_PARTS, md5_tag};
+use super::error::to_s3;
 use super::read::signed_count;
 use super::write::Heading;
 
@@ -38,6 +40,8 @@ pub(super) struct Uploads {
 struct Unfinished {
     key: ObjectKey,
     heading: Heading,
+    /// The other writes of its name, since it began.
+    rivals: Tally,
     checksum: Option<Wanted>,
     parts: BTreeMap<PartNumber, Arc<Part>>,
     begun: SystemTime,
@@ -75,9 +79,11 @@ impl Bucket {
         S3Request { input, headers, .. }: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<CreateMultipartUploadOutput> {
         let checksum = Wanted::of(&input)?;
+        let heading = self.heading(&input.key, input.content_type, KeptHeaders::of_request(&headers)?)?;
         let upload = Unfinished {
             key: input.key.clone(),
-            heading: self.heading(&input.key, input.content_type, KeptHeaders::of_request(&headers)?)?,
+            rivals: self.node.saver().map_err(to_s3)?.tally(heading.name()),
+            heading,
             checksum,
             parts: BTreeMap::new(),
             begun: SystemTime::now(),
