@@ -1133,6 +1133,19 @@ fn a_slow_log_is_kept_only_until_its_logger_is_seen_to_go_on_with_it() {
 }
 
 #[test]
+fn a_long_binary_dat_that_counts_its_records_in_its_header_reads_as_it_is() {
+    let mut logger = Logger::new();
+    logger.append("a.dat", &"\0\x01\x02\n".repeat(1_100_000));
+    for count in [b"1", b"2", b"3"] {
+        File::options().write(true).open(logger.path("a.dat")).unwrap().write_all(count).unwrap();
+        logger.append("a.dat", "\0\x01\x02\n");
+        logger.round();
+        logger.round();
+        assert!(logger.read_bytes("a.dat") == fs::read(logger.path("a.dat")).unwrap());
+    }
+}
+
+#[test]
 fn no_dat_files_are_joined_if_either_begins_as_binary() {
     let (padded, samples) = ("\0\x01\n".repeat(1000) + &"pad\n".repeat(2000), "X\x02".repeat(50) + "\n");
     for (old, new) in [(&*padded, "2\n"), ("1\n", &*padded), (&*samples, "2\n")] {
