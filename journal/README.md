@@ -323,6 +323,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W184](bug-W184-card-swapped-in-mid-look.md) | A card that was swapped in the midst of a look lost its rows in silence |
 | [W185](bug-W185-abandoned-upload-overtakes-the-next.md) | An S3 upload that its client had given up overtook the next one of the same key |
 | [W186](bug-W186-long-binary-dat-keeps-its-old-header.md) | A binary `.dat` of over 4 MiB read as its old header and its new records |
+| [W187](bug-W187-samples-that-pass-for-lines.md) | Two more kinds of binary `.dat` were joined to the deleted one before them, with no warning |
 
 ### What a thief can do
 

@@ -274,7 +274,18 @@ pub fn is_binary(name: &str, file: &File, len: u64) -> io::Result<bool> {
     let controls = used.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
     // In small samples of two bytes, every other one is a control character.
     Ok(is_no_text && controls * 32 > used.iter().filter(|&&byte| byte != 0).count()
-        || used.len() >= LEAST_SAMPLES_BYTES && controls * 20 > used.len() * 9)
+        || used.len() >= LEAST_SAMPLES_BYTES
+            && (controls * 20 > used.len() * 9 || has_a_break_in_each_pair(used)))
+}
+
+/// In some samples every other byte is a tab, the end of a line or the like. In rows the rest would then be digits.
+fn has_a_break_in_each_pair(bytes: &[u8]) -> bool {
+    let pairs = bytes.as_chunks::<2>().0;
+    [(0, 1), (1, 0)].into_iter().any(|(high, low)| {
+        let breaks = pairs.iter().filter(|pair| matches!(pair[high], 1..=31)).count();
+        let others = pairs.iter().filter(|pair| !matches!(pair[low], 9..=13 | b'0'..=b'9')).count();
+        breaks * 10 > pairs.len() * 9 && others * 4 > pairs.len()
+    })
 }
 
 /// The same, of either end of it. A binary file may be padded, or have a trailer of text.

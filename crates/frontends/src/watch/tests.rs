@@ -1163,6 +1163,37 @@ fn no_dat_files_are_joined_if_either_begins_as_binary() {
     }
 }
 
+/// What `a.dat` reads as, if it has these two pieces, is deleted, and then has those. And whether that warns.
+fn dat_made_again(old: [&str; 2], new: [&str; 2]) -> (String, bool) {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for (at, text) in old.into_iter().chain(new).enumerate() {
+        if at == old.len() {
+            logger.pause_until_deleted("a.dat");
+        }
+        logger.append("a.dat", text);
+        logger.round();
+        logger.now += Duration::from_secs(5);
+        logger.round();
+    }
+    (logger.read("a.dat"), logger.has_taken_over("a.dat"))
+}
+
+#[test]
+fn dat_files_of_samples_whose_high_byte_ends_a_line_are_not_joined() {
+    for samples in ["d\nX\n7\n", "\rH\r+\r5"].map(|three| three.repeat(20)) {
+        assert_eq!(dat_made_again([&samples, &samples], [&samples, "\n!"]), (samples + "\n!", true));
+    }
+    for rows in ["1\n0\n", "1\t0\n", "ok\r\n", "\r\n"].map(|few| few.repeat(40)) {
+        assert_eq!(dat_made_again([&rows, &rows], [&rows, "2\n"]).0, rows.repeat(3) + "2\n");
+    }
+}
+
+#[test]
+fn a_dat_file_that_was_joined_by_its_header_of_text_stands_alone_once_it_is_binary() {
+    let records = "\0\x01\n".repeat(100);
+    assert_eq!(dat_made_again(["1\n", "2\n"], ["gain 1\n", &records]), (format!("gain 1\n{records}"), true));
+}
+
 #[test]
 fn a_deleted_dat_file_is_continued_only_if_it_was_text() {
     for (old, new, read) in [("\0\x01\n", "\0\x02\n", "\0\x02\n"), ("1\n", "2\n", "1\n1\n2\n")] {
