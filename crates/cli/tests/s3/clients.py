@@ -687,6 +687,29 @@ def a_body_that_is_not_what_it_claims_is_not_saved():
     assert [line["name"] for line in blindmesh("analyst-0", "ls")] == ["gateway-0/right"]
 
 
+def a_completion_is_held_to_each_checksum_that_it_gives():
+    gateway, body = client("gateway-0"), b"1.42"
+    whole, composite = crc32(body), crc32(base64.b64decode(crc32(body)))
+    sha256, wrong = (base64.b64encode(hashlib.sha256(it).digest()).decode() for it in (body, b""))
+
+    def begun(**start):
+        upload = {"Bucket": BUCKET, "Key": "level"}
+        upload["UploadId"] = gateway.create_multipart_upload(**upload, **start)["UploadId"]
+        return upload, {"PartNumber": 1, "ETag": gateway.upload_part(**upload, PartNumber=1, Body=body, ChecksumCRC32=whole)["ETag"]}
+
+    complete = gateway.complete_multipart_upload
+    for start in [{}, {"ChecksumAlgorithm": "CRC32"}]:
+        upload, part = begun(**start)
+        for claim in [{"ChecksumCRC32": crc32(b"")}, {"ChecksumCRC32": whole + "-1"}, {"ChecksumSHA256": wrong}]:
+            assert refusal(complete, **upload, MultipartUpload={"Parts": [part]}, **claim) == "BadDigest"
+            assert refusal(complete, **upload, MultipartUpload={"Parts": [part | claim]}) == "InvalidPart"
+        true = [{"ChecksumCRC32": composite + "-1"}, {"ChecksumCRC32": composite}, {"ChecksumSHA256": sha256}]
+        for claim in true + ([] if start else [{"ChecksumCRC32": whole}]):
+            upload, part = begun(**start)
+            saved = complete(**upload, MultipartUpload={"Parts": [part | {"ChecksumCRC32": whole}]}, **claim)
+            assert not start or saved["ChecksumCRC32"] == composite + "-1"
+
+
 def an_unfinished_upload_leaves_no_name_or_plaintext():
     gateway, folder, name, text = client("gateway-0"), Path(NODES["gateway-0"]["dir"]), "otter-sighting", b"at the weir,"
     upload = {"Key": name, "UploadId": gateway.create_multipart_upload(Bucket=BUCKET, Key=name)["UploadId"]}

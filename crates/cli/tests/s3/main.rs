@@ -87,6 +87,7 @@ tests! {
     the_answer_to_an_empty_upload_is_not_taken_for_the_next: 1,
     a_call_that_is_not_known_is_not_taken_for_another: 1,
     a_body_that_is_not_what_it_claims_is_not_saved: 1,
+    a_completion_is_held_to_each_checksum_that_it_gives: 1,
     an_unfinished_upload_leaves_no_name_or_plaintext: 1,
     an_answered_put_outlives_its_gateway_being_killed: 1,
     an_analyst_that_is_cut_off_never_says_no_such_key: 1,

@@ -40,9 +40,12 @@ macro_rules! copy_checksums {
 pub(super) use copy_checksums;
 
 impl Algorithm {
+    pub const ALL: [Self; 5] = [Self::Crc32, Self::Crc32c, Self::Crc64Nvme, Self::Sha1, Self::Sha256];
+
     pub fn named(name: &str) -> S3Result<Self> {
-        let mut all = [Self::Crc32, Self::Crc32c, Self::Crc64Nvme, Self::Sha1, Self::Sha256].into_iter();
-        all.find(|it| it.header()[HEADER_PREFIX.len()..].eq_ignore_ascii_case(name))
+        Self::ALL
+            .into_iter()
+            .find(|it| it.header()[HEADER_PREFIX.len()..].eq_ignore_ascii_case(name))
             .ok_or(s3_error!(InvalidRequest, "{name} is not a checksum that can be checked here."))
     }
 

@@ -10,7 +10,7 @@ use super::part::Part;
 use super::{Unfinished, Wanted};
 use crate::s3::body::{Digests, mismatch};
 use crate::s3::bucket::Bucket;
-use crate::s3::checksum::{Checksum, copy_checksums, fields};
+use crate::s3::checksum::{Algorithm, Checksum, copy_checksums, fields};
 use crate::s3::details::{KeptPart, md5_tag};
 use crate::s3::error::conditional_write;
 use crate::s3::socket::Client;
@@ -103,7 +103,10 @@ impl Bucket {
         };
         // That one is of the request's own body.
         headers.remove("content-md5");
-        let mut digests = if is_claim_of_whole { Digests::claimed_in(&headers)? } else { Digests::default() };
+        if !is_claim_of_whole {
+            remove_true_composites(&mut headers, &parts);
+        }
+        let mut digests = Digests::claimed_in(&headers)?;
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
         let mut whole = self.writer()?;
@@ -111,7 +114,7 @@ impl Bucket {
             part.copy_to(&mut whole, &mut digests).await?;
         }
         let mut sums = digests.check(&HeaderMap::new())?;
-        sums.checksum = sums.checksum.or(composite);
+        sums.checksum = composite.or(sums.checksum);
         let kept = parts.iter().map(|part| KeptPart { size: part.len, checksum: part.sums.checksum.clone() });
         heading.save(&self.node, whole, sums, kept.collect(), is_overtaken).await
     }
@@ -150,7 +153,22 @@ fn is_listed_as(part: &Part, listed: &CompletedPart) -> bool {
     let mut claims = dto::Checksum::default();
     copy_checksums!(listed.clone() => claims);
     listed.e_tag.as_ref().is_some_and(|tag| tag.value() == md5_tag(part.sums.md5).value())
-        && part.sums.checksum.as_ref().is_none_or(|checksum| agrees(checksum, claims))
+        && Algorithm::ALL.into_iter().all(|algorithm| {
+            let claim = algorithm.field(&mut claims).as_deref().unwrap_or_default();
+            claim.is_empty() || part.checksum_by(algorithm).is_some_and(|it| it.is_meant_by(claim))
+        })
+}
+
+/// Takes away each claim that is the checksum of the parts' checksums, or is empty. Any other must be of the whole.
+fn remove_true_composites(headers: &mut HeaderMap, parts: &[Arc<Part>]) {
+    for algorithm in Algorithm::ALL {
+        let of_parts: Option<Vec<_>> = parts.iter().map(|part| part.checksum_by(algorithm)).collect();
+        let composite = of_parts.and_then(|of_parts| Checksum::composite(algorithm, &of_parts));
+        let claim = headers.get(algorithm.header()).and_then(|value| value.to_str().ok());
+        if claim.is_some_and(|claim| claim.is_empty() || composite.is_some_and(|it| it.is_meant_by(claim))) {
+            headers.remove(algorithm.header());
+        }
+    }
 }
 
 /// The checksum of the parts' checksums, if the upload was begun with one. Fails if the client gives another.

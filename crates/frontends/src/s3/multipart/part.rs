@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use s3s::{S3Error, S3Result, s3_error};
 
 use crate::s3::body::{Body, Digests, Sums};
+use crate::s3::checksum::{Algorithm, Checksum};
 use crate::s3::error::to_s3;
 use crate::s3::spool::Spool;
 use crate::s3::turns::Writer;
@@ -25,6 +26,10 @@ impl Part {
         }
         spool.flush().await.map_err(to_s3)?;
         Ok(Self { len: spool.len(), spool, sums: body.finish()?, added: SystemTime::now() })
+    }
+
+    pub fn checksum_by(&self, algorithm: Algorithm) -> Option<&Checksum> {
+        self.sums.checksum.as_ref().filter(|it| it.algorithm == algorithm)
     }
 
     pub async fn copy_to(&self, whole: &mut Writer, digests: &mut Digests) -> S3Result<()> {
