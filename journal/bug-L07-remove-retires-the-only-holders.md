@@ -8,7 +8,7 @@ landed on the three while `remove` waited for a yes was left on no member.
 **Fix.** What the leaving archives claim beyond the laptop's list counts too, and is safe only if three others claim the same tip. The count
 follows a fresh heartbeat from each, and is made again at the yes, with the checks for a last admin and for three archives
 (`node/admin/copies.rs`). An upload can land just after any count, so archives go two to a record, with a count between records. Three that
-do not answer are not removed without `--force`, unless they may be a thief's. A laptop that reaches nobody counts archives that were
+do not answer are not removed without `--force`. A laptop that reaches nobody counts archives that were
 removed earlier among the three.
 
 **Test.** Each failed without the fix: `objects_that_are_claimed_and_not_yet_listed_rest_on_their_claimants` (nothing was at risk),

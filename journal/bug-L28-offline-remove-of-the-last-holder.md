@@ -5,7 +5,7 @@ The rest became whole, and `get` gave the older version in silence. It is [L24](
 
 **Cause.** A laptop that could count nothing took it that at most one other archive had failed. So it let a mesh's first removal of an archive pass.
 
-**Fix.** Where it cannot count, it refuses (`admin/copies.rs`). An archive that may be a thief's is judged as before, since a thief's archives are not waited for with a link either.
+**Fix.** Where it cannot count, it refuses (`admin/copies.rs`). An exception for archives that may be a thief's went with [L30](bug-L30-remove-after-the-founder-has-left.md).
 
 **Test.** `a_laptop_that_cannot_count_retires_no_archive_without_force` saw the first removal succeed without the fix. It had expected that, under another name.
 

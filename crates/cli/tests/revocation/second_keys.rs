@@ -46,9 +46,11 @@ fn what_a_removed_admin_admitted_raises_an_alert_until_one_command_keeps_or_remo
     assert!(admin.status()?.has_alert("unaccounted_members"));
 
     admin.json::<Value>(&["keep", "gateway-0", "--yes", OFFLINE])?;
-    let plan: Value = admin.json(&["remove", "--admitted-by", "analyst-1", "--dry-run", OFFLINE])?;
+    let plan: Value =
+        admin.json(&["remove", "--admitted-by", "analyst-1", "--dry-run", "--force", OFFLINE])?;
     assert_eq!(plan["targets"].as_array().unwrap().len(), 3);
-    admin.remove("archive-3", &[OFFLINE])?;
+    assert!(refusal(admin.command(["remove", "archive-3", "--yes", OFFLINE])).contains("cannot be counted"));
+    admin.remove("archive-3", &[OFFLINE, "--force"])?;
     let kept: Value = admin.json(&["keep", "--admitted-by", "analyst-1", "--yes", OFFLINE])?;
     assert_eq!(kept["kept"], json!(["gateway-1", "gateway-2"]));
     assert!(!admin.status()?.has_alert("unaccounted_members"));

@@ -21,7 +21,7 @@ impl Admin {
     pub(super) async fn check_removal(
         &self,
         leaving: &[MachineId],
-        mut gone: usize,
+        gone: usize,
         timeout: Duration,
     ) -> Result<Vec<MachineId>> {
         let is_archive = |roster: &Roster, id| roster.member(id).is_some_and(|it| it.role == Role::Archive);
@@ -40,27 +40,15 @@ impl Admin {
             return Err(AdminError::CountsNoCopies.into());
         }
         let began = self.driver.with_engine(|_, now| now);
-        let (mut unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
+        let (unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
         // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
         let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
         let dark =
             if unheard.is_empty() { Vec::new() } else { self.hear_whole_lists(&staying, timeout).await.0 };
-        // A thief can admit any number that never answer, and they must not hold up its removal.
-        let unaccounted = roster.unaccounted(self.id());
-        let may_be_a_thiefs = |id: &MachineId| {
-            unaccounted.contains(id) || roster.admitted_by(*id).is_some_and(|admin| leaving.contains(&admin))
-        };
-        if self.check_copies(&archives, timeout).await? == Counted::Yes {
-            unheard.retain(|id| !may_be_a_thiefs(id));
-            gone += dark.iter().filter(|id| !unaccounted.contains(id)).count();
-        } else if archives.iter().all(may_be_a_thiefs) {
-            // With nobody to ask, nothing shows that the archives which went earlier had handed their copies on,
-            // nor that an object's last holder is still there.
-            gone = roster.lost_archives().count() + 1;
-        } else {
-            return Err(AdminError::UncountedCopies.into());
-        }
-        if !unheard.is_empty() && unheard.len() + gone >= COPIES {
+        // No exception is made for what may be a thief's: the honest archives of an admin that has left look the same.
+        if self.check_copies(&archives, timeout).await? == Counted::No
+            || !unheard.is_empty() && unheard.len() + dark.len() + gone >= COPIES
+        {
             return Err(AdminError::UncountedCopies.into());
         }
         // What one that stays knows of may be on one that is unheard.

@@ -112,7 +112,7 @@ impl<'a> Snapshot<'a> {
     }
 
     /// The positions of each producer's objects that would fall below three live copies without
-    /// these archives, or further below. If any of them is dark, also those that have no live copy.
+    /// these archives, or further below. One that is dark may have anything.
     pub fn resting_on(&self, archives: &[MachineId]) -> BTreeMap<MachineId, RangeSet<u64>> {
         let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
         let at_risk = |producer| {
@@ -124,7 +124,7 @@ impl<'a> Snapshot<'a> {
             {
                 let theirs: RangeSet<u64> = theirs.into_iter().collect();
                 for (positions, copies) in depths(run.positions(), others.into_iter()) {
-                    if is_any_dark && copies == 0 {
+                    if is_any_dark && copies < COPIES {
                         at_risk.insert(positions);
                     } else if copies < COPIES {
                         at_risk.extend(&theirs & &RangeSet::from([positions]));
