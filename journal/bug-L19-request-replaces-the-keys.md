@@ -10,3 +10,5 @@ A gateway's backlog then belonged to a key that was gone.
 **Test.** `a_request_keeps_the_keys_of_a_machine_that_has_lost_its_profile`, in `crates/cli/tests/answers/losses.rs`. Without the fix it fails with "gateway-0 has a new machine.key".
 
 **Cost.** None.
+
+**Attacked.** A tester tried all three roles, a wrong name or role, a passphrase, `init` and `recover join`, and found [L31](bug-L31-request-deletes-the-spare-key.md).

@@ -67,7 +67,7 @@ A recovery seal in the store is never overwritten, even if it has rotted.
 | `store/store/keys.rs`: `read_row` | A reader seal, a rewrap or an envelope that has rotted | It was read with no error, and failed its check. One that cannot be read is left alone. |
 | `store/store/erase.rs`: `wipe_remnants` | Up to 256 KiB between two intact key records | It is read again, and whatever is intact, or looks like a recovery seal, is spared. |
 | `store/store/keys.rs`: `erase_unwanted_seals` | Every reader seal in a gateway's or a laptop's store | Only the node's role. [See below](#where-there-is-no-proof). |
-| `node/admin/enrol.rs`: `make_request` | `machine.key` and `opening.key` | Keys that are there are written again as they were ([L19](bug-L19-request-replaces-the-keys.md)). |
+| `node/admin/enrol.rs`: `make_request` | `machine.key` and `opening.key` | Keys that are there are written again as they were ([L19](bug-L19-request-replaces-the-keys.md)), and only if their spares agree ([L31](bug-L31-request-deletes-the-spare-key.md)). |
 | `node/passphrase.rs` | The keys' files, and the passphrase's | Each key is read first, and replaced by a durable rename. The file key is on the disk before anything is under it, and until nothing is. |
 | `node/salvage.rs` | The spare of a key or of the profile | It is made from a good read of the file, and removed only when that is about to be replaced. |
 | `node/admin/authority.rs`: `keep_envelopes` | `identity/envelopes` | The new file has every envelope that could be read. One that could not all be read is set aside first, and goes on being read. |

@@ -50,6 +50,18 @@ impl Folder {
         })
     }
 
+    /// Refuses if a key is missing, or differs from its spare, which may then be the only good copy.
+    pub(crate) fn check_keys_against_spares(&self) -> Result<()> {
+        for file in [IdentityFile::MachineKey, IdentityFile::OpeningKey] {
+            if let Ok(spare) = fs::read(self.spare_path(file)).map(Zeroizing::new)
+                && !self.read_or_spare(file).map(Zeroizing::new).is_ok_and(|key| key == spare)
+            {
+                return Err(self.damaged(file));
+            }
+        }
+        Ok(())
+    }
+
     /// Names each bad inode, since what stands in for one would hide that the disk is failing.
     pub(crate) fn report_bad_inodes(&self, alerts: &Alerts) {
         let inside =

@@ -79,6 +79,8 @@ pub(super) fn first_request(folder: &Folder, name: &str) -> Result<Request> {
 }
 
 fn make_request(folder: &Folder, mut profile: Profile) -> Result<Request> {
+    folder.check_version()?;
+    folder.check_keys_against_spares()?;
     let is_analyst = profile.role == Role::Analyst;
     let (key, opening_key) = match existing_profile(folder)? {
         None => keys_without_profile(folder, is_analyst)?,
