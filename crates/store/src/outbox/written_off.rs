@@ -19,3 +19,9 @@ pub fn save(disk: &dyn Disk, objects: u64) -> Result<()> {
     file.sync()?;
     Ok(disk.sync_dir(DIR)?)
 }
+
+/// Returns the new number. If the file stays, the next start tries again.
+pub fn forget(disk: &dyn Disk) -> u64 {
+    disk.remove(PATH).and_then(|()| disk.sync_dir(DIR)).ok();
+    0
+}

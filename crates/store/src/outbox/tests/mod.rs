@@ -397,6 +397,18 @@ fn a_loss_that_is_written_off_hides_no_other_that_is_found_before_it_after_a_res
 }
 
 #[test]
+fn a_write_off_of_more_than_was_lost_hides_no_later_loss() {
+    let producer = Producer::new();
+    super::written_off::save(&*producer.outbox.disk, 1).unwrap();
+    let mut producer = producer.restart(1);
+    producer.save(&[LARGE, 1]).unwrap();
+    producer.find_rot_in(producer.outbox.end() - 2);
+    assert_eq!(producer.outbox.lost_not_written_off(), 1);
+    producer.outbox.note_losses().unwrap();
+    assert_eq!(producer.restart(2).outbox.lost_not_written_off(), 1);
+}
+
+#[test]
 fn the_last_loss_is_known_by_its_life_and_link_once_its_log_has_gone() {
     let mut first = Producer::new();
     let start = first.outbox.end();
