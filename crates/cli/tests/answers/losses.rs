@@ -156,6 +156,30 @@ fn a_request_keeps_the_keys_of_a_machine_that_has_lost_its_profile() -> Result<(
 }
 
 #[test]
+fn a_request_keeps_the_spare_of_a_key_that_has_rotted_or_is_gone() -> Result<()> {
+    let mesh = mesh()?;
+    for (name, role, key) in
+        [("gateway-0", "gateway", "machine.key"), ("analyst-0", "analyst", "opening.key")]
+    {
+        let (node, identity) = (&mesh[name], mesh[name].dir().join("identity"));
+        node.sync()?;
+        node.stop();
+        let (key, spare) = (identity.join(key), identity.join(format!("{key}.spare")));
+        let good = std::fs::read(&key)?;
+        let refuses = || -> Result<bool> {
+            let request = attempt(node, &["request", "--role", role, "--name", name])?;
+            Ok(String::from_utf8_lossy(&request.stderr).contains(".spare") && std::fs::read(&spare)? == good)
+        };
+        spoil(&key, 7, 1)?;
+        assert!(refuses()?, "{name} takes a rotten key");
+        std::fs::remove_file(&key)?;
+        std::fs::remove_file(identity.join("profile.json"))?;
+        assert!(refuses()?, "{name} makes a new key");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_key_that_has_rotted_is_named_and_nothing_is_saved_under_it() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -357,4 +381,35 @@ fn a_laptops_loss_is_no_longer_an_alert_once_its_disk_is_replaced() -> Result<()
     analyst.wipe()?;
     analyst.sync()?;
     mesh.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
+}
+
+#[test]
+fn a_log_that_a_backup_has_displaced_is_sent_though_the_backup_has_missed_many_cards() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, backup) = (&mesh["gateway-0"], tempfile::tempdir()?);
+    // An outbox begins at a random position.
+    let new_card = |is_wanted: &dyn Fn(u64) -> bool| -> Result<u64> {
+        loop {
+            fs::remove_dir_all(gateway.data_dir()).ok();
+            gateway.put("first", b"1")?;
+            let name = fs::read_dir(gateway.data_dir().join("released"))?.next().unwrap()?.file_name();
+            let position =
+                u64::from_str_radix(name.to_str().unwrap().split('-').next().unwrap(), 16).unwrap();
+            if is_wanted(position) {
+                return gateway.sync().map(|_| position);
+            }
+        }
+    };
+    let first = new_card(&|position| position > 1 << 51)?;
+    copy_folder(gateway.dir(), backup.path())?;
+    for _ in 0..11 {
+        new_card(&|position| position < first)?;
+    }
+    gateway.put("unsent", b"1.42")?;
+    copy_folder(backup.path(), gateway.dir())?;
+    gateway.put("new", b"1.57")?;
+    gateway.start()?;
+    gateway.json::<serde_json::Value>(&["sync", "--timeout", "120s"])?;
+    assert_eq!(mesh["analyst-0"].get("gateway-0/unsent")?, b"1.42");
+    Ok(())
 }
