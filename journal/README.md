@@ -142,6 +142,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L27](bug-L27-remove-of-the-last-that-knows.md) | `remove` retired the last archive that knew of a file |
 | [L28](bug-L28-offline-remove-of-the-last-holder.md) | A laptop with no link removed the last holder |
 | [L29](bug-L29-bucket-that-gives-nothing-back.md) | A bucket that gave no data back passed for well |
+| [L30](bug-L30-remove-after-the-founder-has-left.md) | Once their admitter was out, `remove` took three dark holders |
+| [L31](bug-L31-request-deletes-the-spare-key.md) | `request` deleted the spare that was the only good copy of a key |
+| [L32](bug-L32-remove-of-a-dark-holder.md) | `remove` of a dark holder left fewer than three copies |
 
 ### Wrong answers
 
@@ -320,6 +323,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
+| [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
+| [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
+| [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 
 ### What a thief can do
 
@@ -517,3 +523,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H127](bug-H127-earlier-visit-overrules-a-later.md) | A gateway's earlier visit could overrule a later one |
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
+| [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |

@@ -58,6 +58,10 @@ pub enum Error {
         "a disk budget works only on a gateway or an analyst with `--keep own`, since any other machine would fetch again what it had dropped: leave the budget out"
     )]
     BudgetWhileKeeping,
+    #[error(
+        "this machine's monthly budget is spent, so it cannot catch up: raise --monthly-budget, or wait for the month to end"
+    )]
+    BudgetSpent,
     #[error("only an archive can have a cold store: leave out --cold-store on this machine")]
     ColdStoreOffArchive,
     #[error(

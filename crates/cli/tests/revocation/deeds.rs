@@ -278,3 +278,43 @@ fn a_rescue_says_that_a_station_is_contested() -> Result<()> {
     assert!(said.contains("is contested") && !rescue.status.success(), "{said}");
     Ok(())
 }
+
+/// Of six archives, only the first three have the gateway's latest version, and they are stopped, as the admin is.
+fn with_a_version_that_the_admin_has_not_heard_of() -> Result<Mesh> {
+    let mesh = Mesh::running(1, 6, 1)?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    mesh["analyst-0"].stop();
+    mesh.of(Role::Archive).skip(3).for_each(|archive| _ = archive.stop());
+    mesh["gateway-0"].put_replicated("level", b"latest")?;
+    mesh["gateway-0"].stop();
+    mesh.of(Role::Archive).take(3).for_each(|archive| _ = archive.stop());
+    mesh.of(Role::Archive).skip(3).try_for_each(|archive| archive.start())?;
+    Ok(mesh)
+}
+
+#[test]
+fn the_plan_of_a_removal_says_that_three_dark_archives_could_have_later_data() -> Result<()> {
+    let mesh = with_a_version_that_the_admin_has_not_heard_of()?;
+    let done =
+        mesh["analyst-0"].plain_command(["remove", "gateway-0", "--yes", "--sync-timeout=20s"]).output()?;
+    assert!(String::from_utf8_lossy(&done.stderr).contains("could not sync"), "{done:?}");
+    mesh["archive-3"].wait_for("the removal", |status| status.roster.removed == 1).map(drop)
+}
+
+#[test]
+fn an_admin_whose_budget_is_spent_fails_a_sync_and_still_trusts_all_that_has_arrived() -> Result<()> {
+    let mesh = Mesh::running(1, 3, 2)?;
+    let admin = &mesh["analyst-0"];
+    admin.stop();
+    admin.set_flags(["--monthly-budget", "1kB"]);
+    admin.start()?;
+    admin.wait_for("the budget to be spent", |status| status.has_alert("budget_spent"))?;
+    admin.stop();
+    mesh["gateway-0"].put_replicated("level", b"honest")?;
+    admin.start()?;
+    admin.remove("gateway-0", &["--sync-timeout=60s"])?;
+    mesh["analyst-1"].sync()?;
+    assert_eq!(read_level(&mesh["analyst-1"])?, ("honest".to_owned(), String::new()));
+    assert!(refusal(admin.command(["sync"])).contains("budget"));
+    Ok(())
+}

@@ -74,11 +74,13 @@ impl Admin {
         Ok(Tally { suspect: tally.suspect.saturating_add(unlisted), ..tally })
     }
 
-    /// Trust is chosen from what this laptop has listed, and one that keeps only its own objects lists nothing unasked.
+    /// Trust is chosen from what this laptop has listed, and one that follows no archive lists nothing unasked.
     pub(super) async fn list_batches_of(&self, producers: &[MachineId]) {
         // A reader that cannot be opened must not hold up a removal.
         if self.driver.is_started()
-            && self.driver.with_engine(|engine, _| engine.keeps_only_its_own())
+            && self
+                .driver
+                .with_engine(|engine, _| engine.keeps_only_its_own() || engine.is_kept_from_following())
             && let Ok(reader) = self.reader.get()
         {
             reader.list_batches_of(producers.iter().copied().collect()).await;

@@ -82,6 +82,11 @@ impl Syncing {
             && matches!(tokio::time::timeout(self.sync_timeout, node.exchange()).await, Ok(Ok(())))
     }
 
+    /// Whether it has also heard of all that is replicated. A plan that chooses what to trust needs that.
+    async fn hear_all(self, node: &Node) -> bool {
+        matches!(tokio::time::timeout(self.sync_timeout, node.hear_all()).await, Ok(Ok(true)))
+    }
+
     /// Passes on what was done, unless the archives have only just proved to be out of reach.
     async fn deliver<T>(self, node: &Node, was_synced: bool, what: T) -> Report<T> {
         let synced = was_synced && self.sync(node).await;

@@ -194,7 +194,7 @@ impl Call for Restate {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
-        let synced = syncing.sync(node).await;
+        let synced = syncing.sync(node).await && syncing.hear_all(node).await;
         let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
         await_consent(caller, &plan.outline, synced).await?;
         // A laptop that was out could not sync before, and can now.

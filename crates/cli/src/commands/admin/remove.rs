@@ -97,8 +97,9 @@ impl Call for Remove {
             force: self.force,
         };
         let synced = self.syncing.sync(node).await;
+        let knows_all = synced && self.syncing.hear_all(node).await;
         let plan = node.admin().plan_removal(&removal).await?;
-        await_consent(caller, &plan.outline, synced).await?;
+        await_consent(caller, &plan.outline, knows_all).await?;
         let report = self.syncing.deliver(node, synced, node.admin().remove(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }

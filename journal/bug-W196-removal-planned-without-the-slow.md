@@ -1,0 +1,12 @@
+# W196: a plain `remove` distrusted what only slow or dark archives had
+
+**How it showed.** A tester of the core had a write on three of seven archives. Two were dark, and the third was paused for 3 s, or dark too. `remove` of the gateway said "0 suspect", and not that it might lack anything.
+The write was then suspect, and reads gave the older version, with a warning.
+
+**Cause.** The fixes of [W168](bug-W168-sync-gave-up-on-slow-dials.md) and [W170](bug-W170-laptops-sync-beside-three-dark.md) were in `sync` alone.
+
+**Fix.** `remove` and `recover restate` make the same roll call before their plan. If that runs out of time, or finds three dark, the plan says that the laptop could not sync. The removal is still passed on.
+
+**Test.** `the_plan_of_a_removal_says_that_three_dark_archives_could_have_later_data` fails without it.
+
+**Cost.** Beside silent archives, a removal is made up to `--sync-timeout` later, which is 5 s by default.
