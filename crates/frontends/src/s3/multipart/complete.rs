@@ -10,9 +10,10 @@ use super::part::Part;
 use super::{Unfinished, Wanted};
 use crate::s3::body::{Digests, mismatch};
 use crate::s3::bucket::Bucket;
-use crate::s3::checksum::{Checksum, copy_checksums, fields};
+use crate::s3::checksum::{Algorithm, Checksum, copy_checksums, fields};
 use crate::s3::details::{KeptPart, md5_tag};
 use crate::s3::error::conditional_write;
+use crate::s3::socket::Client;
 use crate::s3::write::Written;
 
 /// S3's own bound, for every part but the last.
@@ -30,7 +31,7 @@ impl Bucket {
     /// Answers only once the object is saved.
     pub(in crate::s3) async fn complete_upload(
         &self,
-        S3Request { input, headers, .. }: S3Request<CompleteMultipartUploadInput>,
+        S3Request { input, headers, extensions, .. }: S3Request<CompleteMultipartUploadInput>,
     ) -> S3Result<CompleteMultipartUploadOutput> {
         if input.if_match.is_some() || input.if_none_match.is_some() {
             return Err(conditional_write());
@@ -50,7 +51,7 @@ impl Bucket {
         let written = match earlier {
             Some(written) => written,
             None => {
-                let written = self.join_parts(&input, headers).await?;
+                let written = self.join_parts(&input, headers, Client::of(&extensions)).await?;
                 self.note_completed(&input.upload_id, Completed { request, written: written.clone() });
                 written
             }
@@ -73,11 +74,24 @@ impl Bucket {
         &self,
         input: &CompleteMultipartUploadInput,
         mut headers: HeaderMap,
+        client: Client,
     ) -> S3Result<Written> {
-        let (heading, wanted, parts) = self.uploads.with(&input.upload_id, &input.key, |upload| {
-            (upload.heading.clone(), upload.checksum, upload.choose(listed_parts(input)))
+        let (heading, rivals, wanted, parts) = self.uploads.with(&input.upload_id, &input.key, |upload| {
+            (
+                upload.heading.clone(),
+                upload.rivals.clone(),
+                upload.checksum,
+                upload.choose(listed_parts(input)),
+            )
         })?;
         let parts = parts?;
+        // It must not pass what its client has written since giving up. Only a write that comes while that is still
+        // there is surely no such one.
+        let earlier = rivals.count();
+        if earlier > 0 && client.has_gone() {
+            return Err(s3_error!(OperationAborted));
+        }
+        let is_overtaken = || rivals.count() > earlier && client.has_gone();
         let total: u64 = parts.iter().map(|part| part.len).sum();
         if input.mpu_object_size.is_some_and(|size| u64::try_from(size) != Ok(total)) {
             return Err(s3_error!(InvalidRequest, "The parts do not add up to the size that was given."));
@@ -89,7 +103,10 @@ impl Bucket {
         };
         // That one is of the request's own body.
         headers.remove("content-md5");
-        let mut digests = if is_claim_of_whole { Digests::claimed_in(&headers)? } else { Digests::default() };
+        if !is_claim_of_whole {
+            remove_true_composites(&mut headers, &parts);
+        }
+        let mut digests = Digests::claimed_in(&headers)?;
         digests.keep(wanted.filter(|it| !it.is_composite).map(|it| it.algorithm));
 
         let mut whole = self.writer()?;
@@ -97,9 +114,9 @@ impl Bucket {
             part.copy_to(&mut whole, &mut digests).await?;
         }
         let mut sums = digests.check(&HeaderMap::new())?;
-        sums.checksum = sums.checksum.or(composite);
+        sums.checksum = composite.or(sums.checksum);
         let kept = parts.iter().map(|part| KeptPart { size: part.len, checksum: part.sums.checksum.clone() });
-        heading.save(&self.node, whole, sums, kept.collect()).await
+        heading.save(&self.node, whole, sums, kept.collect(), is_overtaken).await
     }
 
     fn note_completed(&self, id: &str, upload: Completed) {
@@ -136,7 +153,22 @@ fn is_listed_as(part: &Part, listed: &CompletedPart) -> bool {
     let mut claims = dto::Checksum::default();
     copy_checksums!(listed.clone() => claims);
     listed.e_tag.as_ref().is_some_and(|tag| tag.value() == md5_tag(part.sums.md5).value())
-        && part.sums.checksum.as_ref().is_none_or(|checksum| agrees(checksum, claims))
+        && Algorithm::ALL.into_iter().all(|algorithm| {
+            let claim = algorithm.field(&mut claims).as_deref().unwrap_or_default();
+            claim.is_empty() || part.checksum_by(algorithm).is_some_and(|it| it.is_meant_by(claim))
+        })
+}
+
+/// Takes away each claim that is the checksum of the parts' checksums, or is empty. Any other must be of the whole.
+fn remove_true_composites(headers: &mut HeaderMap, parts: &[Arc<Part>]) {
+    for algorithm in Algorithm::ALL {
+        let of_parts: Option<Vec<_>> = parts.iter().map(|part| part.checksum_by(algorithm)).collect();
+        let composite = of_parts.and_then(|of_parts| Checksum::composite(algorithm, &of_parts));
+        let claim = headers.get(algorithm.header()).and_then(|value| value.to_str().ok());
+        if claim.is_some_and(|claim| claim.is_empty() || composite.is_some_and(|it| it.is_meant_by(claim))) {
+            headers.remove(algorithm.header());
+        }
+    }
 }
 
 /// The checksum of the parts' checksums, if the upload was begun with one. Fails if the client gives another.
