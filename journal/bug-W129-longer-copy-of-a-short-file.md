@@ -20,9 +20,10 @@ It could guess, but a wrong guess would drop a row, which is worse than to repea
 For the same reason there is no warning if such a copy is first seen no longer than the deleted file and then grows, since a logger that appends must read whole. For a deleted file of 4 kB or more, that [ends once the copy has as much](bug-W154-copy-that-comes-over-several-looks.md).
 A copy that is first seen with its first 4 kB, but not all, is joined with a warning, since that much could be a header.
 
-**A growing copy of a few rows.** With under eight rows, the last time was compared only if the copy came in one go. One that came row by row passed for a logger that appends, and repeated its rows in silence for good.
-Now its first row is compared, as after a longer file. If that is no later than the deleted file's last, the join stays in doubt, and the read gives the `--range` of the copy. `a_copy_of_a_few_deleted_rows_that_comes_row_by_row_is_in_doubt` fails without that.
-The cost is a warning where a logger that appends starts its count again, or has its clock put back, after a file of so few rows. The rows are still read twice, so this only ends the silence.
+**A growing copy of a few rows.** With under eight rows, the last time is compared only if the copy comes in one go. One that comes row by row passes for a logger that appends, and repeats its rows in silence.
+An attempt compared its first row, as after a longer file, and kept the join in doubt if that was no later than the deleted file's last. It passed its test, and was undone when a tester attacked it.
+A slow logger's file is deleted after every row, so it meets every rollover of its time: each month with the day first, each night with unpadded hours, each noon with AM and PM. Five of ten such loggers then warned for good, with no fault.
+To doubt only an equal time would do the same to a logger that writes two rows with one time.
 
 **Where it stays silent.** Take two histories, in which the deleted file had the row `0` three times, and the next gains one such row at each look. In one a tool copies the old file slowly. In the other a logger appends new readings.
 Every look finds the same, so no rule is right for both. An attempt doubted every join after a short file with no times. That ends the silence, but such a logger then warns for good, and S3 refuses its file after each deletion.

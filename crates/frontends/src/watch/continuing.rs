@@ -182,7 +182,7 @@ impl Cursor {
             ending: if self.is_a_days_log_of(name, file)? {
                 None
             } else {
-                self.ending.or(self.earlier.ending)
+                self.firm_ending().or(self.earlier.ending)
             },
         };
         let &Self {

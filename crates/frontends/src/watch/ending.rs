@@ -31,7 +31,7 @@ pub struct Ending {
     shape: u16,
     #[n(1)]
     time: u64,
-    /// Whether there were too few rows to show that the next go on from them. It can then only tell what may be a copy.
+    /// Whether there were too few rows to show that the next go on from them, or go back. It can then only tell a copy.
     #[cbor(n(2), default)]
     is_brief: bool,
 }
@@ -59,7 +59,7 @@ impl Ending {
         (says_more && is_no_reading).then_some(Self { shape, time, is_brief })
     }
 
-    /// Whether it can show that the next file's rows go on from these.
+    /// Whether it can show how the next file's rows stand to these.
     pub fn is_firm(&self) -> bool {
         !self.is_brief
     }
@@ -76,8 +76,7 @@ impl Ending {
         let mut rows = lines(&start).enumerate().filter(|(_, row)| shape_of(row) == self.shape);
         Ok(rows.find_map(|(lines_before, row)| {
             let (time, (word, _)) = time_of(row).zip(time_words(row))?;
-            // A copy of a single row begins with the time that ended it.
-            let is_earlier = time < self.time || time == self.time && (time < LEAST_CLOCK || self.is_brief);
+            let is_earlier = time < self.time || time == self.time && time < LEAST_CLOCK;
             Some(is_earlier && (lines_before > 0 || !may_wrap(word)))
         }))
     }

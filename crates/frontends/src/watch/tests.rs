@@ -1422,30 +1422,6 @@ fn a_copy_of_a_deleted_file_that_comes_over_several_looks_repeats_no_row_in_sile
 }
 
 #[test]
-fn a_copy_of_a_few_deleted_rows_that_comes_row_by_row_is_in_doubt() {
-    let counted: fn(usize) -> String = |row| format!("{row:04},1.5\n");
-    let dated: fn(usize) -> String = |row| format!("2027-01-04 10:{row:02},1.5\n");
-    for (style, count) in [(counted, 5), (dated, 5), (dated, 1)] {
-        for first in [0, count] {
-            let mut logger = Logger::with(|options| options.delete = true);
-            logger.write_at(
-                "level.csv",
-                &("level\n".to_owned() + &String::from_iter((0..count).map(style))),
-                UNIX_EPOCH,
-            );
-            logger.pause_until_deleted("level.csv");
-            logger.append("level.csv", "level\n");
-            logger.round();
-            for row in first..first + 7 {
-                logger.append("level.csv", &style(row));
-                logger.round();
-                assert_eq!(logger.is_in_doubt("level.csv"), first == 0, "{first} {count} {row}");
-            }
-        }
-    }
-}
-
-#[test]
 fn a_join_that_was_in_doubt_is_no_sign_that_the_logger_appends() {
     let mut logger = Logger::with(|options| options.delete = true);
     let write = |logger: &Logger, text, second| {
