@@ -12,3 +12,5 @@ The alert took any batch with nothing to open it, and that no archive claims, fo
 **Cost.** None.
 
 **Attacked.** The change was read, and no hole was seen. No case was played.
+
+**Attacked again.** A tester saw no false `keys_lost`. The true one came, and `recover keys` ended it.

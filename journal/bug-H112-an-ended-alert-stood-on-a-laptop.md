@@ -24,3 +24,5 @@ one that has heard the alert speaks again, or the gateway signs a greater number
 the older rule holds: the laptop takes its stamps back to its clock at its next start or change of the roster.
 
 **Attacked.** The change was read, and no hole was seen. No case was played.
+
+**Attacked again.** 28 changes of alerts held, with wipes, images, a lagging archive and no clock. No liar was tried on real processes.

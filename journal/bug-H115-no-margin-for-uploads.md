@@ -25,3 +25,5 @@ Each row is twelve runs of the test's clients. The highest `RssAnon` that was sa
 so what it read in `/proc` was of whatever had that id by then. It now drops the figures of a process that has ended.
 
 **Attacked.** A tester saved 493 objects by `put`, by the watcher, by S3 eight at a time, and by twelve slow S3 clients at a time, and 55 of them as uploads of one part. Their sizes lay around 64, 128, 192, 256, 320, 384, 512 and 1,024 KiB, with each size in the 140 bytes below 256 KiB, and some of them packed. The gateway was then killed. All 2,027 read back right. Memory was not measured.
+
+**Attacked again.** With 100 S3 clients and a kill, all 353 confirmed objects were right, and the peak was 30,072 KiB.

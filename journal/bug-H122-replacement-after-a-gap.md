@@ -13,3 +13,5 @@ have lost the rows before the gap in silence. FORMAT.md has the rule. The Python
 **Cost.** Up to a megabyte more is fetched for each gap. No stored byte changes.
 
 **What cannot be told.** The warning stays if no bytes follow the last gap, since nothing then shows that the new file has the rows that the old one ended with. So it does beyond 64 gaps.
+
+**Attacked.** Of six replacements after a gap, the whole file was silent, and so was one that differed only inside the gap. One that differed before or after the gap, was shorter, or had dropped its first rows warned.

@@ -14,3 +14,5 @@ The count was not left for the scrub's next step to report, since on a small sto
 **Test.** `a_rewrap_that_a_read_finds_rotten_is_counted_and_fetched_again` failed without the fix. The seed is now among those of `erasure_leaves_a_way_in_and_nothing_for_a_thief`.
 
 **Cost.** Such rot costs an archive one survey of its keys, as the scrub's does. The torn erasure of [H31](bug-H31-power-cut-passed-for-damage.md) now counts once as damage if a read meets it first, too.
+
+**Attacked.** With 49 bits flipped in an archive's key log, the count of damage settled, `verify` came clean, and all 25 files read. The tester did not single out a rewrap that a read finds first.

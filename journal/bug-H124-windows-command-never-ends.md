@@ -10,3 +10,5 @@ That is from reading the code, and from which threads were left.
 **Test.** `testing/platforms/test_windows.py` hung in its first test without the fix. `scripts/test.sh` does not run it. Nobody else has attacked this fix, and it has not run on a real Windows.
 
 **Cost.** A running node on Windows has one more thread.
+
+**Attacked.** A test build for Windows passed all 12 tests under Wine, and 30 `put`s at once with no node running.

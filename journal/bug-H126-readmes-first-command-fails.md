@@ -6,6 +6,6 @@
 
 **Fix.** The README names the package. To put `default-run` back was tried, and broke the build with planted bugs.
 
-**Test.** `test_the_readmes_cargo_run_names_one_program` fails without it. It only reads the README. Nobody else has attacked this fix.
+**Test.** `test_the_readmes_cargo_run_names_one_program` fails without it. It only reads the README. A tester checked that the package has one program, and that a release's `demo` exits 0.
 
 **Cost.** None.

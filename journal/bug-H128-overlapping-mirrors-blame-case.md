@@ -10,3 +10,5 @@ In 1,267 runs a file failed 214 times with "this disk takes its name for another
 **Test.** `a_file_that_has_the_number_of_a_copy_that_another_run_replaced_is_not_taken_for_that_copy` fails without the fix. The same loops then gave that reason in none of 1,711 runs. Six of those failed for a copy that another run was writing, as W163 means them to.
 
 **Cost.** One path in memory for each file of a pass.
+
+**Attacked.** 4,375 overlapping runs had no failure, and the copies were right. Two names that are linked to one file are still refused.

@@ -10,3 +10,5 @@ Nothing more was sent until a restart, with every archive up.
 **Test.** `a_log_that_a_backup_has_displaced_is_sent_though_the_backup_has_missed_many_cards` timed out without the fix.
 
 **Cost.** The log forks there, which costs one run.
+
+**Attacked.** Twelve backups were copied over a card with unsent objects, with kills. None lost anything or stalled. That shows only that nothing got worse, since the one of them that was tried without the fix passed too.

@@ -53,3 +53,5 @@ A build that names no lost object is still judged by positions, since it says no
 A hole that batches show must also be passed by position, as in W47, since the card that left it may have lost more than it named. That warns of a true loss, and `write-off` ends it.
 
 **Attacked once more,** before the fix for late losses. A machine of 313f794 takes a loss that is passed on for a silent visit, and that now has a stamp. With one to eight losses on each of six gateways, by radio and by courier, an archive and a laptop of that build still kept every alert, and reads exited 3.
+
+**Attacked again.** With 7, 8, 9 or 12 late losses, all 12 runs exited 3. Over 12 losses in a row, by radio and by courier, only saves made before the card was shown the loss were doubted, from the eighth on.

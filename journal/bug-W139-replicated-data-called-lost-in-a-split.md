@@ -24,3 +24,5 @@ Without step 22, the rot, it says that the object is "still on the way", and pas
 Either stops the same reads as before, since it may be a loss. The same test now goes on with no link, and with a second loss. It was told of one lost object too many without the fix.
 
 **Attacked again.** The second fix was read, and changes only words. No case of it was played.
+
+**Attacked again.** Six histories were each read split, offline and healed. `get` gave the older version once, when only three dark archives knew of the loss.

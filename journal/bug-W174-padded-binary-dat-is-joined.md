@@ -14,3 +14,5 @@ So it was with padding of `0xFF`, with a trailer of text, and when a binary file
 **Cost.** Such a name warns until an admin settles that. A binary file of which both ends pass for rows is taken for rows, as in [W99](bug-W99-daily-log-is-spliced.md).
 
 **Attacked.** A tester found two more kinds that were joined in silence, which is [W187](bug-W187-samples-that-pass-for-lines.md).
+
+**Attacked again.** A tester tried 29 pairs of files, most of them with a kill too, and found [W187](bug-W187-samples-that-pass-for-lines.md).

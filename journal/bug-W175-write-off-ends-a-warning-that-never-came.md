@@ -11,4 +11,6 @@ Asking for the station's name would be more exact. But a plain `write-off` is wh
 
 **Test.** `a_suspect_version_that_cannot_be_opened_yet_is_warned_of` and `a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of` now run a `write-off` before their first read too. Without the fix that read has no warning. The script that showed it finds all well.
 
+**Attacked.** A tester ran 18 commands before a `write-off`. Five, such as a read by id, noted a warning that they did not show. The note is now made from what the answer carries, and the first test has three of those.
+
 **Cost.** A laptop that writes off before it has read must do so again. `data/files` gains `suspects-warned-of`, which the first read that warns writes, and each later one reads.

@@ -11,3 +11,5 @@ It goes by those two counts, so it cannot tell if as many of the backup's own ob
 **Test.** `a_write_off_of_more_than_was_lost_hides_no_later_loss` fails without it.
 
 **Cost.** None.
+
+**Attacked.** In 75 random rots and write-offs, with kills and a rotten cursor, no loss was silent and no alert came back. A flipped digit brings the alert back.

@@ -88,6 +88,7 @@ impl Selection {
     pub async fn check(&self, reader: &Reader) -> Result<Doubts> {
         let mut doubts = reader.check(literal_start(&self.pattern)).await?.under(&self.prefixes(reader));
         doubts.extend(reader.contests().into_iter().filter(|doubt| self.is_left_short_by(doubt)));
+        reader.note_told(&doubts);
         Ok(doubts)
     }
 

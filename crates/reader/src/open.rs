@@ -24,6 +24,17 @@ type Found = Resolved<Answer<Layout>>;
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
     pub async fn open(&self, target: &Target) -> Result<Answer<File>> {
+        let opened = self.open_target(target).await;
+        if let Ok(Answer { doubts, .. })
+        | Err(Error::NotFound { doubts, .. } | Error::Behind { doubts, .. } | Error::NotWhole(doubts)) =
+            &opened
+        {
+            self.note_told(doubts);
+        }
+        opened
+    }
+
+    async fn open_target(&self, target: &Target) -> Result<Answer<File>> {
         let (name, which) = match target {
             Target::Id(id) => return self.open_id(*id).await,
             Target::Name(name) => (name, Which::Latest),

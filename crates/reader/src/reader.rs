@@ -95,9 +95,12 @@ impl Reader {
     /// Brings this node up to date with every name that starts with `prefix`, as far as it can, and says what
     /// an answer may still lack.
     pub async fn check(&self, prefix: &str) -> Result<Doubts> {
-        let doubts = self.parts.checker.check(prefix, self.demand, &self.followed).await?;
-        self.parts.checker.note_told(&doubts);
-        Ok(doubts)
+        self.parts.checker.check(prefix, self.demand, &self.followed).await
+    }
+
+    /// Notes that a user is shown these doubts, so that a `write-off` may accept the suspect data among them.
+    pub fn note_told(&self, doubts: &Doubts) {
+        self.parts.checker.note_told(doubts);
     }
 
     /// Lists these producers' batches, as far as the archives in reach hand them over.
@@ -125,7 +128,7 @@ impl Reader {
         indexer.catch_up().await?;
         indexer.try_sealed().await?;
         for prefix in pins.prefixes()? {
-            checker.check(&prefix, self.demand, &self.followed).await?;
+            self.check(&prefix).await?;
         }
         pins.fetch_owed().await?;
         pins.make_durable().await

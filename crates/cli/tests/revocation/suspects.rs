@@ -74,7 +74,11 @@ fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
         assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
         Ok(String::from_utf8_lossy(&read.stderr).into_owned())
     };
-    // No read has warned of it yet, so this one is meant for something else.
+    // No read has warned of it yet, so this write-off is meant for something else.
+    for silent in [&["get", &first.saved.id.to_string()][..], &["get", "g"], &["ls", "*r/other"]] {
+        let read = attempt(&laptop, silent)?;
+        assert!(!String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
+    }
     attempt(&laptop, &["write-off"])?;
     assert!(warning()?.contains("is suspect, and cannot be opened"));
     laptop.output(laptop.command(["write-off"]))?;

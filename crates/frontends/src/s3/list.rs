@@ -98,8 +98,9 @@ impl Bucket {
         let (reader, mut wait) = (self.node.reader().map_err(to_s3)?, BacklogWait::new());
         let is_of_stations = request.delimiter.as_deref() == Some("/") && !request.prefix.contains('/');
         loop {
-            let mut doubts =
-                reader.demand().accept(reader.check(&request.prefix).await.map_err(to_s3)?).map_err(to_s3)?;
+            let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
+            reader.note_told(&doubts);
+            let mut doubts = reader.demand().accept(doubts).map_err(to_s3)?;
             if is_of_stations {
                 // A backlog hides no station, since it is known only by later objects of that station.
                 doubts = doubts.without(&[Absence::OnTheirWay, Absence::Abandoned]);
