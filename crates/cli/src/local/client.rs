@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::lease::Lease;
-use super::{Call, GoOnline, Socket};
+use super::{Call, GROWN, GoOnline, Socket};
 use crate::output::{printable, remark};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -197,7 +197,7 @@ pub(super) fn converse_on<C: Call>(socket: Stream, call: &C) -> Result<(Sender, 
     let mut sender =
         Sender { socket: BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?), is_refused: false };
     sender
-        .message(&C::NAME)
+        .message(&[C::NAME, if C::HAS_GROWN { GROWN } else { "" }].concat())
         .and_then(|()| sender.message(call))
         .and_then(|()| sender.flush())
         .map_err(cut)?;

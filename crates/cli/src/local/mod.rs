@@ -23,10 +23,17 @@ pub use lease::{close_stand_in, see_off_others};
 pub use server::{Beside, Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 
+/// Makes a call's name one that no earlier build knows.
+pub const GROWN: &str = " (2)";
+
 /// The half of a command that runs beside the node. List each one in [`crate::commands::dispatch`].
 pub trait Call: Serialize + DeserializeOwned + Send {
     /// What it is known by on the socket.
     const NAME: &str;
+
+    /// Whether an earlier build knows the name, but not all of the arguments. It would ignore those, and answer another
+    /// question, so the name is sent with [`GROWN`] after it.
+    const HAS_GROWN: bool = false;
 
     /// What it sends with [`Output::message`], any number of times.
     type Reply: Serialize + DeserializeOwned;

@@ -17,9 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::host::StandIn;
+use super::{Call, GROWN};
 #[cfg(not(feature = "full"))]
 use crate::left_out::Never as Monitor;
 
@@ -75,7 +75,7 @@ pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, beside: Be
     };
     let outcome = async {
         let name: String = caller.input.message().await?.ok_or_else(frame::out_of_step)?;
-        crate::commands::dispatch(&name, &node, &mut caller).await
+        crate::commands::dispatch(name.strip_suffix(GROWN).unwrap_or(&name), &node, &mut caller).await
     }
     .await;
     // If the caller has gone, there is nobody to tell.

@@ -113,3 +113,18 @@ fn going_back_with_the_old_profile_loses_nothing() -> Result<()> {
     assert_eq!(fleet["analyst-0"].get("gateway-0/confirmed")?, b"confirmed as saved");
     Ok(())
 }
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_node_that_was_not_restarted_does_not_answer_a_read_that_it_would_misunderstand() -> Result<()> {
+    let fleet = old_mesh()?;
+    let analyst = &fleet["analyst-0"];
+    analyst.start()?;
+    analyst.sync()?;
+    assert_eq!(analyst.get("gateway-0/before")?, b"before");
+    analyst.set_env("PROGRAM", BINARY);
+    let read = analyst.plain_command(["get", "gateway-0/before", "--range", "2-4"]).output()?;
+    assert!(read.status.code() == Some(1) && read.stdout.is_empty(), "{read:?}");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("restart it"), "{read:?}");
+    Ok(())
+}

@@ -76,6 +76,7 @@ impl Keep {
 
 impl Call for Keep {
     const NAME: &str = "keep";
+    const HAS_GROWN: bool = true;
     type Reply = Step<Outline, Kept>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {

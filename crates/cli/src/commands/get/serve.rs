@@ -47,6 +47,7 @@ type Planned = ((Heading, Doubts), Result<(File, Vec<Range<u64>>), ReadError>);
 
 impl Call for Mirror {
     const NAME: &str = "get-all";
+    const HAS_GROWN: bool = true;
     type Reply = Reply;
 
     /// Every file that is whole is sent, even if the folder is not.
