@@ -321,6 +321,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
 | [W176](bug-W176-new-command-beside-an-old-node.md) | Beside a node of the first release, a new `get --version` gave the latest version |
+| [W177](bug-W177-two-files-in-one-stream.md) | `import` of two files in one stream took only the first roster |
 
 ### What a thief can do
 

@@ -60,3 +60,22 @@ fn a_removed_admin_cannot_bring_its_records_in_by_a_file() -> Result<()> {
     assert_eq!(out(gateway)?, names("analyst-1"));
     Ok(())
 }
+
+#[test]
+fn each_of_two_files_in_one_stream_is_taken_and_checked() -> Result<()> {
+    let mesh = Mesh::enrolled(1, 3, 2)?;
+    let (gateway, stream) = (&mesh["gateway-0"], mesh["gateway-0"].dir().with_file_name("stream"));
+    let earlier = std::fs::read(export(&mesh, "analyst-0")?)?;
+    mesh["analyst-0"].remove("analyst-1", &[OFFLINE])?;
+    let mut both = [earlier, std::fs::read(export(&mesh, "analyst-0")?)?].concat();
+    std::fs::write(&stream, &both)?;
+    import(gateway, &stream)?;
+    assert_eq!(out(gateway)?, names("analyst-1"));
+
+    both.truncate(both.len() - blindmesh_sync::courier::Entry::End { objects: 0 }.to_bytes().len());
+    std::fs::write(&stream, &both)?;
+    let cut = gateway.command(["import", stream.to_str().unwrap()]).output()?;
+    assert_eq!(cut.status.code(), Some(3), "{cut:?}");
+    assert!(String::from_utf8_lossy(&cut.stdout).contains("cut_short"), "{cut:?}");
+    Ok(())
+}

@@ -103,10 +103,8 @@ impl Import {
         Ok(())
     }
 
+    /// A file repeats its letter, but a stream may have several files, so each is taken.
     async fn take_letter(&mut self, letter: Letter) -> Result<()> {
-        if self.tally.has_roster() {
-            return Ok(());
-        }
         if letter.author == self.courier.driver.cx().signer.id() {
             return Err(Error::OwnCourierFile);
         }

@@ -56,6 +56,10 @@ pub(super) struct Tally {
     /// How many objects the file should have: by its letter, and better by its end.
     expected: u64,
     has_end: bool,
+    /// How many objects the earlier files of the same stream should have.
+    expected_before: u64,
+    /// Why the roster of one of those was not taken.
+    missed_before: Option<String>,
     damage: Vec<Range<u64>>,
     unlisted_damage: u64,
     /// Objects, by whose they are and why.
@@ -68,6 +72,9 @@ pub(super) struct Tally {
 impl Tally {
     pub fn note(&mut self, found: &Found) {
         self.has_entries |= matches!(found, Found::Entry(_));
+        if self.has_end && matches!(found, Found::Entry(_)) {
+            self.begin_another_file();
+        }
         match found {
             Found::Damage(bytes) if self.damage.len() < LISTED_DAMAGE => self.damage.push(bytes.clone()),
             Found::Damage(_) => self.unlisted_damage += 1,
@@ -79,13 +86,25 @@ impl Tally {
         }
     }
 
+    fn begin_another_file(&mut self) {
+        self.missed_before = self.why_no_roster();
+        self.expected_before = self.expected_before.saturating_add(self.expected);
+        (self.expected, self.has_end, self.roster) = (0, false, None);
+    }
+
     pub fn note_letter(&mut self, from: Option<String>, new_records: u64, taken: Result<(), Rejection>) {
-        (self.from, self.roster) = (from, Some(taken));
+        if self.roster != Some(Ok(())) {
+            (self.from, self.roster) = (from, Some(taken));
+        }
         self.records += new_records;
     }
 
-    pub fn has_roster(&self) -> bool {
-        self.roster == Some(Ok(()))
+    fn why_no_roster(&self) -> Option<String> {
+        match self.roster {
+            Some(Ok(())) => self.missed_before.clone(),
+            Some(Err(rejection)) => Some(rejection.to_string()),
+            None => Some("it is damaged".to_owned()),
+        }
     }
 
     pub fn refuse(&mut self, producer: &str, objects: u64, rejection: Rejection) {
@@ -135,11 +154,7 @@ impl Tally {
         if !self.has_end {
             add("cut_short", "the file's end is missing".to_owned());
         }
-        if !self.has_roster() {
-            let why = self
-                .roster
-                .and_then(Result::err)
-                .map_or("it is damaged".to_owned(), |rejection| rejection.to_string());
+        if let Some(why) = self.why_no_roster() {
             add("no_roster", format!("the roster was not taken ({why}), so a removal may have been missed"));
         }
         problems
@@ -156,7 +171,7 @@ impl Tally {
         let found = self.for_archives + self.refused.values().sum::<u64>();
         add(
             "missing",
-            self.expected.saturating_sub(found),
+            self.expected.saturating_add(self.expected_before).saturating_sub(found),
             "could not be found in it: export again at the source",
         );
         for ((producer, rejection), &objects) in &self.refused {
