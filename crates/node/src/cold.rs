@@ -40,7 +40,11 @@ pub struct ColdStore {
 
 /// The node's bucket, or the lack of one.
 #[derive(Clone)]
-pub(crate) struct Bucket(Option<Arc<TieredDisk>>);
+pub(crate) struct Bucket {
+    tier: Option<Arc<TieredDisk>>,
+    /// Why a recovery goes on without the bucket that the folder names.
+    unopened: Option<String>,
+}
 
 impl Bucket {
     /// Gives a disk with all the folder's data, wherever that is. A folder remembers its bucket, so that what has
@@ -64,7 +68,7 @@ impl Bucket {
             options.cold_store.as_ref().filter(|_| options.moves_files).map(|cold| cold.local_bytes);
         let (disk, bucket) =
             Self::over(Arc::new(local), tier::Options { local_bytes, ..Default::default() })?;
-        if let Some(tier) = bucket.0.as_ref().filter(|_| options.moves_files) {
+        if let Some(tier) = bucket.tier.as_ref().filter(|_| options.moves_files) {
             // A removal counts on the copies of an archive whose heartbeat names no outage, and that goes for its first.
             tier.probe(FIRST_ANSWER_WAIT);
             bucket.track_outage(&cx.alerts);
@@ -74,24 +78,24 @@ impl Bucket {
 
     fn over(local: Arc<dyn Disk>, options: tier::Options) -> Result<(Arc<dyn Disk>, Self)> {
         let tier = TieredDisk::open(local.clone(), options)?.map(Arc::new);
-        Ok((tier.clone().map_or(local, |tier| tier), Self(tier)))
+        Ok((tier.clone().map_or(local, |tier| tier), Self { tier, unopened: None }))
     }
 
     pub fn is_some(&self) -> bool {
-        self.0.is_some()
+        self.tier.is_some()
     }
 
     pub fn why_skipped(&self) -> Option<String> {
-        self.0.as_ref()?.why_skipped()
+        self.unopened.clone().or_else(|| self.tier.as_ref()?.why_skipped())
     }
 
     pub fn is_fetching(&self) -> bool {
-        self.0.as_ref().is_some_and(|tier| tier.is_fetching())
+        self.tier.as_ref().is_some_and(|tier| tier.is_fetching())
     }
 
     /// Lets the engine go on with what was waiting for the bucket, as soon as that answers.
     pub async fn follow(self, driver: Arc<Driver>) {
-        while let Some(tier) = &self.0 {
+        while let Some(tier) = &self.tier {
             if timeout(LOOK_EVERY, tier.fetched()).await.is_ok() {
                 driver.with_engine(|engine, now| engine.warmed(now));
             }
@@ -100,11 +104,11 @@ impl Bucket {
     }
 
     pub fn drop_cache(&self) {
-        self.0.iter().for_each(|tier| tier.drop_cache());
+        self.tier.iter().for_each(|tier| tier.drop_cache());
     }
 
     pub fn track_outage(&self, alerts: &Alerts) {
-        if let Some(tier) = &self.0 {
+        if let Some(tier) = &self.tier {
             alerts.track(Fault::ColdStoreDown, tier.status().outage.map_or(Ok(()), Err));
         }
     }
@@ -116,6 +120,11 @@ impl Folder {
     pub(crate) fn data(&self) -> Result<(Arc<dyn Disk>, Bucket)> {
         self.check_version()?;
         let options = tier::Options { read_timeout: RECOVERY_TIMEOUT, ..Default::default() };
-        Bucket::over(Arc::new(FsDisk::for_reading(self.data_dir())), options)
+        let local: Arc<dyn Disk> = Arc::new(FsDisk::for_reading(self.data_dir()));
+        Ok(Bucket::over(local.clone(), options).unwrap_or_else(|error| {
+            let unopened =
+                Some(format!("the bucket that data/cold/location names cannot be opened: {error}"));
+            (local, Bucket { tier: None, unopened })
+        }))
     }
 }

@@ -16,6 +16,20 @@ fn rot(path: &Path, percent: u64) -> Result<()> {
 }
 
 #[test]
+fn a_rescue_writes_what_is_on_the_disk_though_the_name_of_its_bucket_has_rotted() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["archive-0"].stop();
+    let settings = mesh["archive-0"].data_dir().join("cold");
+    fs::create_dir(&settings)?;
+    fs::write(settings.join("location"), "r3://river/archives\n")?;
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, Vec::from_iter(files.into_values())), (UNHEALTHY, vec!["1.42".to_owned()]), "{said}");
+    assert!(said.contains("data/cold/location"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_rescue_does_not_succeed_with_part_of_a_roster() -> Result<()> {
     let mesh = mesh()?;
     let archive = &mesh["archive-0"];

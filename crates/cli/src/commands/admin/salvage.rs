@@ -99,16 +99,18 @@ impl Read {
                 count(hidden, "suspect or retracted version")
             ))?;
         }
-        if let Some(why) = why_skipped() {
+        let why_skipped = why_skipped();
+        if let Some(why) = &why_skipped {
             remark(format!(
                 "Left out what the archive's bucket did not give. Check the AWS_* variables, and run this again when it is back: {}",
-                printable(&why)
+                printable(why)
             ))?;
         }
         doubts.iter().try_for_each(remark)?;
+        let is_short = doubts.any_lack() || why_skipped.is_some();
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
         let is_others = Folder::new(&self.from).role().is_ok_and(|role| role != Role::Archive);
-        if failed == 0 && !doubts.any_lack() && (is_others || salvage.is_empty()) {
+        if failed == 0 && !is_short && (is_others || salvage.is_empty()) {
             let what = if is_others {
                 "is not an archive's, so files may be missing:"
             } else {
@@ -127,10 +129,7 @@ impl Read {
                 count(failed, "file")
             ),
         };
-        ensure!(
-            failed == 0 && !doubts.any_lack(),
-            Failure { message, is_lack: is_damaged || doubts.any_lack() }
-        );
+        ensure!(failed == 0 && !is_short, Failure { message, is_lack: is_damaged || is_short });
         Ok(())
     }
 }
