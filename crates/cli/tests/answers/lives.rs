@@ -340,6 +340,32 @@ fn an_image_does_not_bring_back_the_alert_about_a_clone_that_has_gone() -> Resul
     Ok(())
 }
 
+#[test]
+fn the_cure_that_the_alert_about_a_clone_gives_ends_it_for_good() -> Result<()> {
+    let mut station = Station::new()?;
+    let clone = station.mesh.add(Role::Gateway);
+    let gateway = station.gateway();
+    gateway.put_replicated("config", b"")?;
+    Image::of(gateway)?.restore(&clone)?;
+    gateway.start()?;
+    for _ in 0..3 {
+        clone.put_replicated("config", b"the clone's")?;
+        gateway.sync()?;
+        gateway.put_replicated("config", b"the original's")?;
+    }
+    assert!(gateway.status()?.has_alert("cloned"));
+    clone.sync()?;
+    clone.put_replicated("config", b"the clone's last")?;
+    // The cure's last sentence says what to run here, once the copy has gone.
+    let here = blindmesh_node::Fault::Cloned.cure().rsplit(". ").next().unwrap();
+    for command in here.split('`').filter_map(|it| it.strip_prefix("blindmesh ")) {
+        gateway.output(gateway.command([command]))?;
+    }
+    gateway.put_replicated("config", b"after the cure")?;
+    assert!(!gateway.sync()?.has_alert("cloned"));
+    Ok(())
+}
+
 /// Gives two processes one memory, as a snapshot would: the same random bytes and clocks, for as long as a file is there.
 /// The clocks run on from that moment, and the time is put right once another file is there.
 const SNAPSHOT: &str = r#"

@@ -88,7 +88,7 @@ faults! {
         "Replace the card. A watched folder is saved again without you; `put` any other files again. Then run `blindmesh write-off`.";
     Cloned = 32, "cloned",
         "two copies of this machine's folder are both in use",
-        "Find the other copy, and run `blindmesh sync` there. Once that has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh write-off` here.";
+        "Find the other copy, and run `blindmesh sync` there. Once that has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read, so new readings are not being saved",
         "Mount the logger's card again, or correct the `watch` setting.";
