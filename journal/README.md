@@ -521,3 +521,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
 | [H130](bug-H130-rescue-with-a-rotten-bucket-name.md) | One rotten byte in the name of its bucket stopped the rescue of a folder |
 | [H131](bug-H131-cloned-comes-back-after-its-cure.md) | The cure for `cloned`, followed to the letter, brought the alert back |
+| [H132](bug-H132-root-checks-a-stopped-service.md) | `sudo blindmesh status --check` exited 1, and not 3, if the service was stopped |

@@ -12,6 +12,14 @@ use zeroize::Zeroizing;
 /// Where the Debian package keeps its node.
 const SERVICE_DIR: &str = "/var/lib/blindmesh";
 
+/// A folder that only its own user may open.
+#[derive(Debug, thiserror::Error)]
+#[error("{} is another user's, and its node is not running: run this with `sudo -u {user}`", folder.display())]
+pub struct OthersAndStopped {
+    folder: PathBuf,
+    user: String,
+}
+
 /// The folder that was asked for; or else the service's, for root and its owner; or else the user's own.
 pub fn find(asked: Option<PathBuf>) -> Result<Folder> {
     let service = || is_ours_to_use(SERVICE_DIR.as_ref()).then(|| SERVICE_DIR.into());
@@ -54,8 +62,5 @@ pub fn check_owner(folder: &Folder) -> Result<()> {
     let owned = if is_service { folder.path().to_owned() } else { folder.identity_dir() };
     let Some(owner) = other_owner(&owned) else { return Ok(()) };
     let user = if is_service { "blindmesh".to_owned() } else { format!("'#{owner}'") };
-    bail!(
-        "{} is another user's, and its node is not running: run this with `sudo -u {user}`",
-        folder.path().display()
-    )
+    bail!(OthersAndStopped { folder: folder.path().to_owned(), user })
 }

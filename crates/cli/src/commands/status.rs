@@ -4,12 +4,13 @@ use std::fmt::Display;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use blindmesh_node::{Fault, Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Unhealthy};
-use crate::local::{Call, Caller};
+use crate::folder::OthersAndStopped;
+use crate::local::{Call, Caller, Failure};
 use crate::output::{
     BAD, BOLD, DIM, GOOD, WARN, count, number, paint, printable, say, say_json, short, size,
 };
@@ -35,7 +36,13 @@ pub struct Report;
 
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
-        let (client, began) = (context.client()?, Instant::now());
+        let client = match context.client() {
+            Err(error) if self.check && error.is::<OthersAndStopped>() => {
+                bail!(Failure { message: error.to_string(), is_lack: true })
+            }
+            client => client?,
+        };
+        let began = Instant::now();
         let mut status = client.ask_within(&Report, Some(self.timeout))?;
         while self.check && client.is_running() && will_know_soon(&status) && began.elapsed() < self.timeout {
             thread::sleep(ASK_AGAIN);

@@ -240,3 +240,19 @@ fn a_put_whose_output_is_closed_says_that_not_all_may_be_saved() -> Result<()> {
     assert!(String::from_utf8_lossy(&put.stderr).contains("not all may be saved"), "{put:?}");
     Ok(())
 }
+
+#[test]
+fn a_check_of_another_users_node_that_is_stopped_exits_3() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    archive.stop();
+    // Only root can give a folder away.
+    if std::os::unix::fs::chown(archive.dir().join("identity"), Some(54_321), None).is_err() {
+        return Ok(());
+    }
+    let check = archive.plain_command(["status", "--check"]).output()?;
+    assert_eq!(check.status.code(), Some(UNHEALTHY), "{check:?}");
+    assert!(String::from_utf8_lossy(&check.stderr).contains("not running"), "{check:?}");
+    assert_eq!(exit_code(archive, &["status"])?, 1);
+    Ok(())
+}
