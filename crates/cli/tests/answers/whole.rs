@@ -1046,6 +1046,35 @@ fn recover_read_says_that_the_newest_segment_is_gone_after_its_archive_has_opene
 }
 
 #[test]
+fn recover_read_tells_of_an_earlier_version_whose_bytes_are_gone_until_they_are_back() -> Result<()> {
+    for harm in ["deleted", "halved", "small and rotten"] {
+        let mesh = mesh()?;
+        let archive = &mesh["archive-0"];
+        let size = if harm == "small and rotten" { 20_000 } else { MIB };
+        mesh["gateway-0"].put_replicated("photo", &noise_bytes(0, size))?;
+        mesh["gateway-0"].put_replicated("photo", b"later")?;
+        archive.stop();
+        assert_eq!(rescue(&mesh, &[])?.0, 0, "{harm}");
+        let large = || files_under(&archive.data_dir().join("large")).remove(0);
+        match harm {
+            "deleted" => fs::remove_file(large())?,
+            "halved" => fs::File::options().write(true).open(large())?.set_len(length(&large()) / 2)?,
+            _ => spoil(&last_segment(archive), 10_000, 8)?,
+        }
+        let (code, files, said) = rescue(&mesh, &[])?;
+        assert_eq!((code, &*files["photo"]), (UNHEALTHY, "later"), "{harm}: {said}");
+
+        assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY, "{harm}");
+        archive.start()?;
+        archive.wait_for("its repair", |status| status.objects.held == 2 && !status.has_alert("damaged"))?;
+        archive.stop();
+        let (code, _, said) = rescue(&mesh, &[])?;
+        assert_eq!(code, 0, "{harm}: {said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn recover_read_of_a_large_object_that_has_rotted_exits_3() -> Result<()> {
     let mesh = mesh()?;
     mesh["gateway-0"].put_replicated("radar", &noise_bytes(0, MIB))?;

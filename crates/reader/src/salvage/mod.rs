@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
+use blindmesh_store::scan::FoundBodies;
 use blindmesh_store::{CutBodies, Disk, Run, scan};
 use blindmesh_sync::{HAD_LOSSES_FILE, REPORTS_FILE, ROSTER_FILE};
 use blindmesh_unseal::RecoveryKey;
@@ -116,11 +117,11 @@ impl Salvage {
             _scratch: scratch,
         };
         scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
-        let mut chains = salvage.list(&*disk)?;
+        let (mut chains, with_bodies) = salvage.list(&*disk)?;
         salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
-        let unexplained = ever_held.lacking(|producer| chains.runs_of(producer));
+        let unexplained = ever_held.lacking(|producer| with_bodies.runs_of(producer));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.damaged += lost_small_files(&*disk, &chains);
         chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);
@@ -202,8 +203,9 @@ impl Salvage {
         if self.including.retracted { visibility.with_retracted() } else { visibility }
     }
 
-    /// Fills the catalog.
-    fn list(&self, disk: &dyn Disk) -> Result<Chains> {
+    /// Fills the catalog. Gives the chains of all batches, and of those whose bodies are here.
+    fn list(&self, disk: &dyn Disk) -> Result<(Chains, Chains)> {
+        let mut with_bodies = Chains::default();
         let mut writer = self.catalog.writer()?;
         let (mut page, mut page_objects, mut chains, mut forged) = (Vec::new(), 0, Chains::default(), 0);
         let damaged = scan::batches(disk, self.roster.mesh(), |found| {
@@ -211,6 +213,11 @@ impl Salvage {
                 forged += 1;
                 return Ok(());
             };
+            if matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_))
+                && !with_bodies.covers(&batch.reference())
+            {
+                with_bodies.add(&batch);
+            }
             if self.shelf.put(&found)? {
                 let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
                 chains.add(&batch);
@@ -231,7 +238,7 @@ impl Salvage {
         writer.add(page, None)?;
         self.catalog.admit_readers();
         chains.damaged = damaged + forged;
-        Ok(chains)
+        Ok((chains, with_bodies))
     }
 
     /// What the folder lacks. What is suspect proves no loss.
