@@ -323,6 +323,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W176](bug-W176-new-command-beside-an-old-node.md) | Beside a node of the first release, a new `get --version` gave the latest version |
 | [W177](bug-W177-two-files-in-one-stream.md) | `import` of two files in one stream took only the first roster |
 | [W178](bug-W178-rescue-passes-a-lost-earlier-version.md) | `recover read` exited 0 on a folder that had lost an earlier version's bytes |
+| [W179](bug-W179-key-log-cut-short-after-a-kill.md) | `verify` passed a killed archive whose key log had lost its last envelopes |
 
 ### What a thief can do
 

@@ -181,6 +181,21 @@ fn verify_counts_a_batch_whose_bodies_alone_were_cut_off() -> Result<()> {
 }
 
 #[test]
+fn a_killed_archive_knows_that_its_key_log_has_lost_an_envelope() -> Result<()> {
+    let mut fleet = mesh()?;
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    fleet.enrol(Role::Analyst, 1)?;
+    fleet["analyst-0"].sync()?;
+    let archive = &fleet["archive-0"];
+    archive.sync()?;
+    archive.kill();
+    let log = files_under(&archive.data_dir().join("keys")).into_iter().max().expect("a log");
+    fs::File::options().write(true).open(&log)?.set_len(log.metadata()?.len() - 100)?;
+    assert_eq!(exit_code(archive, &["verify"])?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
 fn an_archive_knows_what_it_signed_for_whatever_it_has_lost_with_that() -> Result<()> {
     for harm in ["halved segment", "emptied keys", "no segment and no index", "zeroed batch", "zeroed bodies"]
     {

@@ -149,7 +149,12 @@ impl Store {
 
     /// Writes a note, and says whether it was new.
     pub fn put_note(&mut self, note: &Note) -> Result<bool> {
-        self.put_key(&KeyRecord::Note(note.clone()))
+        let is_new = self.put_key(&KeyRecord::Note(note.clone()))?;
+        // No position speaks for a note, so only the index can tell an archive that its key log was once longer.
+        if is_new && self.ever_held.is_some() {
+            self.checkpoint_next();
+        }
+        Ok(is_new)
     }
 
     /// A capsule, with its reader seal if that is here. What has rotted is not here.
