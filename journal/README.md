@@ -323,6 +323,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
+| [W176](bug-W176-new-command-beside-an-old-node.md) | Beside a node of the first release, a new `get --version` gave the latest version |
+| [W177](bug-W177-two-files-in-one-stream.md) | `import` of two files in one stream took only the first roster |
+| [W178](bug-W178-rescue-passes-a-lost-earlier-version.md) | `recover read` exited 0 on a folder that had lost an earlier version's bytes |
+| [W179](bug-W179-key-log-cut-short-after-a-kill.md) | `verify` passed a killed archive whose key log had lost its last envelopes |
 | [W184](bug-W184-card-swapped-in-mid-look.md) | A card that was swapped in the midst of a look lost its rows in silence |
 | [W185](bug-W185-abandoned-upload-overtakes-the-next.md) | An S3 upload that its client had given up overtook the next one of the same key |
 | [W186](bug-W186-long-binary-dat-keeps-its-old-header.md) | A binary `.dat` of over 4 MiB read as its old header and its new records |
@@ -528,4 +532,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H127](bug-H127-earlier-visit-overrules-a-later.md) | A gateway's earlier visit could overrule a later one |
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
+| [H130](bug-H130-rescue-with-a-rotten-bucket-name.md) | One rotten byte in the name of its bucket stopped the rescue of a folder |
+| [H131](bug-H131-cloned-comes-back-after-its-cure.md) | The cure for `cloned`, followed to the letter, brought the alert back |
+| [H132](bug-H132-root-checks-a-stopped-service.md) | `sudo blindmesh status --check` exited 1, and not 3, if the service was stopped |
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |

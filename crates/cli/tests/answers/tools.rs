@@ -16,6 +16,20 @@ fn rot(path: &Path, percent: u64) -> Result<()> {
 }
 
 #[test]
+fn a_rescue_writes_what_is_on_the_disk_though_the_name_of_its_bucket_has_rotted() -> Result<()> {
+    let mesh = mesh()?;
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    mesh["archive-0"].stop();
+    let settings = mesh["archive-0"].data_dir().join("cold");
+    fs::create_dir(&settings)?;
+    fs::write(settings.join("location"), "r3://river/archives\n")?;
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, Vec::from_iter(files.into_values())), (UNHEALTHY, vec!["1.42".to_owned()]), "{said}");
+    assert!(said.contains("data/cold/location"), "{said}");
+    Ok(())
+}
+
+#[test]
 fn a_rescue_does_not_succeed_with_part_of_a_roster() -> Result<()> {
     let mesh = mesh()?;
     let archive = &mesh["archive-0"];
@@ -224,5 +238,21 @@ fn a_put_whose_output_is_closed_says_that_not_all_may_be_saved() -> Result<()> {
     let put = command.stdin(Stdio::null()).stdout(writer).stderr(Stdio::piped()).output()?;
     assert!(!put.status.success(), "{put:?}");
     assert!(String::from_utf8_lossy(&put.stderr).contains("not all may be saved"), "{put:?}");
+    Ok(())
+}
+
+#[test]
+fn a_check_of_another_users_node_that_is_stopped_exits_3() -> Result<()> {
+    let mesh = mesh()?;
+    let archive = &mesh["archive-0"];
+    archive.stop();
+    // Only root can give a folder away.
+    if std::os::unix::fs::chown(archive.dir().join("identity"), Some(54_321), None).is_err() {
+        return Ok(());
+    }
+    let check = archive.plain_command(["status", "--check"]).output()?;
+    assert_eq!(check.status.code(), Some(UNHEALTHY), "{check:?}");
+    assert!(String::from_utf8_lossy(&check.stderr).contains("not running"), "{check:?}");
+    assert_eq!(exit_code(archive, &["status"])?, 1);
     Ok(())
 }
