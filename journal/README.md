@@ -399,6 +399,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [A19](bug-A19-go-between-changes-a-lack.md) | A go-between could add a lack to a signed answer, or take one out |
 | [A20](bug-A20-batch-of-another-producer.md) | One hostile archive stopped every read of a station |
 | [A21](bug-A21-mute-claimer.md) | One hostile archive makes every read wait a minute, one after another |
+| [A22](bug-A22-archives-that-hang-up-hold-a-gateway.md) | A few dozen archives that hang up held a gateway for hours |
 
 ### Standing still, and false alerts
 

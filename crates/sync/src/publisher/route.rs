@@ -21,6 +21,8 @@ use crate::{ConnId, Now};
 /// This many failures in a row are retried at once. They are what a storm looks like.
 const FREE_FAILURES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+/// The most that an archive's first hang-up costs. Were each to double the wait, a few dozen would hold a gateway for hours.
+const BACKOFF_AFTER_UNTRIED: Duration = Duration::from_secs(1);
 /// A gateway hears nothing of an archive that it has left, so it has no reason to go back soon.
 const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Fast Open wastes 200 bytes on an archive that does not take it. That is 1% of a backlog of this size.
@@ -207,7 +209,8 @@ impl Route {
     pub fn on_session_ended(&mut self, cx: &mut Cx, was_waiting: bool, next_visit: Now) {
         self.next_visit = if was_waiting { cx.now } else { next_visit };
         if was_waiting {
-            self.back_off(cx, cx.now);
+            let was_untried = self.home.is_some_and(|home| !self.penalties.has(home, cx.now));
+            self.back_off(cx, cx.now, if was_untried { BACKOFF_AFTER_UNTRIED } else { GATEWAY_BACKOFF });
             self.hangups = self.hangups.saturating_add(1);
             if let Some(home) = self.home.filter(|_| self.hangups >= FREE_FAILURES) {
                 self.penalise(cx, home);
@@ -225,14 +228,11 @@ impl Route {
         }
     }
 
-    fn back_off(&mut self, cx: &mut Cx, from: Now) {
+    fn back_off(&mut self, cx: &mut Cx, from: Now, most: Duration) {
         self.failures = self.failures.saturating_add(1);
         let paid = self.failures.checked_sub(FREE_FAILURES);
         let backoff = paid.map_or(Duration::ZERO, |n| FIRST_BACKOFF * (1 << n.min(16)));
-        self.dials.stop_until(
-            cx,
-            from + backoff.min(GATEWAY_BACKOFF).min(cx.config.sync_interval.max(FIRST_BACKOFF)),
-        );
+        self.dials.stop_until(cx, from + backoff.min(most).min(cx.config.sync_interval.max(FIRST_BACKOFF)));
     }
 }
 
@@ -280,7 +280,7 @@ impl Route {
 
     pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
         if self.dials.on_failed(cx, archive) {
-            self.back_off(cx, cx.now + FIRST_BACKOFF);
+            self.back_off(cx, cx.now + FIRST_BACKOFF, GATEWAY_BACKOFF);
         }
     }
 
@@ -358,6 +358,22 @@ fn is_archive(cx: &Cx, machine: MachineId) -> bool {
 mod tests {
     use super::*;
     use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    #[test]
+    fn an_archive_that_hangs_up_costs_a_long_wait_only_from_its_second_time() {
+        let (mut kit, mut route) = (Kit::new(GATEWAYS[0]), Route::default());
+        (route.failures, route.hangups) = (20, 20);
+        for is_first_time in [true, false] {
+            for archive in ARCHIVES {
+                let conn = kit.connect(archive);
+                route.choose(&mut kit.cx(), false).unwrap();
+                kit.disconnect(conn);
+                route.on_session_ended(&mut kit.cx(), true, Now::ZERO);
+                kit.advance(BACKOFF_AFTER_UNTRIED);
+                assert_eq!(route.dials.is_due(&mut kit.cx()), is_first_time);
+            }
+        }
+    }
 
     #[test]
     fn an_archive_that_answers_only_dials_is_in_the_end_dialled_after_every_other() {
