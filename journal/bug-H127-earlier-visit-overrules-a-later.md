@@ -12,3 +12,5 @@ Two archives whose clocks differ can still misorder visits that are closer toget
 **Test.** `of_two_visits_to_two_archives_within_one_second_the_later_wins` fails without it.
 
 **Cost.** None. Stamps keep their unit and their start.
+
+**Attacked.** Of 60 gateways that visited two archives 30 ms apart, none was misordered, against 9 before. With two of four archives still on the old build, 7 were.

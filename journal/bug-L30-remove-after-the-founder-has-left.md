@@ -11,3 +11,5 @@ and `get` gave the older version in silence.
 `what_a_removed_admin_admitted_raises_an_alert_until_one_command_keeps_or_removes_it` had removed such an archive offline. It now expects the refusal, and then adds `--force`.
 
 **Cost.** A thief's archives take `--force` if three archives are dark, or the laptop is offline. The thief's laptop is removed as before.
+
+**Attacked.** The first script is right. A thief's laptop goes without `--force`, and its three dark archives take it.

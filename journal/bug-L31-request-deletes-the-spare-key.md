@@ -10,3 +10,6 @@ It did the same if the key and the profile were both missing. With no profile, i
 **Test.** `a_request_keeps_the_spare_of_a_key_that_has_rotted_or_is_gone` fails without it. The check of the version has no test.
 
 **Cost.** To give a folder a new key on purpose, the spare must be deleted too. If it is the spare that has rotted, `request` refuses until a start has renewed it.
+
+**Attacked.** A tester tried a rotten, missing or empty key, and a rotten or empty spare, in all three roles. The first refusal said to copy the spare over the key even if it was the spare that had rotted, which destroyed the key. It now says that either may have, and to run `sync`, which tells.
+`passphrase` also deleted the good spare of a rotten key, and now makes the same check. The test has both.

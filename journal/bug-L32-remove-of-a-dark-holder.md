@@ -9,3 +9,5 @@
 **Test.** `an_archive_that_is_switched_off_is_not_removed_until_its_replacement_has_filled` saw the removal succeed without the fix.
 
 **Cost.** While any object has fewer than three live copies, to remove a dead archive takes a wait for the repair, or `--force`.
+
+**Attacked.** The first script is right. Under writes, a killed archive, a frozen one and a replaced one of three were each removed without `--force`, as fast as before.

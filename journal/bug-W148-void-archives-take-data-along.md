@@ -39,3 +39,6 @@ The roster's test has these cases. Two of its rows had expected the silence, and
 When the last has been decided on, the warning ends. If that was by `--force`, and the others are back in the roster but still dark, a read names those two and can give the older version.
 That is what `--force` does to any one of three dark archives: it is the admin's word that nothing is left there, and `remove` refuses without it. The roster is the same if the two have since handed everything over and gone dark again, and two dark archives must then cost no answer.
 Only the other archives could tell which, by a change of protocol, and that was not tried.
+
+**Attacked again.** Reads warned until all three missed archives were forced out, or were back and up. Restatements after a sync raised no false warning. To bring back only one with `restate --keep` is a second restatement, and so the open case; the handbook now says to name all at once.
+Beside one void archive, a thief's 1,000 admins and 2,000 removed archives slow each read from 0.2 s to about 0.8 s, until that archive is removed. Half as many again do not fit the roster.

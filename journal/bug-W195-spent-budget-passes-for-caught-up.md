@@ -9,3 +9,5 @@
 **Test.** `an_admin_whose_budget_is_spent_fails_a_sync_and_still_trusts_all_that_has_arrived` found every version suspect without the fix.
 
 **Cost.** That `sync` exits 1, though it has passed on the roster. A removal spends a little more than the budget.
+
+**Attacked.** `sync` fails on a laptop with a spent budget, and passes on a gateway with one. A removal trusted a write whose only live holder was paused for 3 s.

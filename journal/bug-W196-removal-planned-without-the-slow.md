@@ -10,3 +10,6 @@ The write was then suspect, and reads gave the older version, with a warning.
 **Test.** `the_plan_of_a_removal_says_that_three_dark_archives_could_have_later_data` fails without it.
 
 **Cost.** Beside silent archives, a removal is made up to `--sync-timeout` later, which is 5 s by default.
+
+**Attacked.** Plans warn beside three dark archives, and not beside one frozen or two switched off. Beside two frozen, 2 of 6 warned. A holder that was paused for 2 s or more brought the warning, and its write still became suspect.
+A laptop that follows no archive gave no warning. It now counts the dark too (`so_does_the_plan_of_an_admin_that_keeps_only_its_own_objects`). With `--yes --json` no plan is printed, and `synced` says only that the removal was passed on: `--dry-run` has the plan's.

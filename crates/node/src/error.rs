@@ -25,6 +25,10 @@ pub enum Error {
     )]
     DamagedIdentity(PathBuf),
     #[error(
+        "{0} differs from the `.spare` beside it, and either may have rotted: run `blindmesh sync`, which renews a bad spare or names a bad key, and then this again"
+    )]
+    UnlikeItsSpare(PathBuf),
+    #[error(
         "the disk cannot read {0}. Try again, in case that passes. If not, copy the whole disk, and then run `fsck` on it, which may leave the files in `lost+found`: put them back before this machine runs again"
     )]
     BadInode(PathBuf),

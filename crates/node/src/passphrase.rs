@@ -49,6 +49,7 @@ impl Folder {
     pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
         self.machine_key()?;
         let _lock = self.lock(Duration::ZERO)?;
+        self.check_keys_against_spares()?;
         // All of them, before any has changed.
         SECRET_FILES
             .iter()

@@ -53,10 +53,11 @@ impl Folder {
     /// Refuses if a key is missing, or differs from its spare, which may then be the only good copy.
     pub(crate) fn check_keys_against_spares(&self) -> Result<()> {
         for file in [IdentityFile::MachineKey, IdentityFile::OpeningKey] {
-            if let Ok(spare) = fs::read(self.spare_path(file)).map(Zeroizing::new)
-                && !self.read_or_spare(file).map(Zeroizing::new).is_ok_and(|key| key == spare)
-            {
-                return Err(self.damaged(file));
+            let Ok(spare) = fs::read(self.spare_path(file)).map(Zeroizing::new) else { continue };
+            match self.read_or_spare(file).map(Zeroizing::new) {
+                Ok(key) if key == spare => {}
+                Ok(_) => return Err(Error::UnlikeItsSpare(self.identity_path(file))),
+                Err(_) => return Err(self.damaged(file)),
             }
         }
         Ok(())

@@ -119,6 +119,11 @@ impl Reader {
         self.parts.checker.list_all().await
     }
 
+    /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
+    pub async fn list_all_or_count(&self) -> Result<bool> {
+        self.parts.checker.list_all_or_count().await
+    }
+
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
     /// what is pinned has been fetched.
     pub async fn sync(&self) -> Result<()> {

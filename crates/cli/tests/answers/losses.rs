@@ -170,8 +170,17 @@ fn a_request_keeps_the_spare_of_a_key_that_has_rotted_or_is_gone() -> Result<()>
             let request = attempt(node, &["request", "--role", role, "--name", name])?;
             Ok(String::from_utf8_lossy(&request.stderr).contains(".spare") && std::fs::read(&spare)? == good)
         };
+        spoil(&spare, 7, 1)?;
+        let request = attempt(node, &["request", "--role", role, "--name", name])?;
+        assert!(String::from_utf8_lossy(&request.stderr).contains("either may have rotted"), "{request:?}");
+        node.sync()?;
+
         spoil(&key, 7, 1)?;
         assert!(refuses()?, "{name} takes a rotten key");
+        let words = node.dir().with_extension("words");
+        std::fs::write(&words, "a long enough passphrase")?;
+        let set = attempt(node, &["passphrase", "--from", words.to_str().unwrap()])?;
+        assert!(!set.status.success() && std::fs::read(&spare)? == good, "{set:?}");
         std::fs::remove_file(&key)?;
         std::fs::remove_file(identity.join("profile.json"))?;
         assert!(refuses()?, "{name} makes a new key");

@@ -302,6 +302,20 @@ fn the_plan_of_a_removal_says_that_three_dark_archives_could_have_later_data() -
 }
 
 #[test]
+fn so_does_the_plan_of_an_admin_that_keeps_only_its_own_objects() -> Result<()> {
+    let mesh = with_a_version_that_the_admin_has_not_heard_of()?;
+    let admin = &mesh["analyst-0"];
+    admin.set_flags(["--keep", "own"]);
+    admin.start()?;
+    let plan =
+        || admin.json::<serde_json::Value>(&["remove", "gateway-0", "--dry-run", "--sync-timeout=20s"]);
+    assert_eq!(plan()?["synced"], false);
+    mesh.of(Role::Archive).take(3).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    blindmesh_lab::harness::wait_until("a plan with no caveat", || Ok(plan()?["synced"] == true))
+}
+
+#[test]
 fn an_admin_whose_budget_is_spent_fails_a_sync_and_still_trusts_all_that_has_arrived() -> Result<()> {
     let mesh = Mesh::running(1, 3, 2)?;
     let admin = &mesh["analyst-0"];

@@ -231,6 +231,15 @@ impl Checker {
         Ok(is_following && self.hear_archives("", Patience::Sync).await?.are_of_enough_dark())
     }
 
+    /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
+    pub async fn list_all_or_count(&self) -> Result<bool> {
+        if self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed) {
+            return self.list_all().await;
+        }
+        let roll = self.roll_calls.call(BTreeSet::new(), Patience::Sync).await;
+        Ok(Doubts::from_iter(roll.doubt(&self.store.roster())).are_of_enough_dark())
+    }
+
     /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
     pub async fn list_every_batch(&self) -> Result<Doubts> {
         let doubts = self.hear_archives("", Patience::Full).await?;
