@@ -209,6 +209,9 @@ class Name:
         same = [other for other in self.writes if other is write or other.must_show and other.data == write.data]
         known = set(same).union(*(other.known_past for other in same))
         for other in self.writes:
+            is_unheard = other.disk is not write.disk and other.disk.producer is producer and other not in known
+            if is_unheard and other.suspect != Known.NO:
+                yield SUSPECT  # It would be a conflict if it were trusted.
             if not other.may_show or other.disk is write.disk:
                 continue
             if other.disk.producer is producer and other not in known and write not in other.own_past:

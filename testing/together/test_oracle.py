@@ -127,6 +127,13 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"honest", SAYS_SUSPECT), "right")
         self.assertEqual(self.verdict(b"honest", aside="suspect"), "suspect version left out without a word")
 
+    def test_a_suspect_write_that_a_later_disk_never_heard_of_may_be_warned_of(self):
+        self.put(b"unheard").suspect = Known.YES
+        self.disk = Disk(self.disk.producer)
+        self.put(b"later")
+        self.assertEqual(self.verdict(b"later", SAYS_SUSPECT), "right")
+        self.assertEqual(self.verdict(b"unheard", SAYS_SUSPECT), "suspect or retracted bytes")
+
     def test_a_warning_that_a_later_write_ends_may_stand_only_across_a_partition(self):
         self.put(b"honest")
         self.put(b"forged").suspect = Known.YES

@@ -91,7 +91,7 @@ fn latest_shown<'a>(
         last = later;
     }
     let mut flaws = Vec::from_iter(later_lapse);
-    if has_suspect {
+    if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {
         flaws.push(Flaw::LaterSuspect);
     }
     if last.file_id().is_some() && retracted_files.contains(&last.file_id()) {

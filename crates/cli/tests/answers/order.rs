@@ -102,6 +102,30 @@ fn a_write_that_leaves_by_courier_from_a_restored_card_is_never_passed_over_in_s
 }
 
 #[test]
+fn a_suspect_version_from_a_restored_card_is_warned_of_though_it_ranks_lower() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, analyst) = (station.gateway(), station.analyst());
+    let file = station.mesh.root().join("courier");
+    gateway.put_replicated("config", b"zero")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("config", b"one")?;
+    gateway.put_replicated("config", b"two")?;
+    assert_eq!(station.read("config")?, Read::plainly("two"));
+
+    image.restore(gateway)?;
+    let latest = gateway.put("config", b"latest")?.id.to_string();
+    gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
+    analyst.remove("gateway-0", &[])?;
+    analyst.output(analyst.command(["import", &file.to_string_lossy()]))?;
+    let got = attempt(analyst, &["get", "gateway-0/config"])?;
+    assert!(got.stdout == b"two" && String::from_utf8_lossy(&got.stderr).contains("is suspect"), "{got:?}");
+
+    analyst.output(analyst.command(["retract", &latest]))?;
+    assert_eq!(station.read("config")?, Read::plainly("two"));
+    Ok(())
+}
+
+#[test]
 fn files_of_two_restored_lives_with_no_clock_are_not_taken_for_each_other() -> Result<()> {
     let station = Station::new()?;
     let days = [("2027-01-05.csv", "2027-01-05,1.42\n"), ("2027-02-20.csv", "2027-02-20,9.99\n")];
