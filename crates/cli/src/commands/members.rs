@@ -82,6 +82,7 @@ impl Call for Members {
     type Reply = Vec<Line>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        caller.warn_if_behind(node).await?;
         let mut reports: HashMap<_, _> = node.contacts().into_iter().map(|it| (it.id, it.report)).collect();
         let line = |machine: Machine| Line { report: reports.remove(&machine.id).flatten(), machine };
         caller.output.message(&node.members().into_iter().map(line).collect::<Vec<_>>()).await

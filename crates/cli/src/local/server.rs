@@ -90,6 +90,16 @@ impl Caller {
         if let Beside::Run(monitor) = &self.beside { monitor.clone() } else { None }
     }
 
+    /// Warns that a running node's list may be old. A command knows by itself when the node is not running.
+    pub async fn warn_if_behind(&mut self, node: &Node) -> Result<()> {
+        if self.stand_in().is_some() || !node.may_be_behind() {
+            return Ok(());
+        }
+        let text = "The node is catching up, or too few archives have answered it, so this list may be out of date: \
+                    see `blindmesh status`.";
+        self.output.warn(text).await
+    }
+
     pub(super) fn stand_in(&self) -> Option<Arc<StandIn>> {
         if let Beside::StandIn(stand_in) = &self.beside { Some(stand_in.clone()) } else { None }
     }

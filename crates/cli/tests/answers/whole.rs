@@ -114,6 +114,35 @@ fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
 }
 
 #[test]
+fn a_node_that_is_behind_says_so_when_it_lists_members_or_objects() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, analyst) = (&mesh["archive-0"], &mesh["analyst-0"]);
+    archive.stop();
+    let image = Image::of(archive)?;
+    archive.start()?;
+    let saved = mesh["gateway-0"].put_replicated("level", b"1.42")?.id.to_string();
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    image.restore(archive)?;
+    assert!(answer(archive, &["ls", "--json"])?.1.contains("not running"));
+
+    archive.start()?;
+    analyst.start()?;
+    let lists: [(&Node, &[&str]); 4] =
+        [(archive, &["ls"]), (archive, &["ls", "--json"]), (archive, &["members"]), (analyst, &["members"])];
+    for (node, args) in lists {
+        assert!(answer(node, args)?.1.contains("may be out of date"), "{}: {args:?}", node.name());
+    }
+
+    mesh["archive-1"].start()?;
+    mesh["archive-2"].start()?;
+    for (node, args) in lists {
+        wait_until("the warning to end", || Ok(answer(node, args)?.1.is_empty()))?;
+    }
+    assert!(answer(archive, &["ls"])?.0.contains(&saved));
+    Ok(())
+}
+
+#[test]
 fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);

@@ -105,7 +105,7 @@ impl Args {
             View::Shallow => print(replies, context, names::HEADING, names::Entry::describe),
             View::Versions => print(replies, context, versions::HEADING, versions::Line::describe),
             View::Objects => {
-                if !client.is_running() && !context.json {
+                if !(client.is_running() || context.json && is_analyst) {
                     let as_of =
                         if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
                     remark(format!("The node is not running{as_of} copies are not counted."))?;
@@ -168,11 +168,13 @@ impl Call for List {
     type Reply = serde_json::Value;
 
     /// What is at hand is listed even if it is not whole. The failure follows it.
-    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let mut selection = self.selection()?;
         if node.role() != Role::Analyst && self.view == View::Objects && self.period.is_all_time() {
-            return objects::list_blind(node, &selection, output).await;
+            caller.warn_if_behind(node).await?;
+            return objects::list_blind(node, &selection, &mut caller.output).await;
         }
+        let output = &mut caller.output;
         let reader = node.reader()?.demanding(self.demand);
         if self.view == View::Exact {
             let target = match self.version {
