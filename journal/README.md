@@ -322,6 +322,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
 | [W180](bug-W180-suspect-version-that-ranks-lower.md) | A suspect latest version that ranked below the trusted one was left out in silence |
 | [W181](bug-W181-lists-from-a-node-that-is-behind.md) | A running node that was behind answered `members` and `ls` with no warning |
+| [W182](bug-W182-sync-succeeds-without-what-is-pinned.md) | A laptop's `sync` exited with 0 though its link went before it had what was pinned |
 
 ### What a thief can do
 

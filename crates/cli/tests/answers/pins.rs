@@ -49,6 +49,25 @@ fn a_pin_whose_link_drops_does_not_succeed() -> Result<()> {
 }
 
 #[test]
+fn a_sync_whose_archives_go_before_it_has_what_is_pinned_does_not_succeed() -> Result<()> {
+    let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
+    let (analyst, link) = (&mesh["analyst-0"], network.add_node().unwrap());
+    succeed(analyst, &["pin", "gateway-0/"])?;
+    mesh["gateway-0"].put_replicated("radar", &noise_bytes(0, 30 * MIB))?;
+    link.set_link(Link::new(Duration::ZERO, Some(1_000_000)));
+    analyst.set_flags(["--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    analyst.start()?;
+    let mut sync = analyst.plain_command(["sync", "--timeout", "90s"]);
+    let sync = sync.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    analyst.wait_for("some of the bytes", |status| status.link.received > 3_000_000)?;
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    // It times out instead, if it was so slow to start that it heard no archive.
+    let sync = sync.wait_with_output()?;
+    assert!(!sync.status.success(), "{sync:?}");
+    Ok(())
+}
+
+#[test]
 fn a_power_cut_undoes_neither_a_pin_nor_an_unpin() -> Result<()> {
     for is_unpinned in [false, true] {
         let mut mesh = mesh()?;

@@ -126,10 +126,14 @@ impl Reader {
         Ok(Answer { value: (), doubts })
     }
 
-    /// Reads back all that is pinned, and fetches again what has rotted.
+    /// Reads back all that is pinned, and fetches again what has rotted. It fails if the link goes before all is here.
     pub async fn mend_pins(&self) -> Result<()> {
         let prefixes = self.parts.pins.prefixes()?;
-        if prefixes.is_empty() { Ok(()) } else { self.fetch_until_intact(&prefixes, || self.sync()).await }
+        let fetch = || async {
+            self.sync().await?;
+            self.parts.pins.fetch_missed().await
+        };
+        if prefixes.is_empty() { Ok(()) } else { self.fetch_until_intact(&prefixes, fetch).await }
     }
 
     /// What this disk had already counts only if it can be read back. What cannot is fetched again.
@@ -231,6 +235,37 @@ impl Pins {
         match self.rounds.request().await {
             Err(Error::CatalogStuck(why)) => Err(Error::PinsStuck(why)),
             fetched => fetched,
+        }
+    }
+
+    /// Tries again what a round has missed, for as long as blocks come. It fails if no archive is left to ask.
+    ///
+    /// What those in reach cannot give, for lack of a copy or a key, may never come, and only raises the alert.
+    async fn fetch_missed(&self) -> Result<()> {
+        let (mut awaited, mut fetched) = (None::<BTreeSet<_>>, None);
+        loop {
+            match self.missed(&self.scope()?).await {
+                Ok(missed) => {
+                    // What arrives meanwhile is left to the next sync.
+                    let mut missed = BTreeSet::from_iter(missed.iter().map(|batch| batch.id));
+                    missed.retain(|id| awaited.as_ref().is_none_or(|it| it.contains(id)));
+                    if missed.is_empty() {
+                        return Ok(());
+                    }
+                    if !self.network.reach().iter().any(|(_, reach)| reach.can_be_asked()) {
+                        return Err(Error::NotAllPinned { batches: missed.len() as u64 });
+                    }
+                    let now = self.fetched.load(Relaxed);
+                    if fetched.replace(now) == Some(now) {
+                        return Ok(());
+                    }
+                    awaited = Some(missed);
+                }
+                Err(Stop::Outdated) if self.prefixes()?.is_empty() => return Ok(()),
+                Err(Stop::Outdated) => {}
+                Err(Stop::Failed(error)) => return Err(error),
+            }
+            self.fetch_owed().await?;
         }
     }
 

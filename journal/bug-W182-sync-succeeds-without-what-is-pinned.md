@@ -1,0 +1,14 @@
+# W182: a laptop's `sync` exited with 0 though its link went before it had what was pinned
+
+**How it showed.** A tester of clients found it. The archives were killed while `sync` fetched a pinned file. It printed the `pins_behind` alert, and exited with 0. With no link the name then read as its older version, with a warning. That breaks P4 and P45.
+
+**Cause.** The keeper leaves it to whoever asked to find out what is still owed. `pin` did so, and `sync` did not.
+
+**Fix.** `sync` tries again what was missed, for as long as blocks come. It exits with 3 if some is left and no archive can be asked (`Pins::fetch_missed`).
+
+It is less strict than `pin`. If archives are in reach, and a whole further round brings nothing, `sync` still exits with 0, and prints the alert. That is so for a batch that has no copy in reach, or no key yet, which would otherwise fail every sync, perhaps for good.
+It can also be so just after the archives have restarted, before they serve reads.
+
+**Test.** `a_sync_whose_archives_go_before_it_has_what_is_pinned_does_not_succeed`. Without the fix its `sync` succeeds. The script that showed it finds all well.
+
+**Cost.** While a pinned batch cannot be had, each `sync` tries it once more.
