@@ -323,6 +323,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W180](bug-W180-suspect-version-that-ranks-lower.md) | A suspect latest version that ranked below the trusted one was left out in silence |
 | [W181](bug-W181-lists-from-a-node-that-is-behind.md) | A running node that was behind answered `members` and `ls` with no warning |
 | [W182](bug-W182-sync-succeeds-without-what-is-pinned.md) | A laptop's `sync` exited with 0 though its link went before it had what was pinned |
+| [W183](bug-W183-stale-read-beside-two-frozen-archives.md) | Beside two frozen archives, `--stale` threw away what the others had said |
 
 ### What a thief can do
 

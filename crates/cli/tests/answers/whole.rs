@@ -97,6 +97,27 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
 }
 
 #[test]
+fn a_stale_read_beside_two_frozen_archives_has_what_the_others_hold() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 5, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"old")?;
+    assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "old");
+    analyst.stop();
+    gateway.put_replicated("level", b"new")?;
+    for archive in mesh.of(Role::Archive) {
+        archive.sync()?;
+    }
+    mesh["archive-0"].pause();
+    mesh["archive-1"].pause();
+    // Each read starts a node, which has yet to find the two dark. On a busy machine it may hear nobody in time.
+    wait_until("a read that has heard the other three", || {
+        let got = attempt(analyst, &["get", "--stale", "gateway-0/level"])?;
+        let warning = String::from_utf8_lossy(&got.stderr);
+        Ok(got.stdout == b"new" && warning.contains("archive-0") && warning.contains("archive-1"))
+    })
+}
+
+#[test]
 fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);

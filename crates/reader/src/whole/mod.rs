@@ -303,7 +303,7 @@ impl Checker {
         match demand {
             Demand::Whole => self.hear_archives(prefix, Patience::Full).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
-            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::Hurried))
+            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::AtHand))
                 .await
                 .unwrap_or(Ok(Doubt::Offline.into())),
             Demand::AtOnce => Ok(Doubt::Unasked.into()),
