@@ -142,6 +142,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L27](bug-L27-remove-of-the-last-that-knows.md) | `remove` retired the last archive that knew of a file |
 | [L28](bug-L28-offline-remove-of-the-last-holder.md) | A laptop with no link removed the last holder |
 | [L29](bug-L29-bucket-that-gives-nothing-back.md) | A bucket that gave no data back passed for well |
+| [L30](bug-L30-remove-after-the-founder-has-left.md) | Once their admitter was out, `remove` took three dark holders |
+| [L31](bug-L31-request-deletes-the-spare-key.md) | `request` deleted the spare that was the only good copy of a key |
+| [L32](bug-L32-remove-of-a-dark-holder.md) | `remove` of a dark holder left fewer than three copies |
 
 ### Wrong answers
 
@@ -324,6 +327,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W181](bug-W181-lists-from-a-node-that-is-behind.md) | A running node that was behind answered `members` and `ls` with no warning |
 | [W182](bug-W182-sync-succeeds-without-what-is-pinned.md) | A laptop's `sync` exited with 0 though its link went before it had what was pinned |
 | [W183](bug-W183-stale-read-beside-two-frozen-archives.md) | Beside two frozen archives, `--stale` threw away what the others had said |
+| [W184](bug-W184-card-swapped-in-mid-look.md) | A card that was swapped in the midst of a look lost its rows in silence |
+| [W185](bug-W185-abandoned-upload-overtakes-the-next.md) | An S3 upload that its client had given up overtook the next one of the same key |
+| [W186](bug-W186-long-binary-dat-keeps-its-old-header.md) | A binary `.dat` of over 4 MiB read as its old header and its new records |
+| [W187](bug-W187-samples-that-pass-for-lines.md) | Two more kinds of binary `.dat` were joined to the deleted one before them, with no warning |
+| [W188](bug-W188-completion-with-a-wrong-checksum.md) | `CompleteMultipartUpload` with a wrong checksum got 200 |
+| [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
+| [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
+| [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 
 ### What a thief can do
 
@@ -521,3 +532,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H127](bug-H127-earlier-visit-overrules-a-later.md) | A gateway's earlier visit could overrule a later one |
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
+| [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
