@@ -327,6 +327,10 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W177](bug-W177-two-files-in-one-stream.md) | `import` of two files in one stream took only the first roster |
 | [W178](bug-W178-rescue-passes-a-lost-earlier-version.md) | `recover read` exited 0 on a folder that had lost an earlier version's bytes |
 | [W179](bug-W179-key-log-cut-short-after-a-kill.md) | `verify` passed a killed archive whose key log had lost its last envelopes |
+| [W180](bug-W180-suspect-version-that-ranks-lower.md) | A suspect latest version that ranked below the trusted one was left out in silence |
+| [W181](bug-W181-lists-from-a-node-that-is-behind.md) | A running node that was behind answered `members` and `ls` with no warning |
+| [W182](bug-W182-sync-succeeds-without-what-is-pinned.md) | A laptop's `sync` exited with 0 though its link went before it had what was pinned |
+| [W183](bug-W183-stale-read-beside-two-frozen-archives.md) | Beside two frozen archives, `--stale` threw away what the others had said |
 | [W184](bug-W184-card-swapped-in-mid-look.md) | A card that was swapped in the midst of a look lost its rows in silence |
 | [W185](bug-W185-abandoned-upload-overtakes-the-next.md) | An S3 upload that its client had given up overtook the next one of the same key |
 | [W186](bug-W186-long-binary-dat-keeps-its-old-header.md) | A binary `.dat` of over 4 MiB read as its old header and its new records |

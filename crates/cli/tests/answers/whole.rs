@@ -97,6 +97,27 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
 }
 
 #[test]
+fn a_stale_read_beside_two_frozen_archives_has_what_the_others_hold() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 5, 1)?;
+    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+    gateway.put_replicated("level", b"old")?;
+    assert_eq!(answer(analyst, &["get", "gateway-0/level"])?.0, "old");
+    analyst.stop();
+    gateway.put_replicated("level", b"new")?;
+    for archive in mesh.of(Role::Archive) {
+        archive.sync()?;
+    }
+    mesh["archive-0"].pause();
+    mesh["archive-1"].pause();
+    // Each read starts a node, which has yet to find the two dark. On a busy machine it may hear nobody in time.
+    wait_until("a read that has heard the other three", || {
+        let got = attempt(analyst, &["get", "--stale", "gateway-0/level"])?;
+        let warning = String::from_utf8_lossy(&got.stderr);
+        Ok(got.stdout == b"new" && warning.contains("archive-0") && warning.contains("archive-1"))
+    })
+}
+
+#[test]
 fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -111,6 +132,35 @@ fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
     }
     mesh["archive-0"].resume();
     wait_until("the warning to end", || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty()))
+}
+
+#[test]
+fn a_node_that_is_behind_says_so_when_it_lists_members_or_objects() -> Result<()> {
+    let mesh = mesh()?;
+    let (archive, analyst) = (&mesh["archive-0"], &mesh["analyst-0"]);
+    archive.stop();
+    let image = Image::of(archive)?;
+    archive.start()?;
+    let saved = mesh["gateway-0"].put_replicated("level", b"1.42")?.id.to_string();
+    mesh.of(Role::Archive).for_each(|archive| archive.kill());
+    image.restore(archive)?;
+    assert!(answer(archive, &["ls", "--json"])?.1.contains("not running"));
+
+    archive.start()?;
+    analyst.start()?;
+    let lists: [(&Node, &[&str]); 4] =
+        [(archive, &["ls"]), (archive, &["ls", "--json"]), (archive, &["members"]), (analyst, &["members"])];
+    for (node, args) in lists {
+        assert!(answer(node, args)?.1.contains("may be out of date"), "{}: {args:?}", node.name());
+    }
+
+    mesh["archive-1"].start()?;
+    mesh["archive-2"].start()?;
+    for (node, args) in lists {
+        wait_until("the warning to end", || Ok(answer(node, args)?.1.is_empty()))?;
+    }
+    assert!(answer(archive, &["ls"])?.0.contains(&saved));
+    Ok(())
 }
 
 #[test]
