@@ -320,6 +320,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
+| [W189](bug-W189-retracted-row-takes-the-name-along.md) | Retracting a rotated log's last row made its name read as the rotation before |
 
 ### What a thief can do
 

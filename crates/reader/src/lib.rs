@@ -51,6 +51,7 @@ mod pins;
 mod pipeline;
 mod ranges;
 mod reader;
+mod renamed;
 mod repeats;
 mod resolve;
 mod rounds;

@@ -10,6 +10,7 @@ use blindmesh_seal::{Dot, ONE_OUTBOX, ObjectId};
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
+use crate::renamed::Renamings;
 use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
 use crate::{Absent, Answer, Doubt, Doubts, Flaw, Result, Stat};
@@ -40,6 +41,8 @@ pub(crate) struct Choice<'a> {
     is_alone: bool,
     /// The last parts of later versions, which it is read in place of.
     passed_over: Vec<Object>,
+    /// The id of what stands in for a retracted part that is later than all that is shown.
+    stand_in: Option<ObjectId>,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -61,7 +64,7 @@ fn latest_shown<'a>(
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
     let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
-    let (mut objects_seen, mut later_lapse) = (0, None);
+    let (mut objects_seen, mut later_lapse, mut renamings) = (0, None, Renamings::default());
     snapshot.versions(name, |object| {
         objects_seen += 1;
         if shown.is_some() || !object.key.is_named() {
@@ -72,6 +75,7 @@ fn latest_shown<'a>(
         }
         if visibility.is_retracted(&object) {
             retracted_files.insert(object.file_id());
+            renamings.note(&object, visibility);
             if later_lapse.is_none() {
                 later_lapse = visibility.lapse(&object);
             }
@@ -82,7 +86,9 @@ fn latest_shown<'a>(
         }
         Ok(true)
     })?;
-    let Some(mut last) = shown else {
+    let renamed = renamings.find(snapshot, visibility, |_| true)?;
+    let stand_in = renamed.as_ref().map(|it| it.key.id);
+    let Some(mut last) = renamed.or(shown) else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden } else { Resolved::Absent });
     };
@@ -98,7 +104,14 @@ fn latest_shown<'a>(
         flaws.push(Flaw::RetractedParts);
     }
     let parts = Parts::new(last, snapshot, visibility);
-    Ok(Resolved::Found(Choice { parts, which: Which::Latest, flaws, is_alone, passed_over: Vec::new() }))
+    Ok(Resolved::Found(Choice {
+        parts,
+        which: Which::Latest,
+        flaws,
+        is_alone,
+        passed_over: Vec::new(),
+        stand_in,
+    }))
 }
 
 fn version<'a>(
@@ -107,13 +120,17 @@ fn version<'a>(
     snapshot: &'a Snapshot<'a>,
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
-    let mut found = None;
+    let (mut found, mut renamings) = (None, Renamings::default());
     snapshot.versions(name, |object| {
+        renamings.note(&object, visibility);
         if object.key.id == id && visibility.counts(&object) {
             found = Some(object);
         }
         Ok(found.is_none())
     })?;
+    if found.is_none() {
+        found = renamings.find(snapshot, visibility, |it| it.key.id == id)?;
+    }
     let Some(last) = found else { return Ok(Resolved::Absent) };
     let flaws = visibility.why_hidden(&last);
     Ok(Resolved::Found(Choice {
@@ -122,6 +139,7 @@ fn version<'a>(
         flaws,
         is_alone: false,
         passed_over: Vec::new(),
+        stand_in: None,
     }))
 }
 
@@ -162,6 +180,11 @@ impl<'a> Choice<'a> {
             return Ok(Some(gap.end));
         }
         Ok(last.part_end().filter(|_| last.is_unfinished()).map(|end| end.saturating_add(1)))
+    }
+
+    /// Its last part, if that is no object of its name. See [`crate::renamed`].
+    pub fn stand_in(&self) -> Option<Object> {
+        Some(self.parts.last.clone()).filter(|it| Some(it.key.id) == self.stand_in)
     }
 
     /// See [`Parts::lone_unmarked`].

@@ -29,6 +29,8 @@ pub struct VersionPages {
 struct Search {
     name: String,
     latest: Option<ObjectId>,
+    /// The latest, if it only stands in for a retracted part, until that part's place is reached.
+    renamed: Option<Object>,
     picker: VersionPicker,
     /// The place of the last object. `None` before the first page, and after the last.
     below: Option<(Rank, u64)>,
@@ -40,10 +42,16 @@ impl Reader {
         let wanted = name.to_owned();
         let first_page = self.query(move |snapshot, visibility| {
             let latest = resolve(&wanted, Which::Latest, snapshot, visibility)?.found();
+            let renamed = latest.as_ref().and_then(Choice::stand_in);
             let (latest, doubts) =
                 latest.map(Choice::list).transpose()?.map(|it| (it.value.id, it.doubts)).unzip();
-            let search =
-                Search { name: wanted.clone(), latest, picker: VersionPicker::default(), below: None };
+            let search = Search {
+                name: wanted.clone(),
+                latest,
+                renamed,
+                picker: VersionPicker::default(),
+                below: None,
+            };
             Ok((search.go_on(snapshot, visibility)?, doubts.unwrap_or_default()))
         });
         let ((search, found), mut doubts) = first_page.await?;
@@ -84,7 +92,10 @@ impl Search {
                 return Ok(false);
             }
             last_place = place;
-            if self.picker.picks(&object, visibility) {
+            let renamed = self
+                .renamed
+                .take_if(|it| (it.key.rank, it.position()) == (object.key.rank, object.position()));
+            for object in [object].into_iter().filter(|it| self.picker.picks(it, visibility)).chain(renamed) {
                 let (suspect, retracted) = (visibility.is_suspect(&object), visibility.is_retracted(&object));
                 let stat = Parts::new(object, snapshot, visibility).stat()?;
                 page.push(Version { latest: Some(stat.id) == self.latest, stat, suspect, retracted });

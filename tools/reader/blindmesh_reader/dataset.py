@@ -1,7 +1,7 @@
 """FORMAT.md, "Reading a dataset": from folders to objects, and from objects to files."""
 
 from collections import defaultdict, deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from blake3 import blake3
@@ -101,11 +101,27 @@ class Dataset:
         self._parts = defaultdict(list)
         for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
+        self._stand_ins = list(filter(None, (self._stand_in(o) for parts in self._parts.values() for o in parts if o.hidden)))
+
+    def _stand_in(self, retracted):
+        """If this part gave its file a new name: the last rows before it that are shown, with its name and place."""
+        at = retracted.label.part
+        if at.offset == retracted.end() or derive("blindmesh/2 file", retracted.producer + at.file.to_bytes(8, "little")) in self._retracted:
+            return None
+        for part in sorted(self._parts[retracted.producer, at.file], key=lambda o: (o.label.part.offset, o.end()), reverse=True):
+            if part.end() == at.offset and (part.label.part.after == at.before or None in (part.label.part.after, at.before)):
+                if part.label.name == retracted.label.name:
+                    return None
+                at = part.label.part
+                if at.offset < part.end() and not part.hidden:
+                    label = part.label._replace(name=retracted.label.name)
+                    return replace(part, label=label, position=retracted.position, era=retracted.era, dot=retracted.dot)
+        return None
 
     def files(self):
         """Under each full name, the object that it reads as or ends with, and what is doubtful about that."""
         named = defaultdict(list)
-        for found in sorted(self.objects, key=self._lateness, reverse=True):
+        for found in sorted(self.objects + self._stand_ins, key=self._lateness, reverse=True):
             named[f"{self.roster.machines[found.producer].station}/{found.label.name}"].append(found)
         return {name: self._choose(versions) for name, versions in named.items() if not all(o.hidden for o in versions)}
 
@@ -189,7 +205,7 @@ class Dataset:
             except (Unreadable, Refused):
                 return False
 
-        versions = self._versions[latest.producer, latest.label.name]
+        versions = self._versions[latest.producer, latest.label.name] + [o for o in self._stand_ins if o is latest]
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)

@@ -125,6 +125,25 @@ class Watched(unittest.TestCase):
             self.write(b"3\n")
         self.assert_both_read(b"1\n-9\n3\n", lost=b"1\n-9\n")
 
+    def test_a_file_keeps_its_new_name_though_the_row_that_came_with_that_is_retracted(self):
+        self.start_archives()
+        earlier = self.log.with_name("new.csv")
+        earlier.write_bytes(b"1\n")
+        with self.watching():
+            self.write(b"0\n")
+            wait_until(lambda: b"new.csv" in subprocess.run(self.mesh.command("ada", "ls", "gauge/"), capture_output=True).stdout)
+        earlier.replace(self.log)
+        with open(self.log, "ab") as file:
+            file.write(b"-9\n")
+        with self.watching():
+            wait_until(lambda: self.get().stdout == b"1\n-9\n")
+        self.retract_the_last_row()
+        for machine in ["ada", *self.mesh.archives]:
+            self.mesh.run(machine, "sync")
+        _, complaints, files = read(self.mesh.phrase, *(self.root / archive for archive in self.mesh.archives))
+        self.assertEqual((self.get().stdout, files["gauge/level.csv"]), (b"1\n", b"1\n"))
+        self.assertIn("gauge/level.csv has retracted parts", complaints)
+
     def rotate_and_go_back(self, is_the_gateways_card):
         rotated = self.log.with_name("level.csv.1")
         self.start_archives()

@@ -787,6 +787,45 @@ fn retracting_a_files_last_row_does_not_end_the_warning_that_the_others_have_dro
     Ok(())
 }
 
+#[test]
+fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows() -> Result<()> {
+    const NAME: &str = "gateway-0/level.csv.1";
+    for has_earlier_file in [true, false] {
+        let station = Station::new()?;
+        let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+        station.watch(&[])?;
+        if has_earlier_file {
+            station.log("level.csv.1", "0\n")?;
+        }
+        ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+        station.gateway().stop();
+        fs::write(station.logger.join("next"), "3\n")?;
+        File::options().append(true).open(&log)?.write_all(b"-9\n")?;
+        fs::rename(&log, &rotated)?;
+        fs::rename(station.logger.join("next"), &log)?;
+        station.watch(&[])?;
+        station.wait_to_read("level.csv.1", "1\n2\n-9\n")?;
+        station.gateway().stop();
+        let bad = station.versions("level.csv.1")?.remove(0).id;
+
+        assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
+        let read = attempt(station.analyst(), &["get", NAME])?;
+        assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
+        assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
+        let versions = station.versions("level.csv.1")?;
+        assert_eq!(versions.len(), 2 + usize::from(has_earlier_file));
+        assert!(versions[0].id == bad && versions[1].latest);
+        assert_eq!(
+            attempt(station.analyst(), &["get", NAME, "--version", &versions[1].id])?.stdout,
+            b"1\n2\n"
+        );
+
+        assert_eq!(exit_code(station.analyst(), &["retract", "--undo", &bad])?, 0);
+        assert_eq!(attempt(station.analyst(), &["get", NAME])?.stdout, b"1\n2\n-9\n");
+    }
+    Ok(())
+}
+
 /// The text of `level.csv` as S3 gives it, or the code with which it refuses.
 fn served(node: &Node) -> Result<String> {
     const GET: &str = "try: print(s3.get_object(**file)['Body'].read().decode())
