@@ -22,7 +22,7 @@ class History:
         }
         batches = [batch for batch in batches if not batch.has_old_labels]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
-        self._starts = [batch.first for batch in batches]
+        self._starts = [(batch.first, batch.capsule[:8]) for batch in batches]
         self._last_dots = {it.id: (it.capsule[:8], it.first_link + len(it.items), False) for it in proved}
         saved = defaultdict(set)
         for batch in (batch for batch in proved if not batch.has_old_labels):
@@ -86,7 +86,7 @@ class History:
 
         old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
         is_later = old and _is_dated_later(old, latest)
-        return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
+        return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old, latest) else [])
 
     def last_of_other_disks(self, latest, versions):
         """The last of `versions` from each disk that the latest's own did not go on from."""
@@ -129,9 +129,11 @@ class History:
 
         return [other for other in versions if other not in same and not is_proved(other)]
 
-    def _is_before_upgrade(self, version):
-        starts = [start for start in self._starts if abs(start - version.position) < 2**32]
-        return version.position not in self._overlapped and starts and version.position < min(starts)
+    def _is_before_upgrade(self, version, latest):
+        starts = [(start, life) for start, life in self._starts if abs(start - version.position) < 2**32]
+        past = self._past([latest.dot], True)
+        is_since = any(life in past for _, life in starts)
+        return is_since and version.position not in self._overlapped and version.position < min(starts)[0]
 
     def _past(self, dots, with_heard):
         """How far into each life these dots reach."""

@@ -51,6 +51,27 @@ fn a_read_gives_the_last_version_though_the_first_releases_clock_went_back() -> 
 
 #[test]
 #[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn the_later_version_of_a_spare_card_is_still_warned_of_once_that_is_upgraded_too() -> Result<()> {
+    let fleet = old_mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let profile = gateway.dir().join("identity/profile.json");
+    let spare = fs::read(&profile)?;
+    fleet.nodes().iter().try_for_each(|node| upgrade(node))?;
+    gateway.put_replicated("level", b"older")?;
+
+    gateway.wipe()?;
+    fs::write(&profile, spare)?;
+    gateway.unset_env("PROGRAM");
+    gateway.put_replicated("level", b"later")?;
+    upgrade(gateway)?;
+    gateway.put_replicated("rain", b"0")?;
+    let read = analyst.plain_command(["get", "gateway-0/level"]).output()?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too"), "{read:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
 fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
     let fleet = old_mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
