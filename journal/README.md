@@ -322,6 +322,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
 | [W189](bug-W189-retracted-row-takes-the-name-along.md) | Retracting a rotated log's last row made its name read as the rotation before |
 | [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
+| [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
 
 ### What a thief can do
 

@@ -148,6 +148,7 @@ impl StandIn {
 
 impl Call for Hold {
     const NAME: &str = "hold";
+    const OUTLIVES_CALLER: bool = true;
     type Reply = ();
 
     async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {
@@ -181,6 +182,7 @@ impl Call for Hold {
 
 impl Call for Close {
     const NAME: &str = "close";
+    const OUTLIVES_CALLER: bool = true;
     type Reply = ();
 
     async fn serve(self, _: &Node, caller: &mut Caller) -> Result<()> {

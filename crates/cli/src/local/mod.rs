@@ -28,6 +28,9 @@ pub trait Call: Serialize + DeserializeOwned + Send {
     /// What it is known by on the socket.
     const NAME: &str;
 
+    /// Whether it is begun even if its command has gone by then. Most are not, since they could undo a later command.
+    const OUTLIVES_CALLER: bool = false;
+
     /// What it sends with [`Output::message`], any number of times.
     type Reply: Serialize + DeserializeOwned;
 

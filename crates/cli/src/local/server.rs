@@ -97,6 +97,9 @@ impl Caller {
     /// Reads the arguments of a call whose name has been read, and serves it.
     pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
         let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;
+        if !C::OUTLIVES_CALLER && self.input.is_abandoned() {
+            return Err(io::Error::from(io::ErrorKind::BrokenPipe).into());
+        }
         Box::pin(call.serve(node, self)).await
     }
 }

@@ -33,6 +33,27 @@ fn laptop_on_own_disk(mesh: &mut Fleet) -> Result<Option<(Arc<Node>, Disk)>> {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn an_unpin_whose_command_has_gone_is_not_begun_since_that_could_undo_the_next_pin() -> Result<()> {
+    use std::io::Write;
+
+    let mesh = mesh()?;
+    let analyst = &mesh["analyst-0"];
+    mesh["gateway-0"].put_replicated("level", b"1.42")?;
+    analyst.start()?;
+    succeed(analyst, &["pin", "gateway-0/"])?;
+
+    // To the node this is a command that was killed while it waited. But it can still see when the call has ended.
+    let mut socket = std::os::unix::net::UnixStream::connect(analyst.dir().join("run/socket"))?;
+    socket.shutdown(std::net::Shutdown::Read)?;
+    let frame = |json: &str| [&[1, u8::try_from(json.len()).unwrap(), 0, 0, 0], json.as_bytes()].concat();
+    socket.write_all(&[r#""unpin""#, r#"{"prefix":"gateway-0/","all":false}"#].map(frame).concat())?;
+    wait_until("the call to end", || Ok(socket.write(&[]).is_err()))?;
+    assert!(String::from_utf8_lossy(&attempt(analyst, &["pin"])?.stdout).contains("gateway-0/"));
+    Ok(())
+}
+
+#[test]
 fn a_pin_whose_link_drops_does_not_succeed() -> Result<()> {
     let (mesh, network) = (mesh()?, Network::start(Kind::Stream, 0).unwrap());
     let (analyst, link) = (&mesh["analyst-0"], network.add_node().unwrap());
