@@ -323,6 +323,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W189](bug-W189-retracted-row-takes-the-name-along.md) | Retracting a rotated log's last row made its name read as the rotation before |
 | [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
 | [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
+| [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
 
 ### What a thief can do
 

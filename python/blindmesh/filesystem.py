@@ -51,8 +51,11 @@ class FileSystem(AbstractFileSystem):
             entries = [self.info(path)]
         return entries if detail else [entry["name"] for entry in entries]
 
-    def info(self, path, version=None, **_):
-        path = self._strip_protocol(path)
+    def info(self, path, version=None, version_id=None, **_):
+        """`version_id` is what other file systems call the `version`."""
+        if len({version, version_id} - {None}) > 1:
+            raise TypeError("`version` and `version_id` differ: give only one")
+        path, version = self._strip_protocol(path), version if version_id is None else version_id
         if not path:
             return _folder("")
         if version is None:
@@ -133,7 +136,7 @@ class FileSystem(AbstractFileSystem):
     def _open(self, path, mode="rb", block_size=None, autocommit=True, version=None, **options):
         if mode != "rb":
             raise PermissionError("this file system only reads: save with `blindmesh put`, or through S3")
-        details = self.info(path, version)
+        details = self.info(path, version, options.get("version_id"))
         if details["type"] != "file":
             raise IsADirectoryError(path)
         return File(self, details, block_size or BLOCK_BYTES, options.get("cache_type", "readahead"))

@@ -253,6 +253,17 @@ class Reading(unittest.TestCase):
         with self.assertRaisesRegex(TypeError, "open"):
             fsspec.open(f"blindmesh://{name}", version=self.mesh.info(name)["version"])
 
+    def test_version_id_is_taken_for_version(self):
+        name = self.put("by-version-id", b"older")
+        older = self.mesh.info(name)["version"]
+        self.put("by-version-id", b"the latest")
+        with self.mesh.open(name, version_id=older) as file:
+            self.assertEqual(file.read(), b"older")
+        self.assertEqual(self.mesh.cat_file(name, version_id=older), b"older")
+        self.assertEqual(self.mesh.info(name, version_id=older)["size"], 5)
+        with self.assertRaises(TypeError):
+            self.mesh.open(name, version=self.mesh.info(name)["version"], version_id=older)
+
     def test_a_result_that_is_left_open_holds_back_no_other_query_of_a_csv(self):
         import duckdb
 
