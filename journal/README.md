@@ -324,6 +324,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
 | [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
 | [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
+| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
 
 ### What a thief can do
 
