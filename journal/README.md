@@ -142,6 +142,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [L27](bug-L27-remove-of-the-last-that-knows.md) | `remove` retired the last archive that knew of a file |
 | [L28](bug-L28-offline-remove-of-the-last-holder.md) | A laptop with no link removed the last holder |
 | [L29](bug-L29-bucket-that-gives-nothing-back.md) | A bucket that gave no data back passed for well |
+| [L30](bug-L30-remove-after-the-founder-has-left.md) | Once their admitter was out, `remove` took three dark holders |
+| [L31](bug-L31-request-deletes-the-spare-key.md) | `request` deleted the spare that was the only good copy of a key |
+| [L32](bug-L32-remove-of-a-dark-holder.md) | `remove` of a dark holder left fewer than three copies |
 
 ### Wrong answers
 
@@ -325,6 +328,9 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
 | [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
 | [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
+| [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
+| [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
+| [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 
 ### What a thief can do
 
@@ -522,3 +528,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H127](bug-H127-earlier-visit-overrules-a-later.md) | A gateway's earlier visit could overrule a later one |
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
+| [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
