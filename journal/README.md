@@ -336,6 +336,11 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W186](bug-W186-long-binary-dat-keeps-its-old-header.md) | A binary `.dat` of over 4 MiB read as its old header and its new records |
 | [W187](bug-W187-samples-that-pass-for-lines.md) | Two more kinds of binary `.dat` were joined to the deleted one before them, with no warning |
 | [W188](bug-W188-completion-with-a-wrong-checksum.md) | `CompleteMultipartUpload` with a wrong checksum got 200 |
+| [W189](bug-W189-retracted-row-takes-the-name-along.md) | Retracting a rotated log's last row made its name read as the rotation before |
+| [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
+| [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
+| [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
+| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
 | [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
 | [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |

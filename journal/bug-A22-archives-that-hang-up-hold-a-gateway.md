@@ -8,5 +8,6 @@ Its mesh has three honest archives in reach, and seventy of a thief's that hang 
 **Fix.** An archive's first hang-up costs at most a second. It then goes to the back of the line, as before, and its next costs the full wait.
 
 **Test.** `an_archive_that_hangs_up_costs_a_long_wait_only_from_its_second_time` fails without it. The script is unchanged.
+In its mesh, the honest archives were frozen for 25 s. Without the fix, the next `sync` had not ended after 200 s in three runs of four. With it, six runs took from 0 to 42 s.
 
 **Cost.** On a link that cuts every session just after its handshake, a gateway tries each archive once before it slows down. That is about a kilobyte for each, once in each run of the program.

@@ -35,6 +35,9 @@ pub trait Call: Serialize + DeserializeOwned + Send {
     /// question, so the name is sent with [`GROWN`] after it.
     const HAS_GROWN: bool = false;
 
+    /// Whether it is begun even if its command has gone by then. Most are not, since they could undo a later command.
+    const OUTLIVES_CALLER: bool = false;
+
     /// What it sends with [`Output::message`], any number of times.
     type Reply: Serialize + DeserializeOwned;
 
