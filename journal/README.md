@@ -329,6 +329,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W187](bug-W187-samples-that-pass-for-lines.md) | Two more kinds of binary `.dat` were joined to the deleted one before them, with no warning |
 | [W188](bug-W188-completion-with-a-wrong-checksum.md) | `CompleteMultipartUpload` with a wrong checksum got 200 |
 | [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
+| [W199](bug-W199-card-goes-on-with-an-earlier-file.md) | A card of the first release went on with an earlier file, and reads stayed short in silence |
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
 | [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 

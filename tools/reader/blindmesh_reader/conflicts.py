@@ -84,7 +84,7 @@ class History:
                 return True
             return has_other_rows or not (other in same or self._is_in(past, other))
 
-        old = max((other for other in others if not other.era), key=lambda it: it.lateness(), default=None)
+        old = _dated_later_without_era(others, latest)
         is_later = old and _is_dated_later(old, latest)
         return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old) else [])
 
@@ -146,6 +146,14 @@ class History:
     def _is_in(self, past, version):
         life, end, _ = version.dot
         return end <= min(past.get(life, 0), self._split_at.get(life, end))
+
+
+def _dated_later_without_era(others, latest):
+    """The greatest such version, or else the end of an earlier file, with which a card that was put back went on."""
+    old = sorted((other for other in others if not other.era), key=lambda it: it.lateness())
+    ends = {other.lateness()[0][1]: other for other in old}
+    asked = old[-1:] + [end for end in reversed(ends.values()) if end.label.part]
+    return next((other for other in asked if _is_dated_later(other, latest)), None)
 
 
 def _is_dated_later(other, latest):

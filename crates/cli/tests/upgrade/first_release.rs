@@ -1,8 +1,10 @@
 //! This program beside the first release's. `scripts/test-first-release.sh` builds that, and runs these.
 
 use std::fs;
+use std::io::Write;
+use std::process::Output;
 
-use blindmesh_lab::harness::{Fleet, Node, Result, Role, noise_bytes};
+use blindmesh_lab::harness::{Fleet, Node, Result, Role, copy_folder, noise_bytes, wait_until};
 
 use crate::{BINARY, assert_refuses_its_folder};
 
@@ -112,4 +114,41 @@ fn going_back_with_the_old_profile_loses_nothing() -> Result<()> {
     gateway.sync()?;
     assert_eq!(fleet["analyst-0"].get("gateway-0/confirmed")?, b"confirmed as saved");
     Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn the_rows_of_a_card_that_is_put_back_are_warned_of_though_a_spare_began_its_log_again() -> Result<()> {
+    let fleet = old_mesh()?;
+    let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let [logger, card, spare] = ["logger", "card", "spare"].map(|name| fleet.root().join(name));
+    upgrade_all_but_gateways(&fleet)?;
+    fs::create_dir(&logger)?;
+    fs::create_dir(&spare)?;
+    copy_folder(&gateway.dir().join("identity"), &spare.join("identity"))?;
+    gateway.add_flags(["--watch", logger.to_str().unwrap(), "--watch-interval", "100ms"]);
+    let log = logger.join("log.csv");
+    let watch = |row: &str, is_done: fn(&Output, &[u8]) -> bool| -> Result<()> {
+        fs::File::options().create(true).append(true).open(&log)?.write_all(row.as_bytes())?;
+        gateway.start()?;
+        wait_until(row, || {
+            gateway.sync()?;
+            Ok(is_done(&analyst.plain_command(["get", "gateway-0/log.csv"]).output()?, &fs::read(&log)?))
+        })?;
+        gateway.stop();
+        Ok(())
+    };
+
+    watch("row 1\n", |read, rows| read.stdout == rows)?;
+    fs::rename(gateway.dir(), &card)?;
+    fs::rename(&spare, gateway.dir())?;
+    watch("row 2\n", |read, rows| read.stdout == rows)?;
+    upgrade(gateway)?;
+    watch("row 3\n", |read, rows| read.stdout == rows && read.stderr.is_empty())?;
+    fs::rename(gateway.dir(), &spare)?;
+    fs::rename(&card, gateway.dir())?;
+    gateway.unset_env("PROGRAM");
+    watch("row 4\n", |read, _| {
+        String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too")
+    })
 }
