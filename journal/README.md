@@ -530,3 +530,4 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H128](bug-H128-overlapping-mirrors-blame-case.md) | Overlapping runs of `get -r` refused a file as if its name differed only in case |
 | [H129](bug-H129-scarce-fork-waits.md) | The scarce side of a fork waits behind objects that are safe |
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
+| [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
