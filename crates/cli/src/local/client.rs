@@ -30,6 +30,7 @@ const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
 /// How often a command that waits on a stand-in looks for a `run`.
 const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
+const IF_DELETED: &str = "If `run` in its folder, or the socket there, has been deleted, restart the node.";
 
 /// A way to call a folder's node, running or not.
 pub struct Client(Reach);
@@ -88,7 +89,10 @@ impl Client {
                 }
             }
             if !has_explained && start.elapsed() > SILENT_WAIT {
-                remark(format!("Waiting for another command to finish with {}.", folder.path().display()))?;
+                remark(format!(
+                    "Waiting for another command to finish with {}. {IF_DELETED}",
+                    folder.path().display()
+                ))?;
                 has_explained = true;
             }
             thread::sleep(RETRY);
@@ -138,7 +142,10 @@ impl Client {
         loop {
             match socket.connect().with_context(cannot)? {
                 None if !socket.is_claimed() => return Ok(None),
-                None => ensure!(start.elapsed() < TIMEOUT, "the node is still starting: try again soon"),
+                None => ensure!(
+                    start.elapsed() < TIMEOUT,
+                    "the node is still starting: try again soon. {IF_DELETED}"
+                ),
                 connected => return Ok(Some(Self(Reach::Running { socket, unused: connected.into() }))),
             }
             thread::sleep(RETRY);
