@@ -152,3 +152,18 @@ fn the_rows_of_a_card_that_is_put_back_are_warned_of_though_a_spare_began_its_lo
         String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too")
     })
 }
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn a_node_that_was_not_restarted_does_not_answer_a_read_that_it_would_misunderstand() -> Result<()> {
+    let fleet = old_mesh()?;
+    let analyst = &fleet["analyst-0"];
+    analyst.start()?;
+    analyst.sync()?;
+    assert_eq!(analyst.get("gateway-0/before")?, b"before");
+    analyst.set_env("PROGRAM", BINARY);
+    let read = analyst.plain_command(["get", "gateway-0/before", "--range", "2-4"]).output()?;
+    assert!(read.status.code() == Some(1) && read.stdout.is_empty(), "{read:?}");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("restart it"), "{read:?}");
+    Ok(())
+}
