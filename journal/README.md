@@ -342,6 +342,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
 | [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
 | [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
+| [W199](bug-W199-card-goes-on-with-an-earlier-file.md) | A card of the first release went on with an earlier file, and reads stayed short in silence |
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
 | [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 
@@ -546,3 +547,5 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H131](bug-H131-cloned-comes-back-after-its-cure.md) | The cure for `cloned`, followed to the letter, brought the alert back |
 | [H132](bug-H132-root-checks-a-stopped-service.md) | `sudo blindmesh status --check` exited 1, and not 3, if the service was stopped |
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
+| [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
+| [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |
