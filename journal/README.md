@@ -320,6 +320,8 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W173](bug-W173-binary-dat-is-joined.md) | A binary `.dat` was joined to the deleted one before it, with no warning |
 | [W174](bug-W174-padded-binary-dat-is-joined.md) | A binary `.dat` whose end passed for text was joined to the next |
 | [W175](bug-W175-write-off-ends-a-warning-that-never-came.md) | A `write-off` accepted suspect data of which no read had warned |
+| [W197](bug-W197-fork-hides-a-loss.md) | The other side of a fork passed for what an archive had lost |
+| [W198](bug-W198-fork-after-a-loss.md) | A fork that comes after a loss hides it |
 
 ### What a thief can do
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, Error, Outbox, Result, Run, Shelf};
+use blindmesh_store::{Cursor, Disk, Error, Layers, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Alerts, Engine, Query, Reach, Reply, Unlisted};
 use bytes::Bytes;
@@ -153,6 +153,10 @@ impl Store for ReaderHost {
 impl Logs for ReaderHost {
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run> {
         self.driver.with_engine(|engine, _| engine.trusted_runs(producer))
+    }
+
+    fn layers(&self, producer: MachineId) -> Layers {
+        self.store.look(|store| store.layers(Shelf::Listed, producer))
     }
 
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {

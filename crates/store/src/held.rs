@@ -3,17 +3,15 @@
 //! An archive drops nothing, so whatever is noted here and is not held is damage. Nothing else can show that: the index
 //! lags behind the receipts and may be lost, and a log that was cut short looks like one that was never longer.
 //!
-//! Each record of a log in `held/` is a producer and some stretches of its positions. A log begins with all that is known.
+//! Each record of a log in `held/` is a producer and some bands of its positions. A log begins with all that is known.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use blindmesh_seal::{MAX_POSITION, MachineId};
-use rangemap::RangeSet;
+use blindmesh_seal::MachineId;
 
 use crate::log::{Log, LogName};
 use crate::segment::remove_unless_bad;
-use crate::{Disk, Result, Run};
+use crate::{Band, Disk, Layers, Result};
 
 const DIR: &str = "held";
 const STRETCHES: u8 = 1;
@@ -21,7 +19,7 @@ const STRETCHES_IN_RECORD: usize = 4096;
 /// A log that has grown by this much is replaced.
 const GROWTH_BYTES: u64 = 1 << 20;
 
-type Positions = BTreeMap<MachineId, RangeSet<u64>>;
+type Positions = BTreeMap<MachineId, Layers>;
 
 /// The positions that an archive has noted as held.
 #[derive(Default)]
@@ -55,26 +53,32 @@ impl EverHeld {
             let Ok(log) = Log::open(disk, DIR, name) else { continue };
             let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
             for (producer, stretches) in records.filter_map(|record| decode(&record.payload)) {
-                positions.entry(producer).or_default().extend(stretches);
+                positions.entry(producer).or_default().extend(stretches.bands());
             }
         }
         Self { positions, ..Self::default() }
     }
 
-    /// The stretches that are noted, and that these runs do not have.
-    pub fn lacking<'a>(&self, runs: impl Fn(MachineId) -> &'a [Run]) -> Vec<(MachineId, Range<u64>)> {
-        let of_producer = |(&producer, noted): (_, _)| {
-            without(noted, &positions_of(runs(producer))).into_iter().map(move |it| (producer, it))
-        };
-        self.positions.iter().flat_map(of_producer).collect()
+    /// What is noted of each producer, and is not in these layers.
+    pub fn lacking(&self, layers: impl Fn(MachineId) -> Layers) -> Vec<(MachineId, Band)> {
+        let mut lacks = Vec::new();
+        for (&producer, noted) in &self.positions {
+            lacks.extend(noted.without(&layers(producer)).bands().map(|band| (producer, band)));
+        }
+        lacks
     }
 
-    /// The note of these held runs, if there is anything to write.
-    pub(crate) fn begin_note(&mut self, held: &[(MachineId, Vec<Run>)]) -> Option<HeldNote> {
+    /// The same, of one producer.
+    pub(crate) fn lacking_of(&self, producer: MachineId, layers: &Layers) -> Layers {
+        self.positions.get(&producer).map(|noted| noted.without(layers)).unwrap_or_default()
+    }
+
+    /// The note of what is held of these producers, if there is anything to write.
+    pub(crate) fn begin_note(&mut self, held: impl Iterator<Item = (MachineId, Layers)>) -> Option<HeldNote> {
         let mut positions = Positions::new();
-        for (producer, runs) in held {
-            let new = without(&positions_of(runs), self.positions.get(producer).unwrap_or(&RangeSet::new()));
-            positions.extend((!new.is_empty()).then_some((*producer, new)));
+        for (producer, layers) in held {
+            let new = layers.without(self.positions.get(&producer).unwrap_or(&Layers::default()));
+            positions.extend((!new.is_empty()).then_some((producer, new)));
         }
         if positions.is_empty() && !self.is_unsaved {
             return None;
@@ -114,8 +118,8 @@ impl HeldNote {
     }
 
     fn append(&self, log: &Log, offset: u64) -> Result<u64> {
-        let of_producer = |(producer, stretches): (&MachineId, &RangeSet<u64>)| {
-            let stretches = Vec::from_iter(stretches.iter().cloned());
+        let of_producer = |(producer, stretches): (&MachineId, &Layers)| {
+            let stretches = Vec::from_iter(stretches.bands());
             Vec::from_iter(stretches.chunks(STRETCHES_IN_RECORD).map(|some| encode(*producer, some)))
         };
         let payloads = Vec::from_iter(self.positions.iter().flat_map(of_producer));
@@ -125,23 +129,14 @@ impl HeldNote {
     }
 }
 
-fn encode(producer: MachineId, stretches: &[Range<u64>]) -> Vec<u8> {
+fn encode(producer: MachineId, stretches: &[Band]) -> Vec<u8> {
     minicbor::to_vec((producer, stretches)).expect("a Vec takes any write")
 }
 
-fn decode(payload: &[u8]) -> Option<(MachineId, Vec<Range<u64>>)> {
-    let (producer, stretches): (_, Vec<Range<u64>>) = minicbor::decode(payload).ok()?;
-    stretches.iter().all(|it| it.start < it.end && it.end <= MAX_POSITION).then_some((producer, stretches))
-}
-
-fn positions_of(runs: &[Run]) -> RangeSet<u64> {
-    runs.iter().map(Run::positions).collect()
+fn decode(payload: &[u8]) -> Option<(MachineId, Layers)> {
+    minicbor::decode(payload).ok()
 }
 
 fn merge(positions: &mut Positions, more: Positions) {
-    more.into_iter().for_each(|(producer, more)| positions.entry(producer).or_default().extend(more));
-}
-
-fn without(stretches: &RangeSet<u64>, others: &RangeSet<u64>) -> RangeSet<u64> {
-    stretches.iter().flat_map(|stretch| others.gaps(stretch)).collect()
+    more.into_iter().for_each(|(producer, more)| positions.entry(producer).or_default().extend(more.bands()));
 }

@@ -1333,3 +1333,95 @@ fn a_backup_that_is_copied_over_a_crashed_laptop_hides_no_later_version() -> Res
     assert_eq!(sure(analyst, "gateway-0/days/000")?, "new");
     Ok(())
 }
+
+/// A card is put back, and saves a name again at a position that the old card has used. Two archives are then emptied, and
+/// the third has lost just that version. Its segments are in the fleet's `aside`. A fourth never had it. None runs.
+fn with_one_side_of_a_fork_lost() -> Result<Fleet> {
+    let mesh = Fleet::running(BINARY, 1, 4, 1)?;
+    mesh.converge()?;
+    let (gateway, holder) = (&mesh["gateway-0"], &mesh["archive-0"]);
+    ["analyst-0", "archive-3"].iter().for_each(|name| _ = mesh[*name].stop());
+    gateway.put_replicated("first", b"0")?;
+    gateway.stop();
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("other", b"by the old card")?;
+    gateway.put_replicated("level", b"older")?;
+    image.restore(gateway)?;
+    gateway.sync()?;
+    // What comes after a start goes into a segment of its own.
+    holder.stop();
+    let segments = || files_under(&holder.data_dir().join("segments"));
+    let before = segments();
+    holder.start()?;
+    gateway.put_replicated("level", b"latest")?;
+    gateway.stop();
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    fs::create_dir(mesh.root().join("aside"))?;
+    for segment in segments().into_iter().filter(|segment| !before.contains(segment)) {
+        fs::rename(&segment, mesh.root().join("aside").join(segment.file_name().expect("it is a file")))?;
+    }
+    ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
+    Ok(mesh)
+}
+
+fn start_and_sync_archives(mesh: &Fleet) -> Result<()> {
+    mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))
+}
+
+#[test]
+fn the_other_side_of_a_fork_does_not_stand_for_what_an_archive_has_lost() -> Result<()> {
+    let mesh = with_one_side_of_a_fork_lost()?;
+    let (analyst, holder) = (&mesh["analyst-0"], &mesh["archive-0"]);
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    assert_eq!(exit_code(holder, &["verify"])?, UNHEALTHY);
+    start_and_sync_archives(&mesh)?;
+    assert!(holder.status()?.has_alert("damaged"));
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
+    let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
+    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+
+    wait_until("the archive's operator to accept the loss", || {
+        attempt(holder, &["write-off"])?;
+        Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty())
+    })?;
+    holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
+    Ok(())
+}
+
+#[test]
+fn a_lost_side_of_a_fork_is_no_damage_once_it_is_back() -> Result<()> {
+    let mesh = with_one_side_of_a_fork_lost()?;
+    let holder = &mesh["archive-0"];
+    assert_eq!(exit_code(holder, &["verify"])?, UNHEALTHY);
+    for segment in files_under(&mesh.root().join("aside")) {
+        fs::rename(
+            &segment,
+            holder.data_dir().join("segments").join(segment.file_name().expect("it is a file")),
+        )?;
+    }
+    assert_eq!(exit_code(holder, &["verify"])?, 0);
+    let (code, files, said) = rescue(&mesh, &[])?;
+    assert_eq!((code, files["level"].as_str()), (0, "latest"), "{said}");
+    start_and_sync_archives(&mesh)?;
+    assert_eq!(sure(&mesh["analyst-0"], "gateway-0/level")?, "latest");
+    Ok(())
+}
+
+#[test]
+fn a_gateway_sends_its_side_of_a_fork_again_once_the_last_holder_has_lost_it() -> Result<()> {
+    let mesh = with_one_side_of_a_fork_lost()?;
+    start_and_sync_archives(&mesh)?;
+    // It may visit any archive, and only one knows what is missing.
+    let others = ["archive-1", "archive-2", "archive-3"];
+    others.iter().for_each(|name| _ = mesh[*name].stop());
+    wait_until("the gateway to mend the archive", || {
+        attempt(&mesh["gateway-0"], &["sync", "--timeout=10s"])?;
+        Ok(!mesh["archive-0"].status()?.has_alert("damaged"))
+    })?;
+    others.iter().try_for_each(|name| mesh[*name].start())?;
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
+    assert_eq!(sure(&mesh["analyst-0"], "gateway-0/level")?, "latest");
+    Ok(())
+}

@@ -87,9 +87,8 @@ impl Admin {
             let Ok(Some(Reply::Runs { lacking, others_lack, .. })) = reply else { continue };
             let own = lacking.into_iter().flatten().take(UNKEYED_RUNS).map(|lack| (archive, lack));
             let passed_on = others_lack.into_iter().flatten().take(UNKEYED_RUNS);
-            for (knower, (producer, positions)) in own.chain(passed_on.filter(|(id, _)| unheard.contains(id)))
-            {
-                if !self.driver.with_engine(|engine, _| engine.has_live_copies(producer, &positions)) {
+            for (knower, (producer, band)) in own.chain(passed_on.filter(|(id, _)| unheard.contains(id))) {
+                if !self.driver.with_engine(|engine, _| engine.has_live_copies(producer, band)) {
                     return Err(AdminError::LastToKnow(self.driver.roster().name_of(knower).to_string()));
                 }
             }

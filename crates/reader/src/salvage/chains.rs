@@ -1,10 +1,10 @@
 //! Checking that each producer's log is in the folder from end to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
-use blindmesh_store::Run;
+use blindmesh_store::{Band, Layers, Run};
 use blindmesh_sync::Account;
 
 use super::shelf::Shelf;
@@ -39,10 +39,34 @@ impl Chains {
         runs.push(run);
     }
 
-    /// Whether this batch has been added, or twins of its objects.
+    /// Whether this batch has been added, or others at its positions.
     pub fn covers(&self, batch: &BatchRef) -> bool {
         let runs = self.runs_of(batch.producer);
         batch.positions().all(|position| runs.iter().any(|run| run.positions().contains(&position)))
+    }
+
+    /// How many different objects have been added at each of a producer's positions.
+    pub fn layers(&self, producer: MachineId, shelf: &Shelf) -> Layers {
+        let runs = self.runs_of(producer);
+        let (log, most, mut objects) = (Shelved(shelf, runs), Layers::at_most(runs), BTreeSet::new());
+        let is_forked = |at: u64| most.has(Band::new(at..at + 1, 1));
+        for run in runs {
+            // Only as far back as its first position that another run has too.
+            let forked = most.bands().filter(|band| band.layer() == 1).map(|band| band.positions());
+            let Some(from) =
+                forked.filter(|it| it.start < run.end && run.start < it.end).map(|it| it.start).min()
+            else {
+                continue;
+            };
+            let backwards = std::iter::successors(log.batch(run.tip), |it| log.batch(it.prev()?));
+            for batch in backwards.take_while(|batch| batch.end() > from.max(run.start)) {
+                let items = (batch.first()..).zip(batch.items().map(|item| item.id));
+                objects.extend(items.filter(|&(at, _)| is_forked(at)));
+            }
+        }
+        let mut layers = Layers::flat(runs);
+        layers.count_rivals(0..u64::MAX, &objects);
+        layers
     }
 
     pub fn has_any(&self) -> bool {

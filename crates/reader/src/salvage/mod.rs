@@ -120,7 +120,7 @@ impl Salvage {
         salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
         let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
         chains.damaged += lost_segments.max(lacks_lost_batch.into());
-        let unexplained = ever_held.lacking(|producer| chains.runs_of(producer));
+        let unexplained = ever_held.lacking(|producer| chains.layers(producer, &salvage.shelf));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.damaged += lost_small_files(&*disk, &chains);
         chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId, ONE_OUTBOX};
-use blindmesh_store::{Run, files};
+use blindmesh_store::{Band, Layers, Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
@@ -604,22 +604,30 @@ impl Losses {
     }
 
     /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
-    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Range<u64>)]) -> Option<Doubt> {
+    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Band)]) -> Option<Doubt> {
         let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
         let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
-        known.extend(written_off.into_iter().chain(runs.iter().map(Run::positions)));
+        known.extend(written_off);
+        // What a fork has put at the same positions does not stand for what is gone.
+        let mut listed = Layers::flat(&runs);
+        listed.extend(self.logs.layers(producer).bands().filter(|band| band.layer() > 0));
         let mut unknown = known.clone();
         unknown.clear();
         // They are named, since one may have made it up, and then only its removal ends this.
-        let mut tellers = BTreeSet::new();
-        for (archive, positions) in lacking {
-            for gap in known.gaps(positions).filter(|lost| may_be_missed(&roster, producer, lost)) {
+        let (mut tellers, mut is_forked) = (BTreeSet::new(), false);
+        for (archive, band) in lacking {
+            let unlisted = Vec::from_iter(listed.gaps(*band).iter().map(Band::positions));
+            let gaps = unlisted.iter().flat_map(|positions| known.gaps(positions));
+            for gap in gaps.filter(|lost| may_be_missed(&roster, producer, lost)) {
                 tellers.insert(*archive);
+                is_forked |= band.layer() > 0;
                 unknown.insert(gap);
             }
         }
         let tellers = tellers.into_iter().map(|id| roster.name_of(id).to_string()).collect();
-        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, &runs)
+        // The other side of a fork may be later than all that is listed, wherever it lies.
+        let runs = if is_forked { &[] } else { &runs[..] };
+        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, runs)
     }
 
     /// Returns how many objects were not written off before.

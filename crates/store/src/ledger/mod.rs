@@ -16,9 +16,9 @@ use crate::index::Index;
 use crate::index::rows::{PRODUCER_PREFIX_BYTES, Place, Row, Tag, at_most};
 use crate::log::LogName;
 use crate::run::Runs;
-use crate::{Result, Shelf};
+use crate::{Layers, Result, Run, Shelf};
 
-static NOTHING: Shelved = Shelved { runs: Runs::EMPTY, objects: 0 };
+static NOTHING: Shelved = Shelved { runs: Runs::EMPTY, objects: 0, rivals: None };
 
 pub(crate) struct Ledger {
     pub index: Index,
@@ -36,6 +36,9 @@ struct Shelved {
     runs: Runs,
     #[cbor(n(1), decode_with = "at_most::<_, _, MAX_POSITION>")]
     objects: u64,
+    /// Its layers above 0. Earlier builds did not count them.
+    #[n(2)]
+    rivals: Option<Layers>,
 }
 
 impl Ledger {
@@ -46,7 +49,12 @@ impl Ledger {
         if !producers.values().flatten().all(|shelved| shelved.runs.are_possible()) {
             return Err(index.distrust("a producer's runs are empty, or out of order"));
         }
-        Ok(Self { index, producers, unsaved: BTreeSet::new(), unreported: BTreeSet::new() })
+        let mut ledger = Self { index, producers, unsaved: BTreeSet::new(), unreported: BTreeSet::new() };
+        for producer in Vec::from_iter(ledger.producers()) {
+            ledger.count_earlier_rivals(Shelf::Listed, producer)?;
+            ledger.count_earlier_rivals(Shelf::Held, producer)?;
+        }
+        Ok(ledger)
     }
 
     /// Puts the runs that have changed into the index, for its next checkpoint.
@@ -70,6 +78,11 @@ impl Ledger {
 
     pub fn objects(&self, shelf: Shelf, producer: MachineId) -> u64 {
         self.shelved(shelf, producer).objects
+    }
+
+    /// The layers of a shelf, as far as `runs` have them. Those are its runs, now or a while ago.
+    pub fn layers(&self, shelf: Shelf, producer: MachineId, runs: &[Run]) -> Layers {
+        Layers::of(runs, self.shelved(shelf, producer).rivals.as_ref())
     }
 
     pub fn row(&self, batch: &BatchRef) -> Result<Option<Row>> {
@@ -129,23 +142,26 @@ impl Ledger {
     }
 
     fn shelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
-        let fresh = self.objects_only_in(shelf, row)?;
+        let beside = self.beside(shelf, row)?;
         let fork = self.fork_before(shelf, row)?;
         let shelved = self.shelved_mut(shelf, row.batch.producer);
         if let Some((run, parent)) = fork {
             shelved.runs.split(run, row.batch.first, parent);
         }
         shelved.runs.add(row.run());
-        shelved.objects += fresh;
+        shelved.objects += beside.only_here;
+        let all = &beside.others | &beside.own;
+        shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &all);
         Ok(())
     }
 
     fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {
-        let lost = self.objects_only_in(shelf, row)?;
+        let beside = self.beside(shelf, row)?;
         let run = self.locate(shelf, *row)?;
         let shelved = self.shelved_mut(shelf, row.batch.producer);
         shelved.runs.remove(run, row.run());
-        shelved.objects = shelved.objects.saturating_sub(lost);
+        shelved.objects = shelved.objects.saturating_sub(beside.only_here);
+        shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &beside.others);
         Ok(())
     }
 

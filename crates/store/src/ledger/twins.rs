@@ -5,14 +5,24 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Batch, BatchRef, MAX_BATCH_OBJECTS, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, MAX_BATCH_OBJECTS, MachineId, ObjectId};
 
 use super::Ledger;
 use crate::index::rows::{LIFE_PREFIX_BYTES, Row, Tag};
-use crate::{Result, Shelf};
+use crate::{Layers, Result, Shelf};
 
 /// One twin is enough to count an object once, so an image that sends it at every boot costs no more than this.
 const MAX_SHIFTED_NEIGHBOURS: usize = 64;
+
+/// A batch, beside the others on a shelf that may have its objects or its positions.
+#[derive(Default)]
+pub(super) struct Beside {
+    /// How many of its objects are in none of them.
+    pub only_here: u64,
+    /// Its objects and theirs, each with its position. Both are empty if there are no others.
+    pub own: BTreeSet<(u64, ObjectId)>,
+    pub others: BTreeSet<(u64, ObjectId)>,
+}
 
 impl Ledger {
     /// The other listed batches that share a position with this one.
@@ -59,24 +69,49 @@ impl Ledger {
         self.index.set(Tag::Twins.key_of(&batch.reference()), &ids);
     }
 
-    /// How many of a batch's objects are in no other batch on the shelf.
-    pub(super) fn objects_only_in(&self, shelf: Shelf, row: &Row) -> Result<u64> {
+    pub(super) fn beside(&self, shelf: Shelf, row: &Row) -> Result<Beside> {
         let (batch, mut neighbours) = (&row.batch, self.possible_twins(row)?);
         neighbours.retain(|row| row.is_on(shelf));
         if neighbours.is_empty() {
-            return Ok(batch.count.into());
+            return Ok(Beside { only_here: batch.count.into(), ..Beside::default() });
         }
-        let mut only = BTreeSet::from_iter(self.objects_of(batch)?);
+        let (own, mut others) = (BTreeSet::from_iter(self.objects_of(batch)?), BTreeSet::new());
+        let mut only = BTreeSet::from_iter(own.iter().map(|&(_, object)| object));
         for row in neighbours {
-            for object in self.objects_of(&row.batch)? {
+            for (position, object) in self.objects_of(&row.batch)? {
                 only.remove(&object);
+                others.extend(batch.positions().contains(&position).then_some((position, object)));
             }
         }
-        Ok(only.len() as u64)
+        Ok(Beside { only_here: only.len() as u64, own, others })
     }
 
-    fn objects_of(&self, batch: &BatchRef) -> Result<Vec<ObjectId>> {
-        let ids = self.index.get(&Tag::Twins.key_of(batch))?;
-        ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))
+    /// Counts the layers of forks that an earlier build has put in the index.
+    pub(super) fn count_earlier_rivals(&mut self, shelf: Shelf, producer: MachineId) -> Result<()> {
+        if self.shelved(shelf, producer).rivals.is_some() {
+            return Ok(());
+        }
+        let (most, mut rivals) = (Layers::at_most(self.runs(shelf, producer).as_slice()), None::<Layers>);
+        for forked in most.bands().filter(|band| band.layer() == 1).map(|band| band.positions()) {
+            for row in self.rows_after(producer, forked.start) {
+                let row = row?;
+                if row.batch.end() >= forked.end + MAX_BATCH_OBJECTS as u64 {
+                    break;
+                }
+                if row.is_on(shelf) && row.batch.first < forked.end {
+                    let Beside { own, others, .. } = self.beside(shelf, &row)?;
+                    rivals.get_or_insert_default().count_rivals(row.batch.positions(), &(&own | &others));
+                }
+            }
+        }
+        if rivals.is_some() {
+            self.shelved_mut(shelf, producer).rivals = rivals;
+        }
+        Ok(())
+    }
+
+    fn objects_of(&self, batch: &BatchRef) -> Result<impl Iterator<Item = (u64, ObjectId)>> {
+        let ids: Option<Vec<_>> = self.index.get(&Tag::Twins.key_of(batch))?;
+        Ok(batch.positions().zip(ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))?))
     }
 }

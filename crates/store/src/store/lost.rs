@@ -1,13 +1,11 @@
 //! Batches whose segment was found missing or cut short at a start. They count as damage until they are back.
 
-use std::ops::Range;
-
 use blindmesh_seal::{BatchRef, MachineId};
 
 use super::Store;
 use crate::index::rows::Tag;
 use crate::log::LogName;
-use crate::{Result, Run, Shelf};
+use crate::{Band, Layers, Result, Run, Shelf};
 
 impl Store {
     /// The batches that went with their segment, and whose objects have not been stored again.
@@ -21,16 +19,25 @@ impl Store {
     }
 
     /// The positions that an archive has held, and holds no longer, whatever became of them.
-    pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
+    pub fn no_longer_held(&self) -> Vec<(MachineId, Band)> {
         self.once_held_beyond(|producer| self.runs(Shelf::Held, producer))
     }
 
+    /// The same, of one producer.
+    pub fn no_longer_held_of(&self, producer: MachineId) -> Layers {
+        let ever_held = self.ever_held.as_ref().filter(|_| !self.is_indexing());
+        ever_held.map(|it| it.lacking_of(producer, &self.layers(Shelf::Held, producer))).unwrap_or_default()
+    }
+
     /// The positions that an archive has held, and that these runs do not have.
-    pub fn once_held_beyond<'a>(
-        &self,
-        runs: impl Fn(MachineId) -> &'a [Run],
-    ) -> Vec<(MachineId, Range<u64>)> {
-        self.ever_held.as_ref().filter(|_| !self.is_indexing()).map_or(Vec::new(), |it| it.lacking(runs))
+    pub fn once_held_beyond<'a>(&self, runs: impl Fn(MachineId) -> &'a [Run]) -> Vec<(MachineId, Band)> {
+        let layers = |producer| self.ledger.layers(Shelf::Held, producer, runs(producer));
+        self.ever_held.as_ref().filter(|_| !self.is_indexing()).map_or(Vec::new(), |it| it.lacking(layers))
+    }
+
+    /// How many different objects a shelf has at each of a producer's positions.
+    pub fn layers(&self, shelf: Shelf, producer: MachineId) -> Layers {
+        self.ledger.layers(shelf, producer, self.runs(shelf, producer))
     }
 
     /// Takes the batches of a segment that is not as the index knew it off the shelves.
@@ -69,7 +76,7 @@ impl Store {
         if self.options.keep_reader_seals { Shelf::Held } else { Shelf::Listed }
     }
 
-    /// Twins in other batches will do.
+    /// Twins in other batches will do. So will the other side of a fork, but [`no_longer_held`](Self::no_longer_held) shows that.
     fn is_back(&self, batch: &BatchRef) -> bool {
         let runs = self.runs(self.owed_shelf(), batch.producer);
         let reach = |to: u64, run: &Run| if run.start <= to { to.max(run.end) } else { to };

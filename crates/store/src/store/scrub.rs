@@ -129,7 +129,8 @@ impl Store {
             counted = counted.saturating_add(batch.count.into());
             step.found_rotten(batch);
         }
-        let lacking = self.no_longer_held().into_iter().map(|(_, positions)| positions.end - positions.start);
+        let lacking =
+            self.no_longer_held().into_iter().map(|(_, it)| it.positions().end - it.positions().start);
         step.unmet = lacking.fold(0, u64::saturating_add).min(u32::MAX.into()).saturating_sub(counted);
         step.damaged += step.unmet;
         self.key_logs.forget_cached();

@@ -4,6 +4,7 @@ mod backlog;
 mod crashes;
 mod failing;
 mod fixture;
+mod forks;
 mod index;
 mod keys;
 mod large;

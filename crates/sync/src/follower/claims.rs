@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchRef, MachineId};
-use blindmesh_store::Run;
+use blindmesh_store::{Band, Layers, Run};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
@@ -311,6 +311,21 @@ impl Claims {
         let live = self.holders.values().filter(|holder| holder.counts());
         let held = live.flat_map(|holder| holder.list.runs(producer)).map(Run::positions);
         positions.is_empty() || RangeSet::from_iter(held).gaps(positions).next().is_none()
+    }
+
+    /// The same, of any layer. Above 0 it is only a guess: claims do not tell a fork's other side from twins.
+    pub fn may_have_live_copies(&self, producer: MachineId, band: Band) -> bool {
+        if band.layer() == 0 {
+            return self.has_live_copies(producer, &band.positions());
+        }
+        let (live, mut held) = (self.holders.values().filter(|holder| holder.counts()), Layers::default());
+        live.for_each(|holder| held.extend(Layers::at_most(holder.list.runs(producer)).bands()));
+        held.has(band)
+    }
+
+    /// Whether a lack is sure to be mended by what live archives claim.
+    pub fn will_mend(&self, producer: MachineId, band: Band) -> bool {
+        band.layer() == 0 && self.has_live_copies(producer, &band.positions())
     }
 
     /// Whether an archive has let us down lately, is dark, or has failed our audits.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{MAX_POSITION, MachineId};
+use blindmesh_seal::MachineId;
 use blindmesh_store::Shelf;
 
 use crate::cx::Cx;
@@ -47,17 +47,14 @@ impl LacksOfOthers {
 
     /// Those that we do not hold either, each with its archive. One that says much crowds no other out.
     pub fn to_pass_on(&self, cx: &Cx) -> Vec<(MachineId, Lacked)> {
-        let is_lacked = |(producer, positions): &&Lacked| {
-            let mut held = cx.store.runs(Shelf::Held, *producer).iter();
-            positions.start < positions.end
-                && positions.end <= MAX_POSITION
-                && !held.any(|run| run.start <= positions.start && positions.end <= run.end)
+        let is_lacked = |&&(producer, band): &&Lacked| {
+            band.is_possible() && !cx.store.layers(Shelf::Held, producer).has(band)
         };
         let members = self.by_archive.iter().filter(|(archive, _)| cx.roster.member(**archive).is_some());
         let share = PASSED_ON_LACKS.div_ceil(members.clone().count().max(1));
         members
             .flat_map(|(&archive, lacks)| {
-                lacks.iter().filter(is_lacked).take(share).map(move |it| (archive, it.clone()))
+                lacks.iter().filter(is_lacked).take(share).map(move |it| (archive, *it))
             })
             .collect()
     }

@@ -1187,7 +1187,7 @@ fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_res
         scene.run_for(Duration::from_secs(40));
         assert_eq!(scene.kit.store.objects(Shelf::Held, id(GATEWAYS[0])), 1);
         // Readers are told of it until it is claimed again.
-        assert_eq!(scene.follower.known_lacks(&scene.kit.cx()), [(id(GATEWAYS[0]), 0..1)]);
+        assert_eq!(scene.follower.known_lacks(&scene.kit.cx()), [(id(GATEWAYS[0]), (0..1).into())]);
         run_for(&mut scene, 1);
         assert!(scene.follower.known_lacks(&scene.kit.cx()).is_empty());
     }

@@ -270,7 +270,7 @@ mod tests {
     #[test]
     fn a_go_between_can_neither_add_a_lack_to_an_answer_nor_take_one_out() {
         let (mut kit, mut archive) = (Kit::new(ADMIN), Kit::new(ARCHIVES[0]));
-        let (nonce, lack) = (kit.cx().nonce(), (id(ADMIN), 0..1));
+        let (nonce, lack) = (kit.cx().nonce(), (id(ADMIN), (0..1).into()));
         let run = blindmesh_store::Run {
             start: 0,
             end: 1,
@@ -283,8 +283,8 @@ mod tests {
             is_indexing: false,
             signed,
             unkeyed: (kind == 1).then(|| vec![(id(ADMIN), run)]),
-            lacking: (kind == 2).then(|| vec![lack.clone()]),
-            others_lack: (kind == 3).then(|| vec![(id(ARCHIVES[1]), lack.clone())]),
+            lacking: (kind == 2).then(|| vec![lack]),
+            others_lack: (kind == 3).then(|| vec![(id(ARCHIVES[1]), lack)]),
         };
         for sent in 0..4 {
             let cx = archive.cx();

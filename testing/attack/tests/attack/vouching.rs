@@ -140,7 +140,8 @@ fn says_it_lacks(ring: &mut Ring) -> Option<Vec<(blindmesh_seal::MachineId, std:
     ring.say(line, &Message::Query { number: 1, query: Query::Runs(Vec::new(), None) });
     ring.settle();
     ring.overhear(line).into_iter().find_map(|heard| match heard {
-        Message::Reply { reply: Reply::Runs { lacking, .. }, .. } => lacking,
+        Message::Reply { reply: Reply::Runs { lacking, .. }, .. } => lacking
+            .map(|lacks| lacks.into_iter().map(|(producer, band)| (producer, band.positions())).collect()),
         _ => None,
     })
 }

@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
-use blindmesh_store::{Run, Shelf};
+use blindmesh_store::{Band, Run, Shelf};
 use rangemap::RangeSet;
 
 use super::unlisted::UnlistedObjects;
 use super::{Census, Snapshot, Vanished};
 use crate::cx::Cx;
 use crate::follower::{Claims, producers};
+use crate::wire::Lacked;
 
 const LOST_FILE: &str = "lost";
 const GIVEN_UP_FILE: &str = "given-up";
@@ -24,7 +25,7 @@ pub(crate) struct Lost {
     runs: BTreeMap<MachineId, Vec<Run>>,
     unlisted: UnlistedObjects,
     /// What this archive once held and at the last write-off neither had nor could fetch. It may not list that any more.
-    given_up: Vec<(MachineId, Range<u64>)>,
+    given_up: Vec<Lacked>,
 }
 
 impl Lost {
@@ -59,7 +60,7 @@ impl Lost {
         cx.save_state(LOST_FILE, &self.runs);
         self.unlisted.write_off(cx, claims);
         self.given_up = cx.store.no_longer_held();
-        self.given_up.retain(|(producer, gone)| !claims.has_live_copies(*producer, gone));
+        self.given_up.retain(|&(producer, gone)| !claims.will_mend(producer, gone));
         cx.save_state_if_changed(GIVEN_UP_FILE, &self.given_up);
     }
 
@@ -91,8 +92,8 @@ impl Snapshot<'_> {
 
     /// What this archive has given up of all that it once held, and that nobody lists or claims any more.
     fn given_up_unlisted(&self, producer: MachineId) -> RangeSet<u64> {
-        let given_up = self.lost.given_up.iter().filter(|(of, it)| *of == producer && !it.is_empty());
-        let mut positions = RangeSet::from_iter(given_up.map(|(_, it)| it.clone()));
+        let given_up = self.lost.given_up.iter().filter(|(of, it)| *of == producer && it.is_possible());
+        let mut positions = RangeSet::from_iter(given_up.map(|(_, it)| it.positions()));
         if !positions.is_empty() {
             let known =
                 self.store.runs(Shelf::Listed, producer).iter().chain(self.claims.believed_runs(producer));
@@ -164,7 +165,7 @@ impl Snapshot<'_> {
     }
 
     /// The stretches that this archive once held and now lacks, but for those that are written off.
-    pub fn no_longer_held(&self) -> Vec<(MachineId, Range<u64>)> {
+    pub fn no_longer_held(&self) -> Vec<Lacked> {
         let mut stretches = self.store.no_longer_held();
         stretches.retain(|(producer, gone)| !self.is_given_up(*producer, gone));
         stretches
@@ -173,18 +174,18 @@ impl Snapshot<'_> {
     /// Whether only a scrub could bring some of those back: no live archive has them, and no salvage is trying for them.
     pub fn is_last_to_have_held(&self) -> bool {
         let mut stretches = self.no_longer_held();
-        stretches.retain(|(producer, gone)| !self.claims.has_live_copies(*producer, gone));
+        stretches.retain(|&(producer, gone)| !self.claims.may_have_live_copies(producer, gone));
         let damaged = if stretches.is_empty() { Vec::new() } else { self.store.damaged() };
         stretches.iter().any(|(producer, gone)| {
             let salvaged =
                 damaged.iter().filter(|batch| batch.producer == *producer).map(BatchRef::positions);
-            RangeSet::from_iter(salvaged).gaps(gone).next().is_some()
+            RangeSet::from_iter(salvaged).gaps(&gone.positions()).next().is_some()
         })
     }
 
-    pub fn is_given_up(&self, producer: MachineId, gone: &Range<u64>) -> bool {
+    pub fn is_given_up(&self, producer: MachineId, gone: &Band) -> bool {
         let mut given_up = self.lost.given_up.iter();
-        given_up.any(|(of, it)| *of == producer && it.start <= gone.start && gone.end <= it.end)
+        given_up.any(|(of, it)| *of == producer && it.contains(gone))
     }
 
     /// Whether this disk's lack of a batch is no longer damage. One that went with its segment is not even listed.
@@ -192,7 +193,7 @@ impl Snapshot<'_> {
         let positions = batch.positions();
         let is_claimed = |run: &Run| run.start < positions.end && positions.start < run.end;
         self.is_written_off(batch)
-            || self.is_given_up(batch.producer, &positions)
+            || self.is_given_up(batch.producer, &batch.positions().into())
                 && !self.claims.believed_runs(batch.producer).any(is_claimed)
     }
 

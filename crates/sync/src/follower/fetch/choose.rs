@@ -234,7 +234,7 @@ impl Fetcher {
 
     /// The last resort: the producer's own radio, for what no live archive has.
     fn choose_offer(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
-        let Some((conn, run, positions)) = self.offer_of(cx, view.claims, producer) else {
+        let Some((conn, run, need)) = self.offer_of(cx, view.claims, producer) else {
             if self.pending.get(&producer)?.claimers.is_empty() {
                 self.pending.remove(&producer);
             }
@@ -247,7 +247,7 @@ impl Fetcher {
             && self.open.values().filter(|request| request.is_of_radio).count() < WANTS / 2;
         let is_due =
             has_heard_all && is_rested && has_room && cx.now > self.offers.get(&conn)?.1 + OFFER_GRACE;
-        is_due.then(|| Choice { copies: 0, need: Need::Gap(positions), sources: vec![(conn, run)] })
+        is_due.then(|| Choice { copies: 0, need, sources: vec![(conn, run)] })
     }
 
     pub(super) fn offer_of(
@@ -255,7 +255,7 @@ impl Fetcher {
         cx: &mut Cx,
         claims: &Claims,
         producer: MachineId,
-    ) -> Option<(ConnId, Run, Range<u64>)> {
+    ) -> Option<(ConnId, Run, Need)> {
         // It may have other connections, on which it has only come to trade records.
         let offers = cx.conns.of_peer(producer).filter_map(|(conn, _)| Some((conn, self.offers.get(&conn)?)));
         let (conn, (offered, _)) = offers.last()?;
@@ -272,8 +272,26 @@ impl Fetcher {
                 .into_iter()
                 .for_each(|positions| gaps.remove(positions));
         }
-        let gap = gaps.first()?;
+        let Some(gap) = gaps.first() else {
+            return lost_side_in(cx, claims, producer, offered).map(|(run, need)| (conn, run, need));
+        };
         let run = offered.iter().find(|run| run.positions().contains(&gap.start))?;
-        Some((conn, *run, gap.clone()))
+        Some((conn, *run, Need::Gap(gap.clone())))
     }
+}
+
+/// An offered run that may have the side of a fork that we have lost, and that no live archive has.
+fn lost_side_in(cx: &Cx, claims: &Claims, producer: MachineId, offered: &[Run]) -> Option<(Run, Need)> {
+    let lost = cx.store.no_longer_held_of(producer);
+    let gone = lost.bands().filter(|&band| band.layer() > 0 && !claims.may_have_live_copies(producer, band));
+    let mut gone = RangeSet::from_iter(gone.map(|band| band.positions()));
+    if !gone.is_empty() {
+        cx.store
+            .unkeyed(producer)
+            .unwrap_or_default()
+            .into_iter()
+            .for_each(|positions| gone.remove(positions));
+    }
+    let mut runs = offered.iter().filter(|run| gone.overlaps(&run.positions()));
+    runs.find_map(|run| Some((*run, Ours::of(cx, producer).fork(run)?)))
 }

@@ -24,7 +24,6 @@ mod round;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
@@ -38,6 +37,7 @@ use super::{Follower, Snapshot};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COPIES, UNKEYED_RUNS};
+use crate::wire::Lacked;
 use crate::wire::{Footing, Message};
 
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl Follower {
 
     /// Positions that we may have signed for and do not hold, whole or not: those that we once held, and those that others
     /// claim and an allowance keeps out. No proof of being whole covers them, so readers are told.
-    pub fn known_lacks(&self, cx: &Cx) -> Vec<(MachineId, Range<u64>)> {
+    pub fn known_lacks(&self, cx: &Cx) -> Vec<Lacked> {
         // What has been read again is claimed only after a commit, which a failed disk never makes.
         let claimed = |producer| match self.unclaimed.contains(&producer) {
             true => cx.store.runs(Shelf::Held, producer),
@@ -167,7 +167,7 @@ impl Follower {
             }
         }
         for (producer, gaps) in declined {
-            lacks.extend(gaps.into_iter().map(|gap| (producer, gap)));
+            lacks.extend(gaps.into_iter().map(|gap| (producer, gap.into())));
         }
         lacks.truncate(UNKEYED_RUNS);
         lacks

@@ -1,0 +1,58 @@
+//! What an archive knows that it has lost, where two batches have the same positions.
+
+use blindmesh_store::{Band, Disk, MemDisk, Options, Shelf, Store};
+
+use crate::fixture::{Parcel, Producer, find, noise, open, options, options_with_index, scrub};
+
+fn parcel(producer: &Producer, first: u64, objects: &[u64]) -> Parcel {
+    producer.parcel(first, None, objects.iter().map(|&seed| noise(seed, 100)).collect())
+}
+
+fn lacks(store: &Store) -> Vec<Band> {
+    store.no_longer_held().into_iter().map(|(_, band)| band).collect()
+}
+
+/// An archive that had these batches, and has lost the segment of the last. `check` sees it with its index, and without.
+fn after_losing_the_last(producer: &Producer, parcels: &[Parcel], check: impl Fn(&mut Store)) {
+    let dir = tempfile::tempdir().unwrap();
+    for options in [options_with_index(dir.path()), options()] {
+        let options =
+            Options { keep_reader_seals: true, notes_what_it_holds: true, checkpoint_rows: 1, ..options };
+        let (disk, (last, kept)) = (MemDisk::new(), parcels.split_last().unwrap());
+        producer.fill(&mut open(&disk, &options), kept);
+        let before = disk.files();
+        producer.fill(&mut open(&disk, &options), std::slice::from_ref(last));
+        assert_eq!(lacks(&open(&disk, &options)), []);
+        let mut segments = find(&disk, &last.bodies);
+        segments.retain(|(path, _)| !before.iter().any(|(earlier, _)| earlier == path));
+        disk.remove(&segments[0].0).unwrap();
+        let mut store = open(&disk, &options);
+        assert!(!store.contains(Shelf::Held, &last.reference()));
+        check(&mut store);
+    }
+}
+
+#[test]
+fn a_lost_side_of_a_fork_is_damage_until_its_objects_are_back_in_any_batch() {
+    let producer = Producer::new(0);
+    // The first two are twins, which add a run and no object. The last has one twin, and two objects of its own.
+    let parcels =
+        [(0, &[0, 1, 2][..]), (1, &[1, 2]), (0, &[0, 11, 12])].map(|(at, it)| parcel(&producer, at, it));
+    after_losing_the_last(&producer, &parcels, |store| {
+        assert_eq!((lacks(store), scrub(store).1), (vec![Band::new(1..3, 1)], 2));
+        producer.fill(store, &[parcel(&producer, 1, &[11])]);
+        assert_eq!(lacks(store), [Band::new(2..3, 1)]);
+        producer.fill(store, &[parcel(&producer, 2, &[12])]);
+        assert_eq!((lacks(store), scrub(store).1), (vec![], 0));
+    });
+}
+
+#[test]
+fn a_lost_batch_of_twins_is_no_damage() {
+    let producer = Producer::new(0);
+    let parcels =
+        [(0, &[0, 1, 2][..]), (1, &[11, 12]), (1, &[1, 2])].map(|(at, it)| parcel(&producer, at, it));
+    after_losing_the_last(&producer, &parcels, |store| {
+        assert_eq!((lacks(store), scrub(store).1), (vec![], 0))
+    });
+}
