@@ -13,4 +13,8 @@ The tester's scripts now get their warning, and W71's two tests passed 200 times
 
 **Cost.** Each card is asked for its numbers three or four times in a look, and not once.
 
-**Not covered.** From the code: a look asks again only after the folder itself, and the cards that the last look found in it. So a first card that is mounted over a plain folder of files inside it, in the midst of a look, could still pass for the logger's doing. That was not tried.
+**Attacked.** A tester of fixes swapped a known card at 180 random moments, and every read warned. 80 rotations gave no false warning.
+But a first card that was mounted over a plain folder of files inside the watched one, in the midst of a look, still passed for the logger's doing: 4 of 160 random mounts were silent. The look asked again only after the cards that it knew.
+
+**The rest of the fix.** Before a look judges a file to be new or replaced, it also asks whether any folder above that file has become a mount point (`Glance::misses_a_card`). That takes two more `stat` calls for each such folder.
+`a_first_card_that_is_mounted_over_a_plain_folder_in_mid_look_is_noticed` got no warning without it, and the tester's script now gets its warning. None of 80 random mounts was silent. Nobody else has attacked this part.

@@ -199,17 +199,19 @@ ssize_t pread64(int fd, void *bytes, size_t len, off64_t at) {
 }
 "#;
 
-/// Swaps the card as a look reads the file `moment`. Just before that look, each of `grown` gains the start of a row.
-fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
+/// Mounts a card on `folder` as a look reads the file `moment`. Just before that, each of `grown` gains the start of a row.
+fn swap_in_mid_look(folder: &str, moment: &str, grown: &[&str]) -> Result<()> {
     let station = Station::new()?;
     let (cues, blank) = (station.mesh.root(), station.mesh.root().join("blank"));
     let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
     let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    let (place, level) = (station.logger.join(folder), &format!("{folder}level.csv"));
+    fs::create_dir_all(&place)?;
     preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
     station.watch(&[])?;
     station.log("a.csv", "0\n")?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.wait_to_read("level.csv", "1\n2\n")?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log(level, row))?;
+    station.wait_to_read(level, "1\n2\n")?;
     let cue = |name: &str| fs::write(cues.join(format!("{name}.cue")), "");
     let held = |name: &str| cues.join(format!("{name}.held"));
     // A look reads this before it lists the folder.
@@ -222,11 +224,11 @@ fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
     fs::remove_file(held("mounted"))?;
     wait_until("the look to go on", || Ok(held(moment).exists()))?;
     fs::write(blank.join("level.csv"), "3\n")?;
-    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
+    assert!(Command::new("mount").arg("--bind").args([&blank, &place]).status()?.success());
     fs::remove_file(held(moment))?;
-    let read = station.wait_to_read("level.csv", "3\n");
+    let read = station.wait_to_read(level, "3\n");
     station.gateway().kill();
-    Command::new("umount").arg(&station.logger).status()?;
+    Command::new("umount").arg(&place).status()?;
     drop((other, card));
     assert_eq!(read?.rivals, ["1\n2\n"]);
     Ok(())
@@ -234,12 +236,17 @@ fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
 
 #[test]
 fn a_card_that_is_swapped_just_after_a_listing_is_noticed() -> Result<()> {
-    swap_in_mid_look("mounted-below", &[])
+    swap_in_mid_look("", "mounted-below", &[])
 }
 
 #[test]
 fn a_card_that_is_swapped_as_a_look_opens_its_files_is_noticed() -> Result<()> {
-    swap_in_mid_look("a.csv", &["a.csv", "level.csv"])
+    swap_in_mid_look("", "a.csv", &["a.csv", "level.csv"])
+}
+
+#[test]
+fn a_first_card_that_is_mounted_over_a_plain_folder_in_mid_look_is_noticed() -> Result<()> {
+    swap_in_mid_look("card/", "mounted-below", &["card/level.csv"])
 }
 
 /// Refuses the call for a mount's unique number, which Linux has had since 6.8.

@@ -34,6 +34,15 @@ impl Glance {
     pub fn is_outdated(&self) -> bool {
         self.0.iter().any(|(path, card)| mount_of(path).ok() != *card)
     }
+
+    /// Whether any of these files is now on a card that was not in the folder as the look began.
+    pub fn misses_a_card<'a>(&self, folder: &Path, names: impl Iterator<Item = &'a str>) -> bool {
+        let above = names.flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
+        let mut paths = BTreeSet::from_iter(above).into_iter().map(|name| path_of(folder, name));
+        paths.any(|path| {
+            self.0.iter().all(|(known, _)| *known != path) && is_mount_point(&path).unwrap_or(false)
+        })
+    }
 }
 
 impl Presence {
