@@ -710,6 +710,18 @@ def a_completion_is_held_to_each_checksum_that_it_gives():
             assert not start or saved["ChecksumCRC32"] == composite + "-1"
 
 
+def a_completion_that_is_repeated_with_a_wrong_claim_is_refused():
+    gateway, body, wrong = client("gateway-0"), b"1.42", {"ChecksumCRC32": crc32(b"")}
+    upload = {"Bucket": BUCKET, "Key": "level"}
+    upload["UploadId"] = gateway.create_multipart_upload(**upload)["UploadId"]
+    part = {"PartNumber": 1, "ETag": gateway.upload_part(**upload, PartNumber=1, Body=body)["ETag"]}
+    request = upload | {"MultipartUpload": {"Parts": [part]}, "ChecksumCRC32": crc32(body)}
+    saved = gateway.complete_multipart_upload(**request)
+    for claim in [wrong, {"MultipartUpload": {"Parts": [part | wrong]}}, {"MpuObjectSize": len(body) + 1}]:
+        assert refusal(gateway.complete_multipart_upload, **request | claim) == "NoSuchUpload"
+    assert gateway.complete_multipart_upload(**request)["VersionId"] == saved["VersionId"]
+
+
 def an_unfinished_upload_leaves_no_name_or_plaintext():
     gateway, folder, name, text = client("gateway-0"), Path(NODES["gateway-0"]["dir"]), "otter-sighting", b"at the weir,"
     upload = {"Key": name, "UploadId": gateway.create_multipart_upload(Bucket=BUCKET, Key=name)["UploadId"]}

@@ -88,6 +88,7 @@ tests! {
     a_call_that_is_not_known_is_not_taken_for_another: 1,
     a_body_that_is_not_what_it_claims_is_not_saved: 1,
     a_completion_is_held_to_each_checksum_that_it_gives: 1,
+    a_completion_that_is_repeated_with_a_wrong_claim_is_refused: 1,
     an_unfinished_upload_leaves_no_name_or_plaintext: 1,
     an_answered_put_outlives_its_gateway_being_killed: 1,
     an_analyst_that_is_cut_off_never_says_no_such_key: 1,

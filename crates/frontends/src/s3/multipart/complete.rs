@@ -22,7 +22,7 @@ const MAX_REMEMBERED: usize = 1024;
 
 /// An upload that is saved.
 pub(super) struct Completed {
-    /// A hash of the upload's id and key, and of the parts that the request listed.
+    /// A hash of the upload's id and key, and of the parts, checksums and size that the request gave.
     request: blake3::Hash,
     written: Written,
 }
@@ -196,6 +196,8 @@ fn listed_parts(input: &CompleteMultipartUploadInput) -> &[CompletedPart] {
 }
 
 fn hash_of(input: &CompleteMultipartUploadInput) -> blake3::Hash {
-    let parts: Vec<_> = listed_parts(input).iter().map(|part| (part.part_number, &part.e_tag)).collect();
-    blake3::hash(format!("{:?}", (&input.upload_id, &input.key, parts)).as_bytes())
+    let mut claims = dto::Checksum { checksum_type: input.checksum_type.clone(), ..Default::default() };
+    copy_checksums!(input.clone() => claims);
+    let request = (&input.upload_id, &input.key, listed_parts(input), claims, input.mpu_object_size);
+    blake3::hash(format!("{request:?}").as_bytes())
 }
