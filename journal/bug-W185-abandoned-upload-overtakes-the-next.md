@@ -18,3 +18,6 @@ To have later writes wait for the join was the other way. But after a pause the 
 **Cost.** Two more system calls for each upload. A join that is overtaken is made again if its client retries. So a client that never waits for its answer cannot complete an upload whose name is written during every join.
 
 **What it cannot know.** A client whose hanging up has not reached the node, as behind a proxy that keeps its own connection open, counts as still there. The check was run only on Linux.
+
+**Attacked.** A tester sent 160 pairs of an abandoned upload and a later one to a paused gateway. None of the later ones was overtaken, against 46 before the fix. boto3's retries saved exactly one version.
+A client that half-closes its connection at once now sometimes gets a 500. Every upload that got 200 was saved, and none that got 500 was.

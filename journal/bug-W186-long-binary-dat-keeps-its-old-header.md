@@ -10,3 +10,5 @@ That lasted until the next whole comparison, up to an hour later. The same file 
 **Test.** `a_long_binary_dat_that_counts_its_records_in_its_header_reads_as_it_is` fails without the fix. The tester's script now finds all well.
 
 **Cost.** Such a file is read whole at each look that finds it grown, and is sent again whole whenever its header changes. Any `.dat` that has changed takes two more reads of 4 kB.
+
+**Attacked.** A tester rewrote the header of a `.dat` of 5 MiB ten times, and it read right. That showed a further cost: if such a file's header changes between every two looks, none of it is saved until it rests or is overdue.
