@@ -11,6 +11,8 @@ it is saved again as a file of its own, and a read warns of the old one.
 **Test.** `dat_files_of_samples_whose_high_byte_ends_a_line_are_not_joined` and `a_dat_file_that_was_joined_by_its_header_of_text_stands_alone_once_it_is_binary` fail without the fix. The tester's script now finds all well.
 Of its 29 pairs of files, only the three of text are joined in silence. Six binary ones are joined with a warning, and the rest read as the new file, with a warning.
 
-**Cost.** A `.dat` whose rows are each one letter is taken for binary. If it is deleted and made again, its name warns until an admin settles that.
+**Cost.** A `.dat` whose rows are each one letter, or are flags of one letter between tabs, is taken for binary. If it is deleted and made again, its name warns until an admin settles that.
 
-**It is still a guess.** Samples that have the very bytes of rows of digits cannot be told from those, which is [W99](bug-W99-daily-log-is-spliced.md). Nobody else has attacked this fix.
+**It is still a guess.** Samples that have the very bytes of rows of digits cannot be told from those, which is [W99](bug-W99-daily-log-is-spliced.md).
+
+**Attacked.** A tester tried 44 shapes of `.dat`. No split was silent, and no row was lost. But noise in a file of text can now split it, which is [W200](bug-W200-noise-splits-a-joined-log.md), and is open.
