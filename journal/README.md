@@ -348,6 +348,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W197](bug-W197-fork-hides-a-loss.md) | The other side of a fork passed for what an archive had lost |
 | [W198](bug-W198-fork-after-a-loss.md) | A fork that comes after a loss hides it |
 | [W200](bug-W200-noise-splits-a-joined-log.md) | Noise in a `.dat` of text splits it from the deleted rows before it |
+| [W201](bug-W201-backlog-of-an-upgraded-spare.md) | A spare card's later version was passed over in silence if the card was upgraded before it exported |
 
 ### What a thief can do
 

@@ -11,4 +11,7 @@ It looks only at the machine that saved what is read. A replaced gateway's suspe
 **Test.** `a_suspect_version_from_a_restored_card_is_warned_of_though_it_ranks_lower`. Without the fix its read has no warning. The script that showed it finds all well.
 The oracle of `testing/together` now allows this warning wherever the write would be a conflict if it were trusted. That excuses no older answer.
 
+**Attacked.** A tester of fixes found the same silence where a spare card with the first release had saved the suspect version, which then has no dot. The read now asks the clock about those, as it would if they were trusted
+([W201](bug-W201-backlog-of-an-upgraded-spare.md)). `the_later_version_of_a_spare_card_is_warned_of_though_it_is_suspect` had no warning without that.
+
 **Cost.** The warning says "later" of a version that may have been earlier, and S3 refuses the name until an admin has decided.

@@ -84,9 +84,10 @@ class History:
                 return True
             return has_other_rows or not (other in same or self._is_in(past, other))
 
-        old = _dated_later_without_era(others, latest)
-        is_later = old and _is_dated_later(old, latest)
-        return list(filter(conflicts, others)) + ([old] if is_later and not self._is_before_upgrade(old, latest) else [])
+        ends = {it.era: it for it in sorted(others, key=lambda it: it.lateness()) if it.era and it.era < latest.era}
+        old = [it for it in ends.values() if not it.dot] + [_dated_later_without_era(others, latest)]
+        later = [it for it in old if it and _is_dated_later(it, latest) and not self._is_before_upgrade(it, latest)]
+        return list(filter(conflicts, others)) + later
 
     def last_of_other_disks(self, latest, versions):
         """The last of `versions` from each disk that the latest's own did not go on from."""

@@ -72,6 +72,62 @@ fn the_later_version_of_a_spare_card_is_still_warned_of_once_that_is_upgraded_to
     Ok(())
 }
 
+/// Upgrades a gateway, which saves `level`. A spare card with the first release then saves that again, with no link.
+fn save_again_on_a_spare_card(gateway: &Node) -> Result<()> {
+    let profile = gateway.dir().join("identity/profile.json");
+    let spare = fs::read(&profile)?;
+    upgrade(gateway)?;
+    gateway.put_replicated("level", b"older")?;
+    gateway.wipe()?;
+    fs::write(&profile, spare)?;
+    gateway.unset_env("PROGRAM");
+    gateway.put("level", b"later").map(drop)
+}
+
+fn succeed(node: &Node, args: &[&str]) -> Result<Output> {
+    let output = node.plain_command(args).output()?;
+    assert!(output.status.success(), "{args:?}: {output:?}");
+    Ok(output)
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn the_later_version_of_a_spare_card_is_warned_of_if_that_is_upgraded_before_it_exports() -> Result<()> {
+    let mut fleet = old_mesh()?;
+    // A random tag decides which version ranks higher, so several gateways try.
+    fleet.enrol(Role::Gateway, 5)?;
+    upgrade_all_but_gateways(&fleet)?;
+    let (analyst, sticks) = (&fleet["analyst-0"], tempfile::tempdir()?);
+    for number in 0..6 {
+        let name = format!("gateway-{number}");
+        let (gateway, stick) = (&fleet[name.as_str()], sticks.path().join(&name));
+        save_again_on_a_spare_card(gateway)?;
+        upgrade(gateway)?;
+        succeed(gateway, &["export", &stick.to_string_lossy()])?;
+        succeed(analyst, &["import", &stick.to_string_lossy()])?;
+        let read = succeed(analyst, &["get", &format!("{name}/level")])?;
+        let is_warned = String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too");
+        assert!(read.stdout == b"later" || is_warned, "{read:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the first release: scripts/test-first-release.sh"]
+fn the_later_version_of_a_spare_card_is_warned_of_though_it_is_suspect() -> Result<()> {
+    let fleet = old_mesh()?;
+    upgrade_all_but_gateways(&fleet)?;
+    let (gateway, analyst, sticks) = (&fleet["gateway-0"], &fleet["analyst-0"], tempfile::tempdir()?);
+    let stick = sticks.path().join("stick");
+    save_again_on_a_spare_card(gateway)?;
+    succeed(gateway, &["export", &stick.to_string_lossy()])?;
+    succeed(analyst, &["remove", "gateway-0", "--yes"])?;
+    succeed(analyst, &["import", &stick.to_string_lossy()])?;
+    let read = succeed(analyst, &["get", "gateway-0/level"])?;
+    assert!(read.stdout == b"older" && String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
+    Ok(())
+}
+
 #[test]
 #[ignore = "needs the first release: scripts/test-first-release.sh"]
 fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
