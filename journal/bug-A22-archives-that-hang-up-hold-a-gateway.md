@@ -11,3 +11,5 @@ Its mesh has three honest archives in reach, and seventy of a thief's that hang 
 In its mesh, the honest archives were frozen for 25 s. Without the fix, the next `sync` had not ended after 200 s in three runs of four. With it, six runs took from 0 to 42 s.
 
 **Cost.** On a link that cuts every session just after its handshake, a gateway tries each archive once before it slows down. That is about a kilobyte for each, once in each run of the program.
+
+**Attacked.** On a link that cuts every session, with 30 archives, a gateway spent 43 kB in 150 s, against 20 without the fix. With 12 it was 18 against 16. It backed off after one round, and synced at once when the link healed.

@@ -9,3 +9,5 @@
 **Test.** `a_rescue_writes_what_is_on_the_disk_though_the_name_of_its_bucket_has_rotted` fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Six kinds of damage to `cold/location` each exit 3, and say why. A sound bucket exits 0.

@@ -9,3 +9,5 @@
 **Test.** `the_cure_that_the_alert_about_a_clone_gives_ends_it_for_good` runs the commands that the alert names. With the earlier words, the alert came back.
 
 **Cost.** One more command.
+
+**Attacked.** The new cure ended the alert 59 times of 59.

@@ -9,3 +9,5 @@
 **Test.** `a_check_of_another_users_node_that_is_stopped_exits_3` fails without the fix. It checks nothing unless it is run as root.
 
 **Cost.** None.
+
+**Attacked.** Another user's killed node exits 3, and a running one 0. No file of root's is left. With `--json`, nothing is printed.

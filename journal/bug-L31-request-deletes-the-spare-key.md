@@ -13,3 +13,5 @@ It did the same if the key and the profile were both missing. With no profile, i
 
 **Attacked.** A tester tried a rotten, missing or empty key, and a rotten or empty spare, in all three roles. The first refusal said to copy the spare over the key even if it was the spare that had rotted, which destroyed the key. It now says that either may have, and to run `sync`, which tells.
 `passphrase` also deleted the good spare of a rotten key, and now makes the same check. The test has both.
+
+**Attacked again.** With a rotten key or spare, in all three roles, with and without a passphrase, following the messages always kept the good key. A sound folder was never refused.

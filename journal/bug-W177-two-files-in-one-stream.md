@@ -9,3 +9,5 @@
 **Test.** `each_of_two_files_in_one_stream_is_taken_and_checked` found the removal not taken without the fix.
 
 **Cost.** An import merges a file's letter twice.
+
+**Attacked.** About 20 streams, joined, doubled, cut, rotten or from a removed machine, all exited rightly. One that has the importer's own file now stops there, with exit 1.

@@ -8,4 +8,7 @@
 
 **Test.** `a_killed_archive_knows_that_its_key_log_has_lost_an_envelope` fails without the fix.
 
-**Cost.** Those commits wait for the index. That has not been measured. They come with an admission or a removal, and throughout the rewrap that follows one.
+**Cost.** Those commits wait for the index. They come with an admission or a removal, and throughout the rewrap that follows one. A rewrap of 3,000 keys took 2.6 to 3.1 s, against 2.4 to 2.8, in six runs each on a busy machine, and an archive's folder grew by 4.0 MB meanwhile, against 1.5.
+If something else has left only 200 to 500 kB free, a rewrap now stalls with `disk_full`, where it had finished.
+
+**Attacked.** `verify` found 51 of 51 logs that had been cut, and passed 26 of 26 sound ones. An archive that its own data has filled rewraps as before.

@@ -13,3 +13,5 @@ The write was then suspect, and reads gave the older version, with a warning.
 
 **Attacked.** Plans warn beside three dark archives, and not beside one frozen or two switched off. Beside two frozen, 2 of 6 warned. A holder that was paused for 2 s or more brought the warning, and its write still became suspect.
 A laptop that follows no archive gave no warning. It now counts the dark too (`so_does_the_plan_of_an_admin_that_keeps_only_its_own_objects`). With `--yes --json` no plan is printed, and `synced` says only that the removal was passed on: `--dry-run` has the plan's.
+
+**Attacked again.** With `--keep own`, plans warn beside three dark archives, and not beside one frozen or two switched off. Beside two frozen of six, 10 of 12 warned. On a running laptop that took up to 15 s, against 10.6.

@@ -16,6 +16,7 @@ warning, and the gateway was not asked for its copy. That is [W29](bug-W29-short
 fail without it. `a_lost_batch_of_twins_is_no_damage` and `a_lost_side_of_a_fork_is_damage_until_its_objects_are_back_in_any_batch` hold the store to its count.
 
 **Cost.** A range in `held/`, in a `Pong` and in the reply to `Runs` may have a third number, which earlier builds skip. A producer's row in the index gains a field. Both grow by a range for each stretch in which a fork's sides differ.
+A reader or a go-between of an earlier build cannot check the signature of a passed-on reply that has such a number. So while an archive with no address tells of a lost side of a fork, it passes for dark to them, until they are upgraded.
 Claims cannot tell a fork's other side from twins, so `write-off` gives a lost side up even if another archive has it. It is fetched all the same.
 
 **What stays.** A count does not show that one object has taken another's place: see [W198](bug-W198-fork-after-a-loss.md).
