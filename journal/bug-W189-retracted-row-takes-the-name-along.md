@@ -13,4 +13,7 @@ a look sooner. That version has the id of those last rows, and `ls --versions` a
 **Test.** `retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows` read the earlier file without the fix. So did the second reader's `test_a_file_keeps_its_new_name_though_the_row_that_came_with_that_is_retracted`.
 The tester's script now finds all well.
 
+**Attacked.** A tester of fixes found that, if the gateway was stopped across the rotation, the retraction made the live log warn that it had lost rows. The search for rows that have dropped out of a name knew only of parts that are shown.
+It now counts what stands in too (`Rivals::is_renamed_after`). The first test above now reads the live log as well, and found that conflict without this.
+
 **Cost.** A read that passes over a retracted part looks back through that file's last parts. No bytes of the format change.
