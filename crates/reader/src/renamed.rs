@@ -49,7 +49,7 @@ fn stand_in(retracted: &Object, snapshot: &Snapshot, visibility: &Visibility) ->
     else {
         return Ok(None);
     };
-    let mut rows = None;
+    let (mut rows, mut had_other_name) = (None, false);
     snapshot.parts_backwards(retracted, |it| {
         let Some(part) = it.details.part else { return false };
         let is_before = it.part_end() == Some(next.offset)
@@ -57,7 +57,9 @@ fn stand_in(retracted: &Object, snapshot: &Snapshot, visibility: &Visibility) ->
         if !is_before || !visibility.counts(&it) || visibility.is_suspect(&it) {
             return true;
         }
-        if it.key.name == retracted.key.name {
+        // A file that was renamed back has earlier rows under this name, which another file may have had since.
+        had_other_name |= it.key.name != retracted.key.name;
+        if !had_other_name {
             return false;
         }
         if it.details.size > 0 && !visibility.is_retracted(&it) {

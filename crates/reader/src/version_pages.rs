@@ -31,6 +31,8 @@ struct Search {
     latest: Option<ObjectId>,
     /// The latest, if it only stands in for a retracted part, until that part's place is reached.
     renamed: Option<Object>,
+    /// The id of that.
+    stand_in: Option<ObjectId>,
     picker: VersionPicker,
     /// The place of the last object. `None` before the first page, and after the last.
     below: Option<(Rank, u64)>,
@@ -48,6 +50,7 @@ impl Reader {
             let search = Search {
                 name: wanted.clone(),
                 latest,
+                stand_in: renamed.as_ref().map(|it| it.key.id),
                 renamed,
                 picker: VersionPicker::default(),
                 below: None,
@@ -95,7 +98,9 @@ impl Search {
             let renamed = self
                 .renamed
                 .take_if(|it| (it.key.rank, it.position()) == (object.key.rank, object.position()));
-            for object in [object].into_iter().filter(|it| self.picker.picks(it, visibility)).chain(renamed) {
+            // The rows that stand in may have had this name before, and are listed once.
+            let is_listed = self.picker.picks(&object, visibility) && Some(object.key.id) != self.stand_in;
+            for object in is_listed.then_some(object).into_iter().chain(renamed) {
                 let (suspect, retracted) = (visibility.is_suspect(&object), visibility.is_retracted(&object));
                 let stat = Parts::new(object, snapshot, visibility).stat()?;
                 page.push(Version { latest: Some(stat.id) == self.latest, stat, suspect, retracted });

@@ -105,12 +105,13 @@ class Dataset:
 
     def _stand_in(self, retracted):
         """If this part gave its file a new name: the last rows before it that are shown, with its name and place."""
-        at = retracted.label.part
+        at, had_other_name = retracted.label.part, False
         if at.offset == retracted.end() or derive("blindmesh/2 file", retracted.producer + at.file.to_bytes(8, "little")) in self._retracted:
             return None
         for part in sorted(self._parts[retracted.producer, at.file], key=lambda o: (o.label.part.offset, o.end()), reverse=True):
             if part.end() == at.offset and (part.label.part.after == at.before or None in (part.label.part.after, at.before)):
-                if part.label.name == retracted.label.name:
+                had_other_name |= part.label.name != retracted.label.name
+                if not had_other_name:
                     return None
                 at = part.label.part
                 if at.offset < part.end() and not part.hidden:

@@ -970,6 +970,33 @@ fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows()
     Ok(())
 }
 
+#[test]
+fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> Result<()> {
+    let station = Station::new()?;
+    let (log, aside) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    fs::rename(&log, &aside)?;
+    station.wait_to_read("level.csv.1", "1\n2\n")?;
+    station.log("level.csv", "7\n")?;
+    station.gateway().stop();
+    File::options().append(true).open(&aside)?.write_all(b"-9\n")?;
+    fs::rename(&aside, &log)?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", "1\n2\n-9\n")?;
+    station.gateway().stop();
+    let bad = station.versions("level.csv")?.remove(0).id;
+
+    assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
+    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
+    let versions = station.versions("level.csv")?;
+    assert!(versions[0].id == bad && versions[1].latest);
+    assert_eq!(versions.iter().filter(|it| it.id == versions[1].id).count(), 1);
+    Ok(())
+}
+
 /// The text of `level.csv` as S3 gives it, or the code with which it refuses.
 fn served(node: &Node) -> Result<String> {
     const GET: &str = "try: print(s3.get_object(**file)['Body'].read().decode())
