@@ -9,3 +9,5 @@
 **Test.** `a_file_that_may_not_be_opened_is_named` fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** Each file of an archive's `data` was made unreadable in turn, and each that stops `recover read` or `verify` is named. A folder is not.

@@ -12,3 +12,5 @@ With all of `run` deleted, it said after five seconds that it was waiting for an
 **Meanwhile** restart the node. Both messages now say so.
 
 **Test.** Its script in `testing/known`, for the first case.
+
+**Attacked.** With `run` deleted, the new advice appears, and a restart cures it.

@@ -14,3 +14,5 @@ Asking for the station's name would be more exact. But a plain `write-off` is wh
 **Attacked.** A tester ran 18 commands before a `write-off`. Five, such as a read by id, noted a warning that they did not show. The note is now made from what the answer carries, and the first test has three of those.
 
 **Cost.** A laptop that writes off before it has read must do so again. `data/files` gains `suspects-warned-of`, which the first read that warns writes, and each later one reads.
+
+**Attacked again.** None of the 18 commands now ends a warning that it did not show.

@@ -12,3 +12,5 @@ It looks only at the machine that saved what is read. A replaced gateway's suspe
 The oracle of `testing/together` now allows this warning wherever the write would be a conflict if it were trusted. That excuses no older answer.
 
 **Cost.** The warning says "later" of a version that may have been earlier, and S3 refuses the name until an admin has decided.
+
+**Attacked.** It warns in `get`, `ls`, `get -r`, pins, S3 and `recover read`, and three wipes raise no false warning. It also warns of a suspect version with the same bytes. The second reader does not give this warning.

@@ -11,3 +11,5 @@ They still answer, and do not wait: an operator needs them most while the archiv
 **Test.** `a_node_that_is_behind_says_so_when_it_lists_members_or_objects`, which fails without the fix. The script that showed it finds all well.
 
 **Cost.** A line on standard error. The exit code and standard output are as before.
+
+**Attacked.** There was no false warning with 0, 1, 3 or 5 archives, idle, restarted or with one dark. Gateways and laptops that start with all archives dark warn.

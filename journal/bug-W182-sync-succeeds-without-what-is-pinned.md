@@ -4,11 +4,13 @@
 
 **Cause.** The keeper leaves it to whoever asked to find out what is still owed. `pin` did so, and `sync` did not.
 
-**Fix.** `sync` tries again what was missed, for as long as blocks come. It exits with 3 if some is left and no archive can be asked (`Pins::fetch_missed`).
+**Fix.** `sync` tries again what was missed, for as long as blocks come. It exits with 3 if some is left, and none of the archives can be asked, or three cannot (`Pins::fetch_missed`).
 
-It is less strict than `pin`. If archives are in reach, and a whole further round brings nothing, `sync` still exits with 0, and prints the alert. That is so for a batch that has no copy in reach, or no key yet, which would otherwise fail every sync, perhaps for good.
+It is less strict than `pin`. If all but two archives are in reach, and a whole further round brings nothing, `sync` still exits with 0, and prints the alert. That is so for a batch that has no copy in reach, or no key yet, which would otherwise fail every sync, perhaps for good.
 It can also be so just after the archives have restarted, before they serve reads.
 
 **Test.** `a_sync_whose_archives_go_before_it_has_what_is_pinned_does_not_succeed`. Without the fix its `sync` succeeds. The script that showed it finds all well.
 
 **Cost.** While a pinned batch cannot be had, each `sync` tries it once more.
+
+**Attacked.** It exits 3 when the archives are killed, frozen or cut off, and on a full disk, and finishes the fetch after quick restarts. With all three holders dead and two others in reach, it still exited 0. That is mended, and `nor_does_one_that_reaches_only_archives_without_it` fails without it.

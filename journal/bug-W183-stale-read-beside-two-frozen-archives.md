@@ -9,3 +9,5 @@
 **Test.** `a_stale_read_beside_two_frozen_archives_has_what_the_others_hold`, which fails without the fix, and `a_call_for_what_is_at_hand_does_without_two_archives_and_not_without_three`. The script that showed it finds all well.
 
 **Cost.** Under `--stale`, two archives that take between one and two seconds are now called dark, and not waited for.
+
+**Attacked.** Beside two frozen archives of three or five, all of over 60 stale reads gave the latest. A few that ran beside a whole read still said that no archive was in reach.

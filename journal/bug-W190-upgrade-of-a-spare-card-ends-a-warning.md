@@ -11,3 +11,5 @@ only a clock shows their order.
 **Test.** `the_later_version_of_a_spare_card_is_still_warned_of_once_that_is_upgraded_too` had no warning without the fix. The tester's script now finds all well. The second reader's side has no test of its own.
 
 **Cost.** A new card whose clock is behind, and that saves a name before it has synced, can now be warned of beside the first release's version of that name.
+
+**Attacked.** The warning outlasts the upgrade and a third card, and a new save ends it. With a clock set back, only a new card that has not synced warns.

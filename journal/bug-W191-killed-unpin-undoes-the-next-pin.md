@@ -11,3 +11,5 @@
 **Test.** `an_unpin_whose_command_has_gone_is_not_begun_since_that_could_undo_the_next_pin` lost its pin without the fix. The tester's script now loses none of 80.
 
 **Cost.** One system call for each call.
+
+**Attacked.** None of 80 pins was lost, and none of 12 killed retractions was begun. 160 commands beside 80 killed ones all succeeded.

@@ -9,3 +9,5 @@
 **Test.** `test_version_id_is_taken_for_version` read the latest without the fix.
 
 **Cost.** None.
+
+**Attacked.** Thirteen ways to read or describe a file give the named version. `ls` and `exists` ignore both spellings.

@@ -20,3 +20,7 @@ A reader or a go-between of an earlier build cannot check the signature of a pas
 Claims cannot tell a fork's other side from twins, so `write-off` gives a lost side up even if another archive has it. It is fetched all the same.
 
 **What stays.** A count does not show that one object has taken another's place: see [W198](bug-W198-fork-after-a-loss.md).
+
+**Attacked.** 23 random runs raised no false `damaged` or lack. They had twins, restored and wiped cards, kills, lost, cut and rotten files, deleted indexes, removals, and upgrades from three older builds in mixed meshes.
+The first start after an upgrade counts the forks: with 3,000 forked batches it took 10.6 s, against 0.2. An archive that loses a suspect side of a removed thief that is at its bound of 32 forks does not fetch it again, so its `damaged` stands until `write-off`.
+Cold stores, thousands of forks and a lying archive were not tried. By reading, a liar beside a thief's 2,048 runs could make each reply to `Runs` slow.

@@ -12,3 +12,5 @@ The read still gives the version that has an era, and names the other: only a cl
 
 **Cost and limits.** Up to 64 more lookups in the catalog, for a name that both the first release and a later one have saved. A file that lies behind 64 later ones of the first release is not asked.
 Only the greatest that was saved later is named, so once that is settled, those below it are not.
+
+**Attacked.** No false warning came before or after an upgrade, with a plain log, 70 replaced files, a spare or a wiped card.

@@ -89,6 +89,31 @@ fn a_sync_whose_archives_go_before_it_has_what_is_pinned_does_not_succeed() -> R
 }
 
 #[test]
+fn nor_does_one_that_reaches_only_archives_without_it() -> Result<()> {
+    let mesh = blindmesh_lab::harness::Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 1, 5, 1)?;
+    let (analyst, archives) = (&mesh["analyst-0"], Vec::from_iter(mesh.of(Role::Archive)));
+    archives.iter().try_for_each(|archive| archive.sync().map(drop))?;
+    succeed(analyst, &["pin", "gateway-0/"])?;
+    analyst.stop();
+    archives[3..].iter().for_each(|archive| _ = archive.stop());
+    mesh["gateway-0"].put_replicated("radar", &noise_bytes(0, 30 * MIB))?;
+    mesh["gateway-0"].stop();
+
+    let network = Network::start(Kind::Stream, 0).unwrap();
+    let link = network.add_node().unwrap();
+    link.set_link(Link::new(Duration::ZERO, Some(200_000)));
+    analyst.set_flags(["--proxy", &format!("socks5://{}", link.proxy().unwrap())]);
+    analyst.start()?;
+    analyst.wait_for("the file's name", |status| status.objects.known == 1)?;
+    archives[..3].iter().for_each(|archive| archive.kill());
+    archives[3..].iter().try_for_each(|archive| archive.start())?;
+    analyst.wait_for("the other two", |status| status.holders.live == 2)?;
+    let sync = attempt(analyst, &["sync", "--timeout", "90s"])?;
+    assert!(!sync.status.success(), "{sync:?}");
+    Ok(())
+}
+
+#[test]
 fn a_power_cut_undoes_neither_a_pin_nor_an_unpin() -> Result<()> {
     for is_unpinned in [false, true] {
         let mut mesh = mesh()?;

@@ -238,7 +238,7 @@ impl Pins {
         }
     }
 
-    /// Tries again what a round has missed, for as long as blocks come. It fails if no archive is left to ask.
+    /// Tries again what a round has missed, for as long as blocks come. It fails if the dark archives could have it.
     ///
     /// What those in reach cannot give, for lack of a copy or a key, may never come, and only raises the alert.
     async fn fetch_missed(&self) -> Result<()> {
@@ -252,11 +252,13 @@ impl Pins {
                     if missed.is_empty() {
                         return Ok(());
                     }
-                    if !self.network.reach().iter().any(|(_, reach)| reach.can_be_asked()) {
+                    let (reach, now) = (self.network.reach(), self.fetched.load(Relaxed));
+                    let dark = reach.iter().filter(|(_, reach)| !reach.can_be_asked()).count();
+                    let is_stuck = fetched.replace(now) == Some(now);
+                    if dark == reach.len() || is_stuck && dark >= COPIES {
                         return Err(Error::NotAllPinned { batches: missed.len() as u64 });
                     }
-                    let now = self.fetched.load(Relaxed);
-                    if fetched.replace(now) == Some(now) {
+                    if is_stuck {
                         return Ok(());
                     }
                     awaited = Some(missed);
