@@ -346,7 +346,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
 | [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 | [W197](bug-W197-fork-hides-a-loss.md) | The other side of a fork passed for what an archive had lost |
-| [W198](bug-W198-fork-after-a-loss.md) | A fork that comes after a loss hides it |
+| [W198](bug-W198-fork-after-a-loss.md) | A fork that came after a loss hid it |
 
 ### What a thief can do
 

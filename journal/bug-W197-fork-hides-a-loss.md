@@ -18,4 +18,4 @@ fail without it. `a_lost_batch_of_twins_is_no_damage` and `a_lost_side_of_a_fork
 **Cost.** A range in `held/`, in a `Pong` and in the reply to `Runs` may have a third number, which earlier builds skip. A producer's row in the index gains a field. Both grow by a range for each stretch in which a fork's sides differ.
 Claims cannot tell a fork's other side from twins, so `write-off` gives a lost side up even if another archive has it. It is fetched all the same.
 
-**What stays.** A count does not show that one object has taken another's place: see [W198](bug-W198-fork-after-a-loss.md).
+**What it left.** A count does not show that one object has taken another's place: see [W198](bug-W198-fork-after-a-loss.md).

@@ -1,15 +1,25 @@
-# W198: a fork that comes after a loss hides it
+# W198: a fork that came after a loss hid it
 
-**Open.** It is what the fix of [W197](bug-W197-fork-hides-a-loss.md) leaves, and was found in making that.
+**How it showed.** It is what the fix of [W197](bug-W197-fork-hides-a-loss.md) left, and was found in making that. Two holders of a name's latest version were emptied, and the third lost it, so reads warned.
+The gateway's card was then put back to before that version, and saved something else at the same position. The archive's `damaged` ended, and `get` gave the older version with no warning.
 
-**How it shows.** Two holders of a name's latest version are emptied, and the third loses it, so reads warn. The gateway's card is then put back to before that version, and saves something else at
-the same position. The archive's `damaged` ends, and `get` gives the older version with no warning. So it is if the archive first gets the fork's other side after its loss.
+**Cause.** An archive noted how many different objects it had held at a position at once. It never had both, so the count was as it had been.
 
-**Cause.** An archive notes how many different objects it has held at a position, and not which. It never had both at once, so the count is as it was.
+**Fix.** `data/held` also notes which life wrote each stretch (`store/lives.rs`). Twins are of one life, and a card that is put back begins another. So a position that has had two lives has had two objects,
+and is noted in layer 1. From there W197's fix does the rest. A start notes the life of each tip, for what an earlier build stored.
+Layers now tell objects apart by life as well as id, so that a thief who signs one object under two capsules raises no alarm.
 
-**What was weighed.** The lost batch's id is not enough: the same objects may rightly come back in another batch, and the alarm would not end. It takes the ids of the objects, or the life that wrote each stretch, in `data/held`.
-That would grow with every object or every start of every gateway, and an archive keeps all of it in memory. It was not built. A fix is possible.
+**Also weighed.** The lost batch's id would raise an alarm for ever when the same objects come back in another batch. The objects' ids, or all lives, would grow without bound.
 
-**Likewise,** by reading and not shown by a test: what an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)) is still told to readers by position alone.
+**Tests.** `a_fork_that_comes_after_a_loss_does_not_hide_it`, `what_another_life_puts_in_the_place_of_a_lost_object_does_not_stand_for_it` and `the_life_of_a_tip_is_noted_though_an_earlier_build_stored_it`
+fail without it. `twins_in_the_place_of_lost_objects_end_the_damage` and `one_object_under_two_capsules_is_no_damage` hold it to no false alarm.
 
-**Test.** `testing/known/bugs/W198_fork_that_comes_after_a_loss_hides_it.py` is expected to fail.
+**Cost.** `held/` has a new form of record, `[producer, [], [[[start, end], life], ...]]`, which earlier builds skip. A commit's note gains one for each producer, in the same write. The protocol is as it was.
+An archive keeps up to 256 stretches for each producer: by estimate, 5 MB of memory for 420 gateways. A start reads a row of the index for each run.
+A loss that was written off takes a second `write-off` if another life then saves at its positions.
+
+**What stays.** Only the 256 highest stretches are kept, and a life lasts a day at most. A fork can still end `damaged` for a loss below those, or below a tip that an earlier build stored.
+That was tried with 260 later lives: the alert ended, but the read still warned that an object of the station was lost.
+
+Two more are by reading, and not shown by a test. A running process that is copied with its memory forks within one life, which this does not see.
+What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)) is still told to readers by position alone.

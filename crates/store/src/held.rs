@@ -3,12 +3,14 @@
 //! An archive drops nothing, so whatever is noted here and is not held is damage. Nothing else can show that: the index
 //! lags behind the receipts and may be lost, and a log that was cut short looks like one that was never longer.
 //!
-//! Each record of a log in `held/` is a producer and some bands of its positions. A log begins with all that is known.
+//! Each record of a log in `held/` is a producer and some bands of its positions; or a producer, no bands, and the lives
+//! that wrote some stretches, which earlier builds skip. A log begins with all that is known.
 
 use std::collections::BTreeMap;
 
 use blindmesh_seal::MachineId;
 
+use crate::lives::{Lives, Stretch};
 use crate::log::{Log, LogName};
 use crate::segment::remove_unless_bad;
 use crate::{Band, Disk, Layers, Result};
@@ -25,6 +27,7 @@ type Positions = BTreeMap<MachineId, Layers>;
 #[derive(Default)]
 pub struct EverHeld {
     positions: Positions,
+    lives: BTreeMap<MachineId, Lives>,
     /// Where the next note goes. A commit has it while it runs.
     tail: Option<Tail>,
     /// The last note could not be written.
@@ -41,6 +44,7 @@ struct Tail {
 pub(crate) struct HeldNote {
     /// All that is known, if there is no log to add to.
     positions: Positions,
+    lives: BTreeMap<MachineId, Vec<Stretch>>,
     tail: Option<Tail>,
     is_saved: bool,
 }
@@ -48,15 +52,20 @@ pub(crate) struct HeldNote {
 impl EverHeld {
     /// What cannot be read is noted again, if it is still held.
     pub fn load(disk: &dyn Disk) -> Self {
-        let mut positions = Positions::new();
+        let mut noted = Self::default();
         for name in LogName::list(disk, DIR).unwrap_or_default() {
             let Ok(log) = Log::open(disk, DIR, name) else { continue };
             let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
-            for (producer, stretches) in records.filter_map(|record| decode(&record.payload)) {
-                positions.entry(producer).or_default().extend(stretches.bands());
+            for record in records {
+                if let Some((producer, stretches)) = decode(&record.payload) {
+                    noted.positions.entry(producer).or_default().extend(stretches.bands());
+                } else if let Some((producer, stretches)) = decode_lives(&record.payload) {
+                    let lives = noted.lives.entry(producer).or_default();
+                    stretches.into_iter().for_each(|stretch| _ = lives.add(stretch));
+                }
             }
         }
-        Self { positions, ..Self::default() }
+        noted
     }
 
     /// What is noted of each producer, and is not in these layers.
@@ -74,20 +83,33 @@ impl EverHeld {
     }
 
     /// The note of what is held of these producers, if there is anything to write.
-    pub(crate) fn begin_note(&mut self, held: impl Iterator<Item = (MachineId, Layers)>) -> Option<HeldNote> {
-        let mut positions = Positions::new();
-        for (producer, layers) in held {
+    pub(crate) fn begin_note(
+        &mut self,
+        held: impl Iterator<Item = (MachineId, Layers)>,
+        unnoted: BTreeMap<MachineId, Lives>,
+    ) -> Option<HeldNote> {
+        let (mut positions, mut lives) = (Positions::new(), BTreeMap::<_, Vec<_>>::new());
+        for (producer, unnoted) in unnoted {
+            let noted = self.lives.entry(producer).or_default();
+            for stretch in unnoted.stretches().filter(|stretch| noted.add(stretch.clone())) {
+                lives.entry(producer).or_default().push(stretch);
+            }
+        }
+        for (producer, mut layers) in held {
+            // What another life had there counts, whether or not it is still held.
+            layers.extend(self.lives.get(&producer).into_iter().flat_map(Lives::rivals));
             let new = layers.without(self.positions.get(&producer).unwrap_or(&Layers::default()));
             positions.extend((!new.is_empty()).then_some((producer, new)));
         }
-        if positions.is_empty() && !self.is_unsaved {
+        if positions.is_empty() && lives.is_empty() && !self.is_unsaved {
             return None;
         }
         let tail = self.tail.take().filter(|tail| tail.end < tail.limit);
         if tail.is_none() {
             merge(&mut positions, self.positions.clone());
+            lives = self.lives.iter().map(|(&producer, all)| (producer, all.stretches().collect())).collect();
         }
-        Some(HeldNote { positions, tail, is_saved: false })
+        Some(HeldNote { positions, lives, tail, is_saved: false })
     }
 
     /// Takes back the note of a commit that has made its runs durable.
@@ -122,7 +144,8 @@ impl HeldNote {
             let stretches = Vec::from_iter(stretches.bands());
             Vec::from_iter(stretches.chunks(STRETCHES_IN_RECORD).map(|some| encode(*producer, some)))
         };
-        let payloads = Vec::from_iter(self.positions.iter().flat_map(of_producer));
+        let lives = self.lives.iter().map(|(producer, stretches)| encode_lives(*producer, stretches));
+        let payloads = Vec::from_iter(self.positions.iter().flat_map(of_producer).chain(lives));
         let end = log.append(offset, &Vec::from_iter(payloads.iter().map(|it| (STRETCHES, &it[..]))))?;
         log.sync_in_place()?;
         Ok(end)
@@ -135,6 +158,15 @@ fn encode(producer: MachineId, stretches: &[Band]) -> Vec<u8> {
 
 fn decode(payload: &[u8]) -> Option<(MachineId, Layers)> {
     minicbor::decode(payload).ok()
+}
+
+fn encode_lives(producer: MachineId, stretches: &[Stretch]) -> Vec<u8> {
+    minicbor::to_vec((producer, Layers::default(), stretches)).expect("a Vec takes any write")
+}
+
+fn decode_lives(payload: &[u8]) -> Option<(MachineId, Vec<Stretch>)> {
+    let (producer, _, stretches): (_, Layers, Vec<Stretch>) = minicbor::decode(payload).ok()?;
+    stretches.iter().all(|(it, _)| Band::from(it.clone()).is_possible()).then_some((producer, stretches))
 }
 
 fn merge(positions: &mut Positions, more: Positions) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use blindmesh_seal::{MAX_POSITION, ObjectId};
+use blindmesh_seal::{Life, MAX_POSITION, ObjectId};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use rangemap::RangeSet;
 
@@ -92,7 +92,9 @@ impl Layers {
     }
 
     /// Makes the layers above 0 what these objects show them to be, within `positions`.
-    pub fn count_rivals(&mut self, positions: Range<u64>, objects: &BTreeSet<(u64, ObjectId)>) {
+    ///
+    /// Each goes with its life, so that a thief who signs one object under two capsules makes no more lives than objects.
+    pub fn count_rivals(&mut self, positions: Range<u64>, objects: &BTreeSet<(u64, (Life, ObjectId))>) {
         if !positions.is_empty() {
             self.0.iter_mut().skip(1).for_each(|layer| layer.remove(positions.clone()));
         }

@@ -44,6 +44,7 @@ mod key_record;
 pub mod large;
 mod layers;
 mod ledger;
+mod lives;
 pub mod log;
 mod log_set;
 pub mod outbox;

@@ -1504,3 +1504,43 @@ fn a_gateway_sends_its_side_of_a_fork_again_once_the_last_holder_has_lost_it() -
     assert_eq!(sure(&mesh["analyst-0"], "gateway-0/level")?, "latest");
     Ok(())
 }
+
+#[test]
+fn a_fork_that_comes_after_a_loss_does_not_hide_it() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 3, 1)?;
+    mesh.converge()?;
+    let (gateway, holder, analyst) = (&mesh["gateway-0"], &mesh["archive-0"], &mesh["analyst-0"]);
+    analyst.stop();
+    gateway.put_replicated("level", b"older")?;
+    gateway.stop();
+    let image = Image::of(gateway)?;
+    // What comes after a start goes into a segment of its own.
+    holder.stop();
+    let segments = || files_under(&holder.data_dir().join("segments"));
+    let before = segments();
+    holder.start()?;
+    gateway.put_replicated("level", b"latest")?;
+    gateway.stop();
+    mesh.of(Role::Archive).for_each(|archive| _ = archive.stop());
+    image.restore(gateway)?;
+    segments().iter().filter(|segment| !before.contains(segment)).try_for_each(fs::remove_file)?;
+    ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
+    start_and_sync_archives(&mesh)?;
+    gateway.put_replicated("other", b"by the card that was put back")?;
+
+    // It is on the disk too.
+    holder.stop();
+    assert_eq!(exit_code(holder, &["verify"])?, UNHEALTHY);
+    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    start_and_sync_archives(&mesh)?;
+    assert!(holder.status()?.has_alert("damaged"));
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
+
+    wait_until("the archive's operator to accept the loss", || {
+        attempt(holder, &["write-off"])?;
+        Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty())
+    })?;
+    holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
+    Ok(())
+}

@@ -60,7 +60,8 @@ impl Chains {
             };
             let backwards = std::iter::successors(log.batch(run.tip), |it| log.batch(it.prev()?));
             for batch in backwards.take_while(|batch| batch.end() > from.max(run.start)) {
-                let items = (batch.first()..).zip(batch.items().map(|item| item.id));
+                let life = blindmesh_seal::life_of(batch.capsule());
+                let items = (batch.first()..).zip(batch.items().map(|item| (life, item.id)));
                 objects.extend(items.filter(|&(at, _)| is_forked(at)));
             }
         }

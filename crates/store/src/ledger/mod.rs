@@ -9,11 +9,12 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use blindmesh_seal::{BatchId, BatchRef, MAX_POSITION, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MAX_POSITION, MachineId, life_of};
 use minicbor::{Decode, Encode};
 
 use crate::index::Index;
 use crate::index::rows::{PRODUCER_PREFIX_BYTES, Place, Row, Tag, at_most};
+use crate::lives::Lives;
 use crate::log::LogName;
 use crate::run::Runs;
 use crate::{Layers, Result, Run, Shelf};
@@ -27,6 +28,8 @@ pub(crate) struct Ledger {
     unsaved: BTreeSet<MachineId>,
     /// Producers whose held runs have changed since they were last reported.
     pub unreported: BTreeSet<MachineId>,
+    /// The lives of what has come to be held since the last commit began.
+    pub unnoted: BTreeMap<MachineId, Lives>,
 }
 
 /// What one producer has on one shelf.
@@ -49,10 +52,22 @@ impl Ledger {
         if !producers.values().flatten().all(|shelved| shelved.runs.are_possible()) {
             return Err(index.distrust("a producer's runs are empty, or out of order"));
         }
-        let mut ledger = Self { index, producers, unsaved: BTreeSet::new(), unreported: BTreeSet::new() };
+        let mut ledger = Self {
+            index,
+            producers,
+            unsaved: BTreeSet::new(),
+            unreported: BTreeSet::new(),
+            unnoted: BTreeMap::new(),
+        };
         for producer in Vec::from_iter(ledger.producers()) {
             ledger.count_earlier_rivals(Shelf::Listed, producer)?;
             ledger.count_earlier_rivals(Shelf::Held, producer)?;
+            // An earlier build noted no lives, and a log that loses its end loses a tip.
+            for run in ledger.runs(Shelf::Held, producer).as_slice().to_vec() {
+                if let Some(tip) = ledger.row_ending(producer, run.end, run.tip)? {
+                    ledger.note_life(&tip);
+                }
+            }
         }
         Ok(ledger)
     }
@@ -152,7 +167,15 @@ impl Ledger {
         shelved.objects += beside.only_here;
         let all = &beside.others | &beside.own;
         shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &all);
+        if shelf == Shelf::Held {
+            self.note_life(row);
+        }
         Ok(())
+    }
+
+    fn note_life(&mut self, row: &Row) {
+        let lives = self.unnoted.entry(row.batch.producer).or_default();
+        lives.add((row.batch.positions(), life_of(row.filed.capsule)));
     }
 
     fn unshelve(&mut self, shelf: Shelf, row: &Row) -> Result<()> {

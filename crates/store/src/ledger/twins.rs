@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Batch, BatchRef, MAX_BATCH_OBJECTS, MachineId, ObjectId};
+use blindmesh_seal::{Batch, BatchRef, Life, MAX_BATCH_OBJECTS, MachineId, ObjectId, life_of};
 
 use super::Ledger;
 use crate::index::rows::{LIFE_PREFIX_BYTES, Row, Tag};
@@ -19,9 +19,9 @@ const MAX_SHIFTED_NEIGHBOURS: usize = 64;
 pub(super) struct Beside {
     /// How many of its objects are in none of them.
     pub only_here: u64,
-    /// Its objects and theirs, each with its position. Both are empty if there are no others.
-    pub own: BTreeSet<(u64, ObjectId)>,
-    pub others: BTreeSet<(u64, ObjectId)>,
+    /// Its objects and theirs, each with its position and life. Both are empty if there are no others.
+    pub own: BTreeSet<(u64, (Life, ObjectId))>,
+    pub others: BTreeSet<(u64, (Life, ObjectId))>,
 }
 
 impl Ledger {
@@ -75,11 +75,11 @@ impl Ledger {
         if neighbours.is_empty() {
             return Ok(Beside { only_here: batch.count.into(), ..Beside::default() });
         }
-        let (own, mut others) = (BTreeSet::from_iter(self.objects_of(batch)?), BTreeSet::new());
-        let mut only = BTreeSet::from_iter(own.iter().map(|&(_, object)| object));
+        let (own, mut others) = (BTreeSet::from_iter(self.objects_of(row)?), BTreeSet::new());
+        let mut only = BTreeSet::from_iter(own.iter().map(|&(_, (_, object))| object));
         for row in neighbours {
-            for (position, object) in self.objects_of(&row.batch)? {
-                only.remove(&object);
+            for (position, object) in self.objects_of(&row)? {
+                only.remove(&object.1);
                 others.extend(batch.positions().contains(&position).then_some((position, object)));
             }
         }
@@ -110,8 +110,10 @@ impl Ledger {
         Ok(())
     }
 
-    fn objects_of(&self, batch: &BatchRef) -> Result<impl Iterator<Item = (u64, ObjectId)>> {
+    fn objects_of(&self, row: &Row) -> Result<impl Iterator<Item = (u64, (Life, ObjectId))>> {
+        let (batch, life) = (&row.batch, life_of(row.filed.capsule));
         let ids: Option<Vec<_>> = self.index.get(&Tag::Twins.key_of(batch))?;
-        Ok(batch.positions().zip(ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))?))
+        let ids = ids.ok_or_else(|| self.index.distrust("a fork's objects are unknown"))?;
+        Ok(batch.positions().zip(ids.into_iter().map(move |id| (life, id))))
     }
 }

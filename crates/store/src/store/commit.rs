@@ -250,6 +250,7 @@ impl Store {
         let may_checkpoint = with_checkpoint && !self.ledger.index.is_broken();
         let checkpoint = if may_checkpoint { Some(self.begin_checkpoint()) } else { None };
         let (linked, rotten_files) = (take(&mut self.progress.linked), self.rotten_files.take_unsaved());
+        let lives = take(&mut self.ledger.unnoted);
         let layers = held.iter().map(|(id, runs)| (*id, self.ledger.layers(Shelf::Held, *id, runs)));
         Flush {
             disk: self.disk.clone(),
@@ -263,7 +264,7 @@ impl Store {
             dirs,
             linked,
             rotten_files,
-            held: self.ever_held.as_mut().and_then(|ever_held| ever_held.begin_note(layers)),
+            held: self.ever_held.as_mut().and_then(|ever_held| ever_held.begin_note(layers, lives)),
             blanks,
             checkpoint,
             defers_checkpoint: false,

@@ -52,6 +52,17 @@ impl Producer {
         Self { signer, capsule }
     }
 
+    /// The same machine, under another capsule.
+    pub fn in_another_life(number: u64) -> Self {
+        let Self { signer, .. } = Self::new(number);
+        let key = SealingKey::from_seed(&[1; 32]);
+        let readers = Readers::Generation(GENERATION, key.clone());
+        let audience = Audience { heads: Heads::new([GENERATION]), recovery: key, readers };
+        let capsule =
+            Chain::start(MESH, signer.id(), &audience, &mut SeededEntropy::new([2; 32])).capsule().clone();
+        Self { signer, capsule }
+    }
+
     pub fn id(&self) -> MachineId {
         self.signer.id()
     }

@@ -56,3 +56,53 @@ fn a_lost_batch_of_twins_is_no_damage() {
         assert_eq!((lacks(store), scrub(store).1), (vec![], 0))
     });
 }
+
+#[test]
+fn what_another_life_puts_in_the_place_of_a_lost_object_does_not_stand_for_it() {
+    let (producer, put_back) = (Producer::new(0), Producer::in_another_life(0));
+    let parcels = [(0, &[0][..]), (1, &[1, 2])].map(|(at, it)| parcel(&producer, at, it));
+    after_losing_the_last(&producer, &parcels, |store| {
+        put_back.fill(store, &[parcel(&put_back, 1, &[11, 12, 13])]);
+        assert_eq!((lacks(store), scrub(store).1), (vec![Band::new(1..3, 1)], 2));
+        producer.fill(store, &[parcel(&producer, 1, &[1]), parcel(&producer, 2, &[2])]);
+        assert_eq!((lacks(store), scrub(store).1), (vec![], 0));
+    });
+}
+
+#[test]
+fn twins_in_the_place_of_lost_objects_end_the_damage() {
+    let producer = Producer::new(0);
+    let parcels = [(0, &[0][..]), (1, &[1, 2])].map(|(at, it)| parcel(&producer, at, it));
+    after_losing_the_last(&producer, &parcels, |store| {
+        assert_eq!(lacks(store), [Band::new(1..3, 0)]);
+        producer.fill(store, &[parcel(&producer, 0, &[0, 1]), parcel(&producer, 2, &[2, 3])]);
+        assert_eq!((lacks(store), scrub(store).1), (vec![], 0));
+    });
+}
+
+#[test]
+fn one_object_under_two_capsules_is_no_damage() {
+    let (producer, thief, disk) = (Producer::new(0), Producer::in_another_life(0), MemDisk::new());
+    let options = Options { keep_reader_seals: true, notes_what_it_holds: true, ..options() };
+    for life in [producer, thief] {
+        let mut store = open(&disk, &options);
+        life.fill(&mut store, &[parcel(&life, 0, &[0])]);
+        assert_eq!(lacks(&store), []);
+    }
+    assert_eq!(lacks(&open(&disk, &options)), []);
+}
+
+#[test]
+fn the_life_of_a_tip_is_noted_though_an_earlier_build_stored_it() {
+    let (producer, put_back, disk) = (Producer::new(0), Producer::in_another_life(0), MemDisk::new());
+    let dir = tempfile::tempdir().unwrap();
+    let earlier = Options { keep_reader_seals: true, checkpoint_rows: 1, ..options_with_index(dir.path()) };
+    let lost = parcel(&producer, 0, &[0]);
+    producer.fill(&mut open(&disk, &earlier), std::slice::from_ref(&lost));
+    let options = Options { notes_what_it_holds: true, ..earlier };
+    drop(open(&disk, &options));
+    disk.remove(&find(&disk, &lost.bodies)[0].0).unwrap();
+    let mut store = open(&disk, &options);
+    put_back.fill(&mut store, &[parcel(&put_back, 0, &[10])]);
+    assert_eq!(lacks(&store), [Band::new(0..1, 1)]);
+}

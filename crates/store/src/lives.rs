@@ -1,0 +1,87 @@
+//! Which lives have had an object at each of a producer's last positions.
+//!
+//! A count of what is held at once cannot show that one object has taken the place of another. Twins are of one life, and a
+//! card that is put back begins a new one. So a position has had at least as many different objects as lives.
+
+use std::ops::Range;
+
+use blindmesh_seal::Life;
+use rangemap::RangeMap;
+
+use crate::Band;
+
+/// Beyond this many, the stretches at the lowest positions are forgotten. That can hide a loss, and cannot make one up.
+const MAX_STRETCHES: usize = 256;
+
+/// Some positions, and the life that wrote them.
+pub(crate) type Stretch = (Range<u64>, Life);
+
+/// Layer 0 has the first life that was seen at each position, layer 1 the second, and so on.
+#[derive(Clone, Default)]
+pub(crate) struct Lives(Vec<RangeMap<u64, Life>>);
+
+impl Lives {
+    /// Returns whether the life is new at any of the positions.
+    pub fn add(&mut self, (positions, life): Stretch) -> bool {
+        let (mut rest, mut is_new) = (vec![positions], false);
+        for number in 0..=u8::MAX {
+            rest.retain(|positions| !positions.is_empty());
+            if rest.is_empty() {
+                break;
+            }
+            self.0.resize_with(self.0.len().max(usize::from(number) + 1), RangeMap::new);
+            let layer = &mut self.0[usize::from(number)];
+            for positions in std::mem::take(&mut rest) {
+                let of_others = layer.overlapping(&positions).filter(|(_, other)| **other != life);
+                rest.extend(
+                    of_others.map(|(it, _)| it.start.max(positions.start)..it.end.min(positions.end)),
+                );
+                for gap in Vec::from_iter(layer.gaps(&positions)) {
+                    layer.insert(gap, life);
+                    is_new = true;
+                }
+            }
+        }
+        self.forget_lowest();
+        is_new
+    }
+
+    /// The positions that have had a second life, a third, and so on.
+    pub fn rivals(&self) -> impl Iterator<Item = Band> {
+        let layers = self.0.iter().zip(0..=u8::MAX).skip(1);
+        layers.flat_map(|(lives, layer)| lives.iter().map(move |(it, _)| Band::new(it.clone(), layer)))
+    }
+
+    /// All that it has, from layer 0 up.
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        self.0.iter().flat_map(|layer| layer.iter().map(|(positions, life)| (positions.clone(), *life)))
+    }
+
+    /// A position goes from every layer at once, or a life could come to be in two.
+    fn forget_lowest(&mut self) {
+        while self.0.iter().map(RangeMap::len).sum::<usize>() > MAX_STRETCHES {
+            let ends = self.0.iter().filter_map(|layer| Some(layer.first_range_value()?.0.end));
+            let Some(end) = ends.min() else { return };
+            self.0.iter_mut().for_each(|layer| layer.remove(0..end));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_life_is_counted_once_at_a_position_and_only_the_highest_are_kept() {
+        let mut lives = Lives::default();
+        assert_eq!(
+            [(0..4, 1), (2..6, 2), (1..3, 1), (2..6, 2)].map(|it| lives.add(it)),
+            [true, true, false, false]
+        );
+        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(2..4, 1)]);
+        (10..1000).for_each(|at| _ = lives.add((at..at + 1, at)));
+        assert_eq!(lives.stretches().count(), MAX_STRETCHES);
+        assert!(lives.add((2..4, 2)) && lives.add((999..1000, 3)));
+        assert_eq!(Vec::from_iter(lives.rivals()), [Band::new(999..1000, 1)]);
+    }
+}
