@@ -340,13 +340,14 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
 | [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
 | [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
-| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
+| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtook a later `put` of its name |
 | [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
 | [W199](bug-W199-card-goes-on-with-an-earlier-file.md) | A card of the first release went on with an earlier file, and reads stayed short in silence |
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |
 | [W196](bug-W196-removal-planned-without-the-slow.md) | A plain `remove` distrusted what only slow or dark archives had |
 | [W197](bug-W197-fork-hides-a-loss.md) | The other side of a fork passed for what an archive had lost |
 | [W198](bug-W198-fork-after-a-loss.md) | A fork that came after a loss hid it |
+| [W200](bug-W200-noise-splits-a-joined-log.md) | Noise in a `.dat` of text splits it from the deleted rows before it |
 
 ### What a thief can do
 

@@ -199,17 +199,19 @@ ssize_t pread64(int fd, void *bytes, size_t len, off64_t at) {
 }
 "#;
 
-/// Swaps the card as a look reads the file `moment`. Just before that look, each of `grown` gains the start of a row.
-fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
+/// Mounts a card on `folder` as a look reads the file `moment`. Just before that, each of `grown` gains the start of a row.
+fn swap_in_mid_look(folder: &str, moment: &str, grown: &[&str]) -> Result<()> {
     let station = Station::new()?;
     let (cues, blank) = (station.mesh.root(), station.mesh.root().join("blank"));
     let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
     let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    let (place, level) = (station.logger.join(folder), &format!("{folder}level.csv"));
+    fs::create_dir_all(&place)?;
     preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
     station.watch(&[])?;
     station.log("a.csv", "0\n")?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.wait_to_read("level.csv", "1\n2\n")?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log(level, row))?;
+    station.wait_to_read(level, "1\n2\n")?;
     let cue = |name: &str| fs::write(cues.join(format!("{name}.cue")), "");
     let held = |name: &str| cues.join(format!("{name}.held"));
     // A look reads this before it lists the folder.
@@ -222,11 +224,11 @@ fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
     fs::remove_file(held("mounted"))?;
     wait_until("the look to go on", || Ok(held(moment).exists()))?;
     fs::write(blank.join("level.csv"), "3\n")?;
-    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
+    assert!(Command::new("mount").arg("--bind").args([&blank, &place]).status()?.success());
     fs::remove_file(held(moment))?;
-    let read = station.wait_to_read("level.csv", "3\n");
+    let read = station.wait_to_read(level, "3\n");
     station.gateway().kill();
-    Command::new("umount").arg(&station.logger).status()?;
+    Command::new("umount").arg(&place).status()?;
     drop((other, card));
     assert_eq!(read?.rivals, ["1\n2\n"]);
     Ok(())
@@ -234,12 +236,17 @@ fn swap_in_mid_look(moment: &str, grown: &[&str]) -> Result<()> {
 
 #[test]
 fn a_card_that_is_swapped_just_after_a_listing_is_noticed() -> Result<()> {
-    swap_in_mid_look("mounted-below", &[])
+    swap_in_mid_look("", "mounted-below", &[])
 }
 
 #[test]
 fn a_card_that_is_swapped_as_a_look_opens_its_files_is_noticed() -> Result<()> {
-    swap_in_mid_look("a.csv", &["a.csv", "level.csv"])
+    swap_in_mid_look("", "a.csv", &["a.csv", "level.csv"])
+}
+
+#[test]
+fn a_first_card_that_is_mounted_over_a_plain_folder_in_mid_look_is_noticed() -> Result<()> {
+    swap_in_mid_look("card/", "mounted-below", &["card/level.csv"])
 }
 
 /// Refuses the call for a mount's unique number, which Linux has had since 6.8.
@@ -341,6 +348,67 @@ fn a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_bac
     fs::rename(aside, path)?;
     station.watch(&[])?;
     assert_eq!(station.wait_to_read("level.csv", "1\n")?, Read::plainly("1\n"));
+    Ok(())
+}
+
+/// Watches a `level.csv` whose last line has no ending, until a scan has seen it.
+fn with_unended_line(text: &str, flags: &[&str]) -> Result<Station> {
+    let station = Station::new()?;
+    fs::write(station.logger.join("level.csv"), text)?;
+    station.watch(flags)?;
+    scan_again(&station, "first.csv")?;
+    Ok(station)
+}
+
+/// Waits until a whole round has passed, and what it saved can be read.
+fn scan_again(station: &Station, name: &str) -> Result<()> {
+    for (row, rows) in [("1\n", "1\n"), ("2\n", "1\n2\n")] {
+        station.log(name, row)?;
+        station.wait_to_read(name, rows)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_unended_line_is_saved_before_a_put_of_its_name_and_never_after_it() -> Result<()> {
+    for (text, is_stopped) in [("1\n2", false), ("1\n2", true), ("2", false)] {
+        let station = with_unended_line(text, &["--watch-gather-for=0s"])?;
+        if is_stopped {
+            station.gateway().stop();
+        }
+        station.gateway().put_replicated("level.csv", b"wrong\n")?;
+        station.gateway().put_replicated("level.csv", b"other\n")?;
+        station.gateway().stop();
+        station.watch(&["--watch-gather-for=0s"])?;
+        scan_again(&station, "second.csv")?;
+        assert_eq!(station.read("level.csv")?, Read::plainly("other\n"));
+        let listed = attempt(station.analyst(), &["--json", "ls", "--versions", "gateway-0/level.csv"])?;
+        let copies =
+            String::from_utf8_lossy(&listed.stdout).matches(&format!("\"size\":{},", text.len())).count();
+        assert_eq!(copies, 1, "{listed:?}");
+
+        File::options().append(true).open(station.logger.join("level.csv"))?.write_all(b"5\n")?;
+        let whole = format!("{text}5\n");
+        assert_eq!(station.wait_to_read("level.csv", &whole)?, Read::plainly(&whole));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_unended_line_leaves_its_name_to_an_upload_until_its_file_is_touched() -> Result<()> {
+    let station = with_unended_line("1\n2", &["--watch-gather-for=0s", "--s3=0"])?;
+    with_s3(station.gateway(), "s3.put_object(**file, Body=b'other')")?;
+    station.gateway().stop();
+    let flags = ["--watch-gather-for=0s"];
+    station.watch(&flags)?;
+    scan_again(&station, "second.csv")?;
+    assert_eq!(station.read("level.csv")?, Read::plainly("other"));
+
+    station.gateway().stop();
+    let file = File::open(station.logger.join("level.csv"))?;
+    file.set_modified(file.metadata()?.modified()? + Duration::from_secs(2))?;
+    station.watch(&flags)?;
+    assert_eq!(station.wait_to_read("level.csv", "1\n2")?, Read::plainly("1\n2"));
     Ok(())
 }
 
