@@ -37,7 +37,7 @@ fn surrounded_gateway() -> Result<Mesh> {
 
     mesh.partition(&[HONEST, THIEFS]);
     let remover = &mesh["analyst-0"];
-    remover.output(remover.command(["remove", "--yes"].into_iter().chain(THIEFS.split(' '))))?;
+    remover.output(remover.command(["remove", "--yes", "--force"].into_iter().chain(THIEFS.split(' '))))?;
     mesh.await_roster_of("analyst-0", HONEST)?;
     Ok(mesh)
 }

@@ -37,7 +37,7 @@ fn names_that_never_resolve_stop_no_save_no_receipt_and_no_read() -> Result<()> 
     let names = admit_archives_by_name(&mesh, "analyst-1")?;
     let (operator, gateway) = (&mesh["analyst-0"], &mesh["gateway-0"]);
     let removed = names.iter().map(String::as_str).chain(["analyst-1"]);
-    operator.output(operator.command(["remove", "--yes"].into_iter().chain(removed)))?;
+    operator.output(operator.command(["remove", "--yes", "--force"].into_iter().chain(removed)))?;
     mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2 gateway-0")?;
 
     // glibc opens this file before it sends a query for a name with no dot, and nobody ever writes to it.
