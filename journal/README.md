@@ -340,7 +340,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [W190](bug-W190-upgrade-of-a-spare-card-ends-a-warning.md) | Upgrading a spare card ended the warning that it had saved a later version |
 | [W191](bug-W191-killed-unpin-undoes-the-next-pin.md) | A killed `unpin` undid the `pin` that followed it |
 | [W192](bug-W192-version-id-is-ignored.md) | Python's `open(name, version_id=ID)` read the latest version |
-| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtook a later `put` of its name |
+| [W193](bug-W193-unended-line-overtakes-a-later-put.md) | A watched file's unended last line overtakes a later `put` of its name |
 | [W194](bug-W194-old-write-off-hides-the-next-loss.md) | After a `write-off` and a backup, the next rot was silent |
 | [W199](bug-W199-card-goes-on-with-an-earlier-file.md) | A card of the first release went on with an earlier file, and reads stayed short in silence |
 | [W195](bug-W195-spent-budget-passes-for-caught-up.md) | A laptop whose budget was spent passed for caught up |

@@ -1,19 +1,17 @@
-# W193: a watched file's unended last line overtook a later `put` of its name
+# W193: a watched file's unended last line overtakes a later `put` of its name
+
+**Open.** Its script is `testing/known/bugs/W193_unended_line_overtakes_a_later_put.py`.
 
 **How it showed.** A tester of the clients found it. A watched `offsets.txt` had no final newline. Its name was then saved with `put --wait`, and read as that. After a restart it read as the older file again, which nobody had touched,
-with no warning. That happened ten times in ten. With a final newline the `put` stayed.
+with no warning. That happens ten times in ten. With a final newline the `put` stays.
 
-**Cause.** Versions are in the order of their saving. The watcher holds back a line that has no ending until the file is finished, or a restart finds it so (`end_of_piece`). Its part was then later than the `put`.
+**Cause.** Versions are in the order of their saving. The watcher holds back a line that has no ending until the file is finished, or a restart finds it so (`end_of_piece`). Its part is then later than the `put`.
 
-**Fix.** Never to save that line would lose it, and no watcher runs beside a `put` on a stopped node. So `note_taken`, which `put` and S3 call, saves the whole file first, as a version of its own, if that line is all that the watcher has left.
-Once the copy is durable it leaves a note with a digest of the file's bytes and time, which the cursor keeps. The watcher saves nothing of a file that still has that digest.
-If the file is written, touched or renamed, or its own parts are lost, it goes on as before, with the line.
+**Why it is open.** It was found too late for a safe fix, and none was tried. Never to save that line would lose it. So a `put`, or an upload through S3, would have to wait until the watcher had saved all that it holds back under that name,
+and no watcher runs beside a `put` on a stopped node.
 
-A warning was considered first: the late part could be a takeover. But readers take only a part for rows that have dropped out, so that needed a new rule in both readers, and would still have given the older bytes.
+**Meanwhile.** Correct a watched file in its folder, and not with `put`. Nothing is lost: `ls --versions` lists both, and the same `put` again then stays the latest.
 
-**Cost.** Such a `put` sends the watched file once more, whole, and waits for it to be saved. `ls --versions` lists the copy. Under `--watch-delete` the file stays until it is next written.
-The copy is like anything that is `put`: if it rots unsent, `saved_lost` is raised, and the line is only in the folder until the file is touched. A cursor gains a trailing field.
-
-**What it leaves.** The `put` does not wait for a scan. So what no scan has found yet, or one is saving at that moment, is still saved after it, as whole rows are.
-
-**Tests.** `an_unended_line_is_saved_before_a_put_of_its_name_and_never_after_it` and `an_unended_line_leaves_its_name_to_an_upload_until_its_file_is_touched`, in `crates/cli/tests/answers/watching.rs`.
+**A fix that was undone.** `put` and S3 first saved such a file whole, as a version of its own, and left the watcher a note to leave it alone until it was next written (`b264f599`). That passed its tests, and no `put` was overtaken in 231.
+But a tester found that it brought two silent wrong answers. If the `put` then failed or was retracted, the copy was the latest version. It lacked the rows that `--watch-delete` had deleted, and it ended a warning of lost rows.
+It also aborted a multipart completion whose client had gone, and a small `put` failed if the copy did not fit on the card. Those are worse than this bug.

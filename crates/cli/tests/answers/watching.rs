@@ -351,67 +351,6 @@ fn a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_bac
     Ok(())
 }
 
-/// Watches a `level.csv` whose last line has no ending, until a scan has seen it.
-fn with_unended_line(text: &str, flags: &[&str]) -> Result<Station> {
-    let station = Station::new()?;
-    fs::write(station.logger.join("level.csv"), text)?;
-    station.watch(flags)?;
-    scan_again(&station, "first.csv")?;
-    Ok(station)
-}
-
-/// Waits until a whole round has passed, and what it saved can be read.
-fn scan_again(station: &Station, name: &str) -> Result<()> {
-    for (row, rows) in [("1\n", "1\n"), ("2\n", "1\n2\n")] {
-        station.log(name, row)?;
-        station.wait_to_read(name, rows)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn an_unended_line_is_saved_before_a_put_of_its_name_and_never_after_it() -> Result<()> {
-    for (text, is_stopped) in [("1\n2", false), ("1\n2", true), ("2", false)] {
-        let station = with_unended_line(text, &["--watch-gather-for=0s"])?;
-        if is_stopped {
-            station.gateway().stop();
-        }
-        station.gateway().put_replicated("level.csv", b"wrong\n")?;
-        station.gateway().put_replicated("level.csv", b"other\n")?;
-        station.gateway().stop();
-        station.watch(&["--watch-gather-for=0s"])?;
-        scan_again(&station, "second.csv")?;
-        assert_eq!(station.read("level.csv")?, Read::plainly("other\n"));
-        let listed = attempt(station.analyst(), &["--json", "ls", "--versions", "gateway-0/level.csv"])?;
-        let copies =
-            String::from_utf8_lossy(&listed.stdout).matches(&format!("\"size\":{},", text.len())).count();
-        assert_eq!(copies, 1, "{listed:?}");
-
-        File::options().append(true).open(station.logger.join("level.csv"))?.write_all(b"5\n")?;
-        let whole = format!("{text}5\n");
-        assert_eq!(station.wait_to_read("level.csv", &whole)?, Read::plainly(&whole));
-    }
-    Ok(())
-}
-
-#[test]
-fn an_unended_line_leaves_its_name_to_an_upload_until_its_file_is_touched() -> Result<()> {
-    let station = with_unended_line("1\n2", &["--watch-gather-for=0s", "--s3=0"])?;
-    with_s3(station.gateway(), "s3.put_object(**file, Body=b'other')")?;
-    station.gateway().stop();
-    let flags = ["--watch-gather-for=0s"];
-    station.watch(&flags)?;
-    scan_again(&station, "second.csv")?;
-    assert_eq!(station.read("level.csv")?, Read::plainly("other"));
-
-    station.gateway().stop();
-    let file = File::open(station.logger.join("level.csv"))?;
-    file.set_modified(file.metadata()?.modified()? + Duration::from_secs(2))?;
-    station.watch(&flags)?;
-    assert_eq!(station.wait_to_read("level.csv", "1\n2")?, Read::plainly("1\n2"));
-    Ok(())
-}
-
 /// What these Python statements print. They are given a client as `s3`, and the address of `level.csv` as `file`.
 pub fn with_s3(node: &Node, statements: &str) -> Result<String> {
     const CLIENT: &str = "import boto3, json, sys

@@ -100,7 +100,7 @@ impl Heading {
         is_abandoned: impl FnOnce() -> bool,
     ) -> S3Result<Written> {
         let details = Details { md5: Some(sums.md5), checksum: sums.checksum, headers: self.headers, parts };
-        WatchedNames::of(node).await.note_taken(node, &self.meta.name).await.map_err(to_s3)?;
+        WatchedNames::of(node).await.note_taken(&self.meta.name).await.map_err(to_s3)?;
         let saving = upload.finish(details.add_to(self.meta), is_abandoned).await?;
         let saved = saving.await.map_err(to_s3)?;
         Ok(Written { version: saved.id.to_string(), md5: sums.md5, checksum: details.checksum })

@@ -76,7 +76,7 @@ impl Cursor {
         if piece.adds_a_row() {
             self.note_appended();
         }
-        (self.is_announced, self.copied) = (self.name == Some(name), None);
+        self.is_announced = self.name == Some(name);
         if self.is_announced && takeover.is_some() {
             self.note_takeover_told(position);
         }

@@ -5,7 +5,7 @@
 
 pub mod resting;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
@@ -16,7 +16,7 @@ use blindmesh_seal::{Mark, Takeover};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
-use self::resting::Resting;
+use self::resting::{Key, Resting, key_of};
 use crate::watch::continuing::{Earlier, Habit, Pauses};
 use crate::watch::emptying::Opening;
 use crate::watch::ending::Ending;
@@ -114,9 +114,6 @@ pub struct Cursor {
     /// Whether it took its name from deleted rows with no takeover, since they passed for a file of state.
     #[cbor(n(25), default)]
     pub follows_state: bool,
-    /// A digest of the file, if [a copy](super::taken) has its last line, and other bytes then took its name.
-    #[n(26)]
-    pub copied: Option<u64>,
 }
 
 /// How the start of a file was saved.
@@ -166,7 +163,6 @@ impl Cursor {
             has_grown: false,
             swelling_before: None,
             follows_state: false,
-            copied: None,
         }
     }
 
@@ -423,14 +419,15 @@ fn path_of(dir: &Path, number: u8) -> PathBuf {
     if number == 1 { dir.join(FILE) } else { dir.join(format!("{FILE}.{number}")) }
 }
 
-/// The cursors in `dir`, which a watcher may be using.
-pub fn all_in(dir: &Path) -> impl Iterator<Item = Box<Cursor>> + use<> {
-    let file = File::open(path_of(dir, newest_in(dir).unwrap_or(1))).ok();
-    let slots = file.as_ref().and_then(|it| it.metadata().ok()).map_or(0, |it| it.len()) / SLOT_BYTES as u64;
-    (1..slots).filter_map(move |slot| match read_slot(file.as_ref()?, slot) {
-        Ok(Some(Slot::Cursor(_, cursor))) => Some(cursor),
+/// The names in the cursors in `dir`, which a watcher may be using.
+pub fn names_in(dir: &Path) -> HashSet<Key> {
+    let Ok(file) = File::open(path_of(dir, newest_in(dir).unwrap_or(1))) else { return HashSet::new() };
+    let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
+    let name_in = |slot| match read_slot(&file, slot) {
+        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name.map(key_of),
         _ => None,
-    })
+    };
+    (1..slots).filter_map(name_in).collect()
 }
 
 fn read_slot(file: &File, slot: u64) -> io::Result<Option<Slot>> {

@@ -357,9 +357,6 @@ impl Tracker {
         };
         let (path, (from, before)) = (self.path_of(name), cursor.next_from());
         let file = files::open(&path)?;
-        if cursor.is_as_copied(&file, found.stamp)? {
-            return Ok(None);
-        }
         // What is saved of a file that has grown since is a version only if it is whole lines.
         let is_saved_part_whole = found.stamp.len == from.len || found.has_lines;
         let name_alone = (!cursor.is_announced && from.len > 0 && is_saved_part_whole).then_some(from.len);
