@@ -15,3 +15,5 @@ The oracle of `testing/together` now allows this warning wherever the write woul
 ([W201](bug-W201-backlog-of-an-upgraded-spare.md)). `the_later_version_of_a_spare_card_is_warned_of_though_it_is_suspect` had no warning without that.
 
 **Cost.** The warning says "later" of a version that may have been earlier, and S3 refuses the name until an admin has decided.
+
+**Attacked.** It warns in `get`, `ls`, `get -r`, pins, S3 and `recover read`, and three wipes raise no false warning. It also warns of a suspect version with the same bytes. The second reader does not give this warning.
