@@ -105,12 +105,13 @@ class Dataset:
 
     def _stand_in(self, retracted):
         """If this part gave its file a new name: the last rows before it that are shown, with its name and place."""
-        at = retracted.label.part
+        at, had_other_name = retracted.label.part, False
         if at.offset == retracted.end() or derive("blindmesh/2 file", retracted.producer + at.file.to_bytes(8, "little")) in self._retracted:
             return None
         for part in sorted(self._parts[retracted.producer, at.file], key=lambda o: (o.label.part.offset, o.end()), reverse=True):
             if part.end() == at.offset and (part.label.part.after == at.before or None in (part.label.part.after, at.before)):
-                if part.label.name == retracted.label.name:
+                had_other_name |= part.label.name != retracted.label.name
+                if not had_other_name:
                     return None
                 at = part.label.part
                 if at.offset < part.end() and not part.hidden:
@@ -302,7 +303,8 @@ class Dataset:
     def _has_dropped_out(self, last, needs_growth):
         is_renamed = any(
             o.label.name != last.label.name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness()
-            for o in self._parts[last.producer, last.label.part.file]
+            for o in self._parts[last.producer, last.label.part.file] + self._stand_ins
+            if (o.producer, o.label.part.file) == (last.producer, last.label.part.file)
         )
         return not is_renamed and (not needs_growth or self._had_grown(last))
 

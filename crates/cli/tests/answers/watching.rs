@@ -882,6 +882,7 @@ fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows()
         fs::rename(station.logger.join("next"), &log)?;
         station.watch(&[])?;
         station.wait_to_read("level.csv.1", "1\n2\n-9\n")?;
+        station.wait_to_read("level.csv", "3\n")?;
         station.gateway().stop();
         let bad = station.versions("level.csv.1")?.remove(0).id;
 
@@ -889,6 +890,11 @@ fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows()
         let read = attempt(station.analyst(), &["get", NAME])?;
         assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
         assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
+        let live = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+        assert!(
+            live.stdout == b"3\n" && !String::from_utf8_lossy(&live.stderr).contains("conflict"),
+            "{live:?}"
+        );
         let versions = station.versions("level.csv.1")?;
         assert_eq!(versions.len(), 2 + usize::from(has_earlier_file));
         assert!(versions[0].id == bad && versions[1].latest);
@@ -900,6 +906,33 @@ fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows()
         assert_eq!(exit_code(station.analyst(), &["retract", "--undo", &bad])?, 0);
         assert_eq!(attempt(station.analyst(), &["get", NAME])?.stdout, b"1\n2\n-9\n");
     }
+    Ok(())
+}
+
+#[test]
+fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> Result<()> {
+    let station = Station::new()?;
+    let (log, aside) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    fs::rename(&log, &aside)?;
+    station.wait_to_read("level.csv.1", "1\n2\n")?;
+    station.log("level.csv", "7\n")?;
+    station.gateway().stop();
+    File::options().append(true).open(&aside)?.write_all(b"-9\n")?;
+    fs::rename(&aside, &log)?;
+    station.watch(&[])?;
+    station.wait_to_read("level.csv", "1\n2\n-9\n")?;
+    station.gateway().stop();
+    let bad = station.versions("level.csv")?.remove(0).id;
+
+    assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
+    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
+    let versions = station.versions("level.csv")?;
+    assert!(versions[0].id == bad && versions[1].latest);
+    assert_eq!(versions.iter().filter(|it| it.id == versions[1].id).count(), 1);
     Ok(())
 }
 
