@@ -7,7 +7,7 @@ with no warning. That happens ten times in ten. With a final newline the `put` s
 
 **Cause.** Versions are in the order of their saving. The watcher holds back a line that has no ending until the file is finished, or a restart finds it so (`end_of_piece`). Its part is then later than the `put`.
 
-**Why it is open.** It was found too late for a safe fix, and none was tried. Never to save that line would lose it. So a `put`, or an upload through S3, would have to wait until the watcher had saved all that it holds back under that name,
+**Why it is open.** The one fix that was built did more harm, as told below. Never to save that line would lose it. So a `put`, or an upload through S3, would have to wait until the watcher had saved all that it holds back under that name,
 and no watcher runs beside a `put` on a stopped node.
 
 **Meanwhile.** Correct a watched file in its folder, and not with `put`. Nothing is lost: `ls --versions` lists both, and the same `put` again then stays the latest.
