@@ -9,7 +9,7 @@ and `get` gave the older version in silence.
 
 **Test.** `dark_archives_take_force_though_the_admin_that_admitted_them_is_out` saw the removal succeed without the fix.
 `what_a_removed_admin_admitted_raises_an_alert_until_one_command_keeps_or_removes_it` had removed such an archive offline. It now expects the refusal, and then adds `--force`.
-Three tests in `eclipse.rs` and `lookups.rs` remove a thief together with three or more dark archives, to set themselves up. They now add `--force`, and check what they did before. The exception was not kept for that case, since such archives could hold all three copies.
+Three tests in `eclipse.rs` and `lookups.rs` remove a thief together with three or more dark archives, to set themselves up. They now add `--force`, and check what they did before, as a tester confirmed. The exception was not kept for that case, since such archives could hold all three copies.
 
 **Cost.** A thief's archives take `--force` if three archives are dark, or the laptop is offline. The thief's laptop is removed as before, if they are not named with it.
 

@@ -18,3 +18,5 @@ But a first card that was mounted over a plain folder of files inside the watche
 
 **The rest of the fix.** Before a look judges a file to be new or replaced, it also asks whether any folder above that file has become a mount point (`Glance::misses_a_card`). That takes two more `stat` calls for each such folder.
 `a_first_card_that_is_mounted_over_a_plain_folder_in_mid_look_is_noticed` got no warning without it, and the tester's script now gets its warning. None of 80 random mounts was silent. Nobody else has attacked this part.
+
+**Attacked again.** None of 80 random first mounts was silent, and 80 rotations on a card inside the folder gave no false warning.

@@ -16,3 +16,5 @@ since a repeat was known by its parts' numbers and tags alone (`hash_of`).
 
 **The rest of the fix.** A repeat must also give the same checksums and size. Any other gets `NoSuchUpload`, as one that lists other parts does, even if its checksums are true. A client's retry is the same request, and still gets its answer.
 `a_completion_that_is_repeated_with_a_wrong_claim_is_refused` fails without that. Nobody else has attacked this part.
+
+**Attacked again.** For six kinds of upload, a retry got the same version, and a repeat with a wrong checksum or size got `NoSuchUpload`.

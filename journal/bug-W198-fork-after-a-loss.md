@@ -23,3 +23,6 @@ That was tried with 260 later lives: the alert ended, but the read still warned 
 
 Two more are by reading, and not shown by a test. A running process that is copied with its memory forks within one life, which this does not see.
 What an allowance keeps out ([W105](bug-W105-whole-without-what-was-declined.md)) is still told to readers by position alone.
+
+**Attacked.** A tester got no false `damaged`, lack or warning in 51 runs of random forks and 4 under load, with kills, couriers, removals, lost segments, deleted indexes, upgrades and downgrades. Six more, which had archives of the first release, did not finish; the one that was traced was waiting in the harness.
+The build before W197 skips the new record. A full disk and cold stores were not tried.
