@@ -550,6 +550,7 @@ The open ones are in [the known issues](../README.md#known-issues).
 | [H130](bug-H130-rescue-with-a-rotten-bucket-name.md) | One rotten byte in the name of its bucket stopped the rescue of a folder |
 | [H131](bug-H131-cloned-comes-back-after-its-cure.md) | The cure for `cloned`, followed to the letter, brought the alert back |
 | [H132](bug-H132-root-checks-a-stopped-service.md) | `sudo blindmesh status --check` exited 1, and not 3, if the service was stopped |
+| [H133](bug-H133-retraction-after-a-rotation-is-a-false-conflict.md) | Retracting a rotated log's last row makes the live log warn of lost rows |
 | [H134](bug-H134-shift-waits-for-strays.md) | A gateway with a shift due and a log set aside sent nothing |
 | [H135](bug-H135-refused-file-is-not-named.md) | A file that could not be opened, for lack of permission, was not named |
 | [H136](bug-H136-socket-deleted-under-a-node.md) | Commands cannot reach a node whose socket has been deleted |

@@ -13,11 +13,10 @@ a look sooner. That version has the id of those last rows, and `ls --versions` a
 **Test.** `retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows` read the earlier file without the fix. So did the second reader's `test_a_file_keeps_its_new_name_though_the_row_that_came_with_that_is_retracted`.
 The tester's script now finds all well.
 
-**Attacked.** A tester of fixes found that, if the gateway was stopped across the rotation, the retraction made the live log warn that it had lost rows. The search for rows that have dropped out of a name knew only of parts that are shown.
-It now counts what stands in too (`Rivals::is_renamed_after`). The first test above now reads the live log as well, and found that conflict without this.
+**Attacked.** A tester of fixes found that, if the gateway was stopped across the rotation, the retraction made the live log warn that it had lost rows. That is [H133](bug-H133-retraction-after-a-rotation-is-a-false-conflict.md), and is open.
 
 That tester also renamed a log, gave its name to another file, and renamed it back with a new row. Retracting that row made the name read as the other file, with no warning, since the search stopped at the log's older rows under the same name.
 It now stops there only if it has passed no part of another name, and `ls --versions` lists those rows once. `retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name` read the other file without this.
-The second reader has both rules, with no test of its own.
+The second reader has that rule, with no test of its own. Another tester compared 288 retractions with the build before it, and found no new wrong bytes.
 
 **Cost.** A read that passes over a retracted part looks back through that file's last parts. No bytes of the format change.

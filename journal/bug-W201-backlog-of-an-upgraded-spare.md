@@ -13,3 +13,5 @@ The read still gives the version that ranks higher, and names the other.
 The second reader's side has no test of its own.
 
 **Cost.** A read makes one more look-up for each era in which the name was saved, up to 64. As with all that the first release saved, only a clock shows the order, so a wrong one can raise the warning or hide it.
+
+**Attacked.** In 120 random upgrades from the first release with a backlog, no warning was new, and no `put` read as an older version. In 48 more with the clock set back, one read of 153 gained a false warning. The first case warned in six runs of six.

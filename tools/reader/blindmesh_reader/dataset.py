@@ -303,8 +303,7 @@ class Dataset:
     def _has_dropped_out(self, last, needs_growth):
         is_renamed = any(
             o.label.name != last.label.name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness()
-            for o in self._parts[last.producer, last.label.part.file] + self._stand_ins
-            if (o.producer, o.label.part.file) == (last.producer, last.label.part.file)
+            for o in self._parts[last.producer, last.label.part.file]
         )
         return not is_renamed and (not needs_growth or self._had_grown(last))
 

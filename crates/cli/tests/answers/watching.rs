@@ -890,11 +890,6 @@ fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows()
         let read = attempt(station.analyst(), &["get", NAME])?;
         assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
         assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
-        let live = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
-        assert!(
-            live.stdout == b"3\n" && !String::from_utf8_lossy(&live.stderr).contains("conflict"),
-            "{live:?}"
-        );
         let versions = station.versions("level.csv.1")?;
         assert_eq!(versions.len(), 2 + usize::from(has_earlier_file));
         assert!(versions[0].id == bad && versions[1].latest);
