@@ -15,3 +15,5 @@ A write that a crash tore was never noted, and does not count.
 **Still open.** Rot within a large file that is not written goes unseen. Finding it takes reading every large object, from the bucket too, even to rescue one name. That was not tried. Nor is a loss seen in a folder that has no such note, or where a twin batch has its bodies.
 
 **Attacked.** In about 800 rescues, no sound folder was called damaged. They had kills, running archives, refills, a bucket, erasure, a full archive, twins, forks and mended rot, but no power cuts.
+
+In three recorded runs, a rescue also exited 0 with a flipped bit in `keys`, as it had before the fix. The files that it wrote were right. That has not been traced, and the script does not show it.
