@@ -28,11 +28,11 @@ class Error(Exception):
 
 
 class NotWhole(Error):
-    """The node knows that the answer would lack something, or reaches no archive. `stale=True` takes what is at hand."""
+    """The answer may be short or an old version, or the node reaches no archive. `stale=True` takes what is at hand."""
 
 
 class Doubt(UserWarning):
-    """The answer was given, but may lack something: archives are dark, for example."""
+    """The answer was given, and has all that was confirmed, but for what an admin has written off or retracted."""
 
 
 class Program:

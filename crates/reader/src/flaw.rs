@@ -32,7 +32,10 @@ pub enum Flaw {
     /// There is a later version, by a machine that is out, which no admin has vouched for.
     LaterSuspect,
     /// All its versions are suspect or retracted.
-    Hidden,
+    Hidden {
+        /// Whether one of them is suspect, and no admin has retracted it.
+        is_suspect: bool,
+    },
     /// It was asked for by its id, and is suspect.
     Suspect,
     /// It was asked for by its id, and is retracted.
@@ -51,7 +54,7 @@ impl Flaw {
             Self::LapsedRetraction(_) | Self::LapsedRestoration(_) | Self::PastCutoff => "lapsed",
             Self::LaterNotKept => "behind",
             Self::Joined(..) => "joined",
-            Self::Hidden => "hidden",
+            Self::Hidden { .. } => "hidden",
             Self::OnePart(_) => "part",
         }
     }
@@ -116,7 +119,7 @@ impl Flaw {
                      If it is false, `blindmesh retract ID` ends this warning; `ls --versions {name}` gives the id."
                 )
             }
-            Self::Hidden => write!(
+            Self::Hidden { .. } => write!(
                 f,
                 "{name} has only suspect or retracted versions, so it does not read by name: see `ls --versions`."
             ),

@@ -40,10 +40,18 @@ impl Reader {
             Target::Name(name) => (name, Which::Latest),
             Target::Version(name, id) => (name, Which::Version(*id)),
         };
-        match self.open_unsent(name, which).await? {
-            Some(file) => Ok(file),
-            None => self.open_checked(name, which, self.check(name).await?).await,
+        if let Some(file) = self.open_unsent(name, which).await? {
+            // Its bytes are in this machine's outbox, so it reads with no archive in reach.
+            self.accept(which, file.doubts.only(|doubt| !doubt.is_cut_off()))?;
+            return Ok(file);
         }
+        let file = self.open_checked(name, which, self.check(name).await?).await?;
+        Ok(Answer { value: file.value, doubts: self.accept(which, file.doubts)? })
+    }
+
+    /// Whoever names a version has chosen it, and is refused nothing.
+    fn accept(&self, which: Which, doubts: Doubts) -> Result<Doubts> {
+        if which == Which::Latest { self.demand().accept(doubts) } else { Ok(doubts) }
     }
 
     /// Opens a file, and starts to read whichever range of it `choose` gives.
@@ -102,8 +110,11 @@ impl Reader {
             Ok(found) => found,
             Err(error) => return vec![Err(error)],
         };
-        join_all(names.iter().zip(found).map(|(name, found)| self.judge(name, Which::Latest, found, known)))
-            .await
+        let open = async |(name, found): (&String, _)| {
+            let file = self.judge(name, Which::Latest, found, known).await?;
+            Ok(Answer { value: file.value, doubts: self.demand().accept(file.doubts)? })
+        };
+        join_all(names.iter().zip(found).map(open)).await
     }
 
     async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
@@ -112,7 +123,7 @@ impl Reader {
             let mut doubts = known.about(name);
             doubts.extend(rotten);
             return Err(match (found, which) {
-                (Resolved::Hidden, _) => match self.demand().accept(doubts) {
+                (Resolved::Hidden { .. }, _) => match self.demand().accept(doubts) {
                     Err(error) => error,
                     Ok(doubts) if which == Which::Latest && doubts.may_hide_replicated() => {
                         self.demand().not_found(name.to_owned(), doubts, Hint::List)
@@ -130,7 +141,6 @@ impl Reader {
         let mut answer = answer.without_repeats(self).await;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
-            answer.doubts = self.demand().accept(answer.doubts)?;
         }
         Ok(answer.map(|layout| File::new(self, layout)))
     }
@@ -173,9 +183,12 @@ impl Reader {
         }
         let doubts = self.check(name).await?;
         let Some(mut answer) = self.open_if_unsent(name, which).await? else { return Ok(None) };
-        let is_unheard =
-            |doubt: &Doubt| doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack();
-        answer.doubts.extend(doubts.only(is_unheard));
+        answer.doubts.extend(doubts.into_iter().filter_map(|doubt| match doubt {
+            // So the one analyst of a new mesh reads what it has saved.
+            Doubt::NoArchives => Some(Doubt::Offline),
+            _ if doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack() => Some(doubt),
+            _ => None,
+        }));
         Ok(Some(answer))
     }
 
@@ -191,7 +204,9 @@ impl Reader {
         // After a failure the name is opened in the usual way, which tells of it.
         let Ok((found, known)) = found.await else { return Ok(None) };
         let answer = self.judge(name, which, found, &known).await.ok();
-        Ok(answer.filter(|answer| answer.value.is_unsent()))
+        let is_short =
+            |answer: &Answer<File>| !self.demand().takes_what_is_at_hand() && answer.doubts.any_lack();
+        Ok(answer.filter(|answer| answer.value.is_unsent() && !is_short(answer)))
     }
 
     /// An id stands for the same bytes for ever, so it is read with no archive in reach. But only they can say whether

@@ -153,7 +153,9 @@ impl Ranges {
             }
             match result {
                 Err(Error::Unreachable(_)) if !self.network.is_online() => return Err(Error::Offline),
-                Err(Error::Unreachable(id)) if demand != Demand::Whole && is_offline(&*self.network) => {
+                Err(Error::Unreachable(id))
+                    if demand.takes_what_is_at_hand() && is_offline(&*self.network) =>
+                {
                     return Err(Error::NotHere(id));
                 }
                 Err(Error::Unreachable(_) | Error::NoKey(_) | Error::Unlisted(_))

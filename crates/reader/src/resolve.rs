@@ -28,7 +28,9 @@ pub(crate) enum Which {
 pub(crate) enum Resolved<T> {
     Found(T),
     /// It has versions, but all are suspect or retracted.
-    Hidden,
+    Hidden {
+        is_suspect: bool,
+    },
     Absent,
 }
 
@@ -90,7 +92,7 @@ fn latest_shown<'a>(
     let stand_in = renamed.as_ref().map(|it| it.key.id);
     let Some(mut last) = renamed.or(shown) else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
-        return Ok(if is_hidden { Resolved::Hidden } else { Resolved::Absent });
+        return Ok(if is_hidden { Resolved::Hidden { is_suspect: has_suspect } } else { Resolved::Absent });
     };
     let is_alone = objects_seen == 1;
     while let Some(later) = (Rivals { latest: &last, is_alone, snapshot, visibility }).proved_later()? {
@@ -310,7 +312,7 @@ impl<T> Resolved<T> {
     pub fn try_map<U>(self, change: impl FnOnce(T) -> Result<U>) -> Result<Resolved<U>> {
         Ok(match self {
             Self::Found(found) => Resolved::Found(change(found)?),
-            Self::Hidden => Resolved::Hidden,
+            Self::Hidden { is_suspect } => Resolved::Hidden { is_suspect },
             Self::Absent => Resolved::Absent,
         })
     }
@@ -335,9 +337,10 @@ impl Resolved<Choice<'_>> {
                 answer.doubts.extend(bearing);
                 Some(answer.map(Some))
             }
-            Self::Hidden => {
-                Some(Answer { value: None, doubts: Doubt::Flaw(name.to_owned(), Flaw::Hidden).into() })
-            }
+            Self::Hidden { is_suspect } => Some(Answer {
+                value: None,
+                doubts: Doubt::Flaw(name.to_owned(), Flaw::Hidden { is_suspect }).into(),
+            }),
             Self::Absent => None,
         })
     }

@@ -1,7 +1,7 @@
 //! `pin` and `unpin`: what an analyst can read with no link.
 
 use anyhow::{Result, ensure};
-use blindmesh_node::{Answer, Node, Pinned, Reader};
+use blindmesh_node::{Answer, Demand, Node, Pinned, Reader};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -16,6 +16,9 @@ const NOT_ERASED: &str = "Unpinned, but perhaps not erased: some of it may lie i
 pub struct Pin {
     /// Keep the names that start with this, and all that come later [default: only list the pins]
     prefix: Option<String>,
+    /// Keep what there is, with a warning, even if it may be incomplete or out of date
+    #[arg(long, requires = "prefix")]
+    stale: bool,
 }
 
 #[derive(clap::Args, Serialize, Deserialize)]
@@ -64,7 +67,7 @@ impl Call for Pin {
     type Reply = Pinned;
 
     async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
-        let reader = node.reader()?;
+        let reader = node.reader()?.demanding(if self.stale { Demand::AtHand } else { Demand::Whole });
         if let Some(prefix) = &self.prefix {
             tokio::select! {
                 pinned = pin(&reader, prefix) => pinned?.tell(output),

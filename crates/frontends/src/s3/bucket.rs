@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use blindmesh_node::{Node, StationName};
+use blindmesh_node::{Demand, Node, Reader, StationName};
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::BUCKET;
 use super::doubt::Warnings;
+use super::error::to_s3;
 use super::multipart::Uploads;
 use super::read::target;
 use super::spool::Spools;
@@ -29,6 +30,11 @@ impl Bucket {
         let mut warnings = Warnings::new(&self.despite);
         let outcome = answer(&mut warnings).await;
         warnings.reply(outcome)
+    }
+
+    /// It leaves all doubts but lacks to [`Warnings`].
+    pub fn reader(&self) -> S3Result<Reader> {
+        Ok(self.node.reader().map_err(to_s3)?.demanding(Demand::NoLack))
     }
 
     /// This machine's own.

@@ -4,7 +4,7 @@ use std::iter;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use blindmesh_node::{Attributes, Demand, Meta, Reader, Stat};
+use blindmesh_node::{Attributes, Meta, Reader, Stat};
 use blindmesh_seal::{MAX_HEADER_BYTES, MAX_HEADERS};
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
@@ -101,7 +101,7 @@ impl Details {
     /// Fails if the file's label is out of reach, unless the user has asked for what is at hand.
     pub async fn read(reader: &Reader, file: &Stat) -> S3Result<Self> {
         let attributes = reader.attributes(file).await;
-        if attributes.is_none() && file.has_attributes && reader.demand() == Demand::Whole {
+        if attributes.is_none() && file.has_attributes && !reader.demand().takes_what_is_at_hand() {
             return Err(s3_error!(ServiceUnavailable, "No archive gave the key to this object's metadata."));
         }
         Ok(Self::of(file, attributes))

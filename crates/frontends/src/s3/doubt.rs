@@ -1,22 +1,14 @@
 //! Doubts about an answer, for which S3 has no word.
 //!
-//! They all go into a header, but few clients show that. So wherever `get` would warn that a file may be short or an old
-//! version, a read by name is refused, and no listing lets a client take its copy for current.
+//! They all go into a header, but few clients show that. So a read by name is refused wherever `get` is, and also where
+//! an admin has accepted a loss and `get` only warns. No listing lets a client take its copy for current.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use blindmesh_node::{Absence, Absent, Doubt, Doubts, Flaw, Stat, Warn};
+use blindmesh_node::{Doubt, Doubts, Flaw, Stat, Warn, Weight};
 use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3ErrorCode, S3Response, S3Result};
-use tokio::time::{Instant, sleep};
-
-/// A request waits for a gateway's backlog until none of it has come for this long.
-const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
-/// Clients give up after a minute. They do try again after a 503.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const BACKLOG_POLL: Duration = Duration::from_millis(250);
 
 const HEADER: HeaderName = HeaderName::from_static("x-blindmesh-doubt");
 
@@ -37,53 +29,19 @@ pub(super) struct Warnings {
 
 impl Warn for Warnings {
     fn warn_of(&mut self, doubts: &Doubts) {
-        self.codes.extend(doubts.iter().map(Doubt::code));
+        self.codes.extend(doubts.iter().flat_map(|doubt| [doubt.code(), kind_of(doubt)]));
         self.grave.extend(doubts.only(|doubt| self.refuses(doubt)));
     }
 }
 
+/// The reader itself refuses for a lack, unless the operator has accepted those.
 fn is_grave(doubt: &Doubt) -> bool {
-    match doubt {
-        // The size counts a gap, and a read that touches it fails.
-        Doubt::Flaw(_, Flaw::Gap(_) | Flaw::SuspectParts) => false,
-        // A listing looks into why, and a read finds nothing.
-        Doubt::Flaw(_, Flaw::Hidden) => false,
-        Doubt::Dark(_) => doubt.may_hide_replicated(),
-        // The reader itself refuses for a lack, unless the operator has accepted those.
-        _ => !doubt.is_lack(),
-    }
+    matches!(doubt.weight(), Weight::Accepted | Weight::Real)
 }
 
-fn is_backlog(doubt: &Doubt) -> bool {
-    matches!(doubt, Doubt::Absent(Absent { why: Absence::OnTheirWay, .. }))
-}
-
-/// One request's wait for a backlog that is arriving, and that would otherwise have it refused.
-pub(super) struct BacklogWait {
-    began: Instant,
-    backlog: Doubts,
-    changed: Instant,
-}
-
-impl BacklogWait {
-    pub fn new() -> Self {
-        Self { began: Instant::now(), backlog: Doubts::default(), changed: Instant::now() }
-    }
-
-    /// If it is worth looking again at an answer that had these doubts, pauses and returns true.
-    pub async fn pause_for(&mut self, doubts: &Doubts, warnings: &Warnings) -> bool {
-        let backlog = doubts.only(|doubt| is_backlog(doubt) && warnings.refuses(doubt));
-        if backlog != self.backlog {
-            (self.backlog, self.changed) = (backlog, Instant::now());
-        }
-        let is_worth_it = !self.backlog.is_empty()
-            && self.changed.elapsed() < BACKLOG_SILENCE
-            && self.began.elapsed() < LONGEST_WAIT;
-        if is_worth_it {
-            sleep(BACKLOG_POLL).await;
-        }
-        is_worth_it
-    }
+/// What an operator calls it, to accept it. A name that is hidden is refused only for being suspect.
+fn kind_of(doubt: &Doubt) -> &'static str {
+    if matches!(doubt, Doubt::Flaw(_, Flaw::Hidden { is_suspect: true })) { "suspect" } else { doubt.code() }
 }
 
 impl Warnings {
@@ -94,7 +52,7 @@ impl Warnings {
 
     /// Whether a read by name is refused for this doubt.
     pub fn refuses(&self, doubt: &Doubt) -> bool {
-        is_grave(doubt) && !self.accepted.iter().any(|code| code == doubt.code())
+        is_grave(doubt) && !self.accepted.iter().any(|code| code == kind_of(doubt))
     }
 
     /// Whether it is refused for any of these.
@@ -111,8 +69,7 @@ impl Warnings {
         let cure = file.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
         let message = explain(&self.grave, &cure.unwrap_or_default());
         let may_pass = |doubt: &Doubt| {
-            is_backlog(doubt)
-                || matches!(doubt, Doubt::Dark(_) | Doubt::Ousted(_) | Doubt::Flaw(_, Flaw::Unfinished))
+            matches!(doubt, Doubt::Dark(_) | Doubt::Ousted(_) | Doubt::Flaw(_, Flaw::Unfinished))
         };
         if file.is_none() || self.grave.iter().any(may_pass) {
             return Some(S3Error::with_message(S3ErrorCode::ServiceUnavailable, message));
@@ -164,7 +121,7 @@ impl Warnings {
 }
 
 fn explain(refused: &Doubts, cure: &str) -> String {
-    let codes = Vec::from_iter(BTreeSet::from_iter(refused.iter().map(Doubt::code))).join(",");
+    let codes = Vec::from_iter(BTreeSet::from_iter(refused.iter().map(kind_of))).join(",");
     format!(
         "{refused}{cure} To be answered in spite of such doubts, run the node with `--s3-despite {codes}`."
     )

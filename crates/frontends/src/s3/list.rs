@@ -2,14 +2,14 @@
 
 use std::time::UNIX_EPOCH;
 
-use blindmesh_node::{Absence, Browse, Cause, Doubt, Doubts, Entry, Flaw, Page, Stat, Warn};
+use blindmesh_node::{Browse, Doubt, Doubts, Entry, Page, Stat, Warn};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::*;
 use s3s::{S3Response, S3Result, s3_error};
 
 use super::bucket::{Answer, Bucket};
 use super::details::Details;
-use super::doubt::{BacklogWait, Warnings};
+use super::doubt::Warnings;
 use super::error::to_s3;
 use super::key::{key_of, key_of_prefix, name_of, name_of_prefix};
 use super::keyed_page::KeyedPage;
@@ -55,8 +55,8 @@ impl Bucket {
         let own = self.station();
         let known = self.expect_whole(&request, warnings).await?;
         let Page { files, folders, next } = self.browse(request, &prefix, &known, warnings).await?;
-        let (files, are_doubtful) = self.listed(files, warnings).await?;
-        let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
+        let (files, are_doubtful) = Self::listed(files, warnings)?;
+        let attributes = self.reader()?.attributes_of_each(&files).await;
         let next = next.filter(|_| limit > 0);
         let folder = |name: String| CommonPrefix { prefix: Some(encoding.apply(key_of_prefix(&name, &own))) };
         // A listing cannot warn. But a client that finds no date and another ETag fetches the file, and is then told why.
@@ -95,43 +95,23 @@ impl Bucket {
     /// Later pages are checked like the first, since a client may keep a token for as long as it likes. Returns the
     /// doubts that are told only of the files on which they bear.
     pub(super) async fn expect_whole(&self, request: &Browse, warnings: &mut Warnings) -> S3Result<Doubts> {
-        let (reader, mut wait) = (self.node.reader().map_err(to_s3)?, BacklogWait::new());
-        let is_of_stations = request.delimiter.as_deref() == Some("/") && !request.prefix.contains('/');
-        loop {
-            let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
-            reader.note_told(&doubts);
-            let mut doubts = reader.demand().accept(doubts).map_err(to_s3)?;
-            if is_of_stations {
-                // A backlog hides no station, since it is known only by later objects of that station.
-                doubts = doubts.without(&[Absence::OnTheirWay, Absence::Abandoned]);
-            }
-            if !wait.pause_for(&doubts, warnings).await {
-                return warnings.expect_whole_listing(&doubts.for_listing()).map(|()| doubts.written_off());
-            }
-        }
+        let reader = self.reader()?;
+        let doubts = reader.check(&request.prefix).await.map_err(to_s3)?;
+        reader.note_told(&doubts);
+        let doubts = reader.demand().accept(doubts).map_err(to_s3)?;
+        warnings.expect_whole_listing(&doubts.for_listing())?;
+        Ok(doubts.written_off())
     }
 
-    /// The files, and for each whether its read would be refused. Fails if no entry could be true: it is not known which
-    /// version is the later, or a name that is suspect would just be missing.
-    async fn listed(&self, entries: Vec<Entry>, warnings: &mut Warnings) -> S3Result<(Vec<Stat>, Vec<bool>)> {
-        let (reader, mut listed) = (self.node.reader().map_err(to_s3)?, Vec::new());
-        for Entry { name, answer } in entries {
+    /// The files, and for each whether its read would be refused. Fails if a doubt about one of them spoils the listing.
+    fn listed(entries: Vec<Entry>, warnings: &mut Warnings) -> S3Result<(Vec<Stat>, Vec<bool>)> {
+        let mut listed = Vec::new();
+        for Entry { answer, .. } in entries {
             let mut doubts = Doubts::default();
             let file = answer.tell(&mut doubts);
             warnings.warn_of(&doubts);
-            let is_order_unknown = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if !matches!(it.cause, Cause::BegunAgain | Cause::SavedAgain));
-            warnings.expect_whole_listing(&doubts.only(is_order_unknown))?;
-            if let Some(file) = file {
-                listed.push((file, warnings.refuses_any(&doubts)));
-                continue;
-            }
-            let mut pages = reader.versions(&name).await.map_err(to_s3)?.tell(warnings);
-            while let Some(versions) = pages.next_page().await.map_err(to_s3)? {
-                if versions.iter().any(|version| version.suspect && !version.retracted) {
-                    warnings.expect_whole_listing(&Doubt::Flaw(name, Flaw::Suspect).into())?;
-                    break;
-                }
-            }
+            warnings.expect_whole_listing(&doubts.only(Doubt::spoils_listing))?;
+            listed.extend(file.map(|file| (file, warnings.refuses_any(&doubts))));
         }
         Ok(listed.into_iter().unzip())
     }
@@ -144,7 +124,7 @@ impl Bucket {
         known: &Doubts,
         warnings: &mut Warnings,
     ) -> S3Result<Page> {
-        let (reader, own) = (self.node.reader().map_err(to_s3)?, self.station());
+        let (reader, own) = (self.reader()?, self.station());
         // As a listing would spell it, which may not be how the client did.
         let prefix = key_of_prefix(&name_of_prefix(prefix), &own);
         let has_odd_marker =

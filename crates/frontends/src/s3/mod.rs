@@ -31,7 +31,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_node::{Demand, Node, Role};
+use blindmesh_node::{Node, Role};
 use hyper::body::Body;
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
@@ -83,7 +83,7 @@ pub enum Error {
 /// Files are served `despite` those of the [`REFUSED_DOUBTS`], with only a header to show it.
 pub async fn start(node: &Node, address: SocketAddr, despite: &[String]) -> Result<SocketAddr, Error> {
     let mut despite = despite.to_vec();
-    if node.reader().is_ok_and(|reader| reader.demand() != Demand::Whole) {
+    if node.reader().is_ok_and(|reader| reader.demand().takes_what_is_at_hand()) {
         despite.extend(doubt::STALE_DOUBTS.map(str::to_owned));
     }
     let credentials = Credentials::of(node)?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use blindmesh_node::{Contents, Doubts, File, ReadError, Reader, Stat, Target, Warn};
+use blindmesh_node::{Contents, File, ReadError, Reader, Stat, Target, Warn};
 use futures_util::{StreamExt, stream};
 use hyper::header::{
     ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName, HeaderValue, IF_RANGE, LAST_MODIFIED,
@@ -17,7 +17,7 @@ use super::bucket::{Answer, Bucket};
 use super::checksum::{copy_checksums, fields};
 use super::conditions::{Conditions, SECOND_NS, may_resume, not_modified};
 use super::details::{CONTENT_HEADERS, Details, KeptPart};
-use super::doubt::{BacklogWait, Warnings};
+use super::doubt::Warnings;
 use super::error::to_s3;
 use super::key::name_of;
 use super::list::{DOUBTFUL_TAG, page_size};
@@ -78,8 +78,8 @@ impl Bucket {
     }
 
     async fn open_even_if_doubtful(&self, target: &Target, warnings: &mut Warnings) -> S3Result<Opened> {
-        let reader = self.node.reader().map_err(to_s3)?;
-        let file = look_up(target, warnings, || reader.open(target)).await?;
+        let reader = self.reader()?;
+        let file = look_up(target, warnings, reader.open(target).await)?;
         Opened::new(reader, file).await
     }
 
@@ -94,7 +94,7 @@ impl Bucket {
         let Some(key) = prefix.and_then(|it| it.strip_suffix('/')).filter(|_| is_rclone(headers)) else {
             return Ok(());
         };
-        let (reader, name) = (self.node.reader().map_err(to_s3)?, name_of(key));
+        let (reader, name) = (self.reader()?, name_of(key));
         let first = async |prefix: &str| reader.next_name(prefix, None).await.map_err(to_s3);
         if first(&name).await?.as_ref() != Some(&name) || first(&format!("{name}/")).await?.is_some() {
             return Ok(());
@@ -142,8 +142,8 @@ impl Bucket {
             let range = wanted_range(asked.range, file.stat()).ok()?.unwrap_or(0..file.stat().size);
             is_plain.then_some(range)
         };
-        let reader = self.node.reader().map_err(to_s3)?;
-        let (file, contents) = look_up(&target, warnings, || reader.read(&target, &choose)).await?;
+        let reader = self.reader()?;
+        let (file, contents) = look_up(&target, warnings, reader.read(&target, &choose).await)?;
         let opened = Opened::new(reader, file).await?;
         if let Some(refusal) = opened.doubt(&target, warnings) {
             return Err(refusal);
@@ -351,24 +351,17 @@ pub(super) fn target(key: &str, version: Option<&str>) -> S3Result<Target> {
     })
 }
 
-/// Finds a file, and waits for any backlog that is arriving and could change it.
-async fn look_up<T, F: Future<Output = Result<blindmesh_node::Answer<T>, ReadError>>>(
+/// Tells of the doubts about a file, or about its absence.
+fn look_up<T>(
     target: &Target,
     warnings: &mut Warnings,
-    find: impl Fn() -> F,
+    found: Result<blindmesh_node::Answer<T>, ReadError>,
 ) -> S3Result<T> {
-    let mut wait = BacklogWait::new();
-    loop {
-        let mut doubts = Doubts::default();
-        let found = find().await.map(|answer| answer.tell(&mut doubts));
-        if let Err(ReadError::NotFound { doubts: of_absence, .. }) = &found {
-            doubts.warn_of(of_absence);
-        }
-        if !wait.pause_for(&doubts, warnings).await {
-            warnings.warn_of(&doubts);
-            return found.map_err(|error| warnings.refusal(None).unwrap_or_else(|| refusal(error, target)));
-        }
+    let found = found.map(|answer| answer.tell(warnings));
+    if let Err(ReadError::NotFound { doubts, .. }) = &found {
+        warnings.warn_of(doubts);
     }
+    found.map_err(|error| warnings.refusal(None).unwrap_or_else(|| refusal(error, target)))
 }
 
 fn refusal(error: ReadError, target: &Target) -> S3Error {

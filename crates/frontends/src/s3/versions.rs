@@ -74,7 +74,7 @@ impl Bucket {
         after_version: Option<&str>,
         warnings: &mut Warnings,
     ) -> S3Result<Vec<Entry>> {
-        let (reader, mut entries) = (self.node.reader().map_err(to_s3)?, Vec::new());
+        let (reader, mut entries) = (self.reader()?, Vec::new());
         let known = self.expect_whole(&request, warnings).await?;
         if let Some(id) = after_version {
             let unknown = || s3_error!(InvalidArgument, "The markers name no version.");
@@ -114,7 +114,7 @@ impl Bucket {
     async fn describe(&self, versions: Vec<Version>, encoding: Encoding) -> S3Result<Vec<ObjectVersion>> {
         let (files, own) =
             (Vec::from_iter(versions.iter().map(|version| version.stat.clone())), self.station());
-        let attributes = self.node.reader().map_err(to_s3)?.attributes_of_each(&files).await;
+        let attributes = self.reader()?.attributes_of_each(&files).await;
         let describe = |(Version { stat, latest, .. }, attributes)| ObjectVersion {
             version_id: Some(stat.id.to_string()),
             is_latest: Some(latest),

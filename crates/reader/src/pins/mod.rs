@@ -119,10 +119,9 @@ impl Reader {
         pins.scope()?;
         let (doubts, missed) =
             self.fetch_until_intact(&[prefix.to_owned()], || self.fetch_pinned(prefix)).await?;
-        // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
-        let of_archives = self.demand().accept(doubts.without(&Absence::UNSENT))?;
-        let mut doubts = doubts.for_listing();
-        doubts.extend(pins.without_copy(missed, !of_archives.may_hide_replicated())?);
+        let mut doubts = self.demand().accept(doubts.for_listing())?;
+        let has_heard_all_holders = !doubts.without(&Absence::UNSENT).may_hide_replicated();
+        doubts.extend(pins.without_copy(missed, has_heard_all_holders)?);
         Ok(Answer { value: (), doubts })
     }
 

@@ -177,7 +177,7 @@ impl Salvage {
     fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
         let file = match self.find(name, Which::Latest)? {
             Resolved::Found(file) => file,
-            Resolved::Hidden => return Ok(vec![Salvaged::Hidden]),
+            Resolved::Hidden { .. } => return Ok(vec![Salvaged::Hidden]),
             Resolved::Absent => return Ok(Vec::new()),
         };
         let (visibility, id) = (self.visibility(), file.value.stat().id);

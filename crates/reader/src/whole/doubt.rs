@@ -1,5 +1,6 @@
 //! What an answer lacks, or may lack, in words that say what to do about it.
 
+use std::cmp::Reverse;
 use std::fmt::{self, Display};
 use std::ops::Range;
 
@@ -132,7 +133,7 @@ pub enum Absence {
     NoCopy,
     /// Their labels cannot be opened yet.
     Sealed,
-    /// The same, and they are suspect. A thief can make some that never open, so this only warns.
+    /// The same, and they are suspect. A thief can make some that never open, so `write-off` ends this.
     SealedSuspect,
     /// They are suspect, and beyond what this machine takes from one that is out.
     Capped,
@@ -174,36 +175,14 @@ impl Doubt {
         }
     }
 
-    /// Whether this node knows that it lacks something, or cannot know anything. If not, it is only a warning.
-    pub fn is_lack(&self) -> bool {
-        !matches!(
-            self,
-            Self::Dark(_)
-                | Self::Ousted(_)
-                | Self::NoArchives
-                | Self::Flaw(..)
-                | Self::Conflict(_)
-                | Self::Absent(Absent {
-                    why: Absence::OnTheirWay
-                        | Absence::Abandoned
-                        | Absence::OnAnEarlierDisk
-                        | Absence::Rumoured
-                        | Absence::KnownElsewhere(_)
-                        | Absence::WrittenOff
-                        | Absence::SealedSuspect
-                        | Absence::Capped
-                        | Absence::NoCopy,
-                    ..
-                })
-        )
-    }
-
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
-        self.is_lack()
-            || matches!(self, Self::NoArchives | Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }))
-            || matches!(self, Self::Ousted(_))
-            || matches!(self, Self::Dark(dark) if dark.len() >= COPIES)
+        match self {
+            Self::Dark(dark) => dark.len() >= COPIES,
+            Self::NoArchives | Self::Ousted(_) => true,
+            Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }) => true,
+            _ => self.is_lack(),
+        }
     }
 
     /// Its words among other doubts. If one of those [may hide](Self::may_hide_replicated) something, it vouches for nothing.
@@ -319,13 +298,17 @@ impl Absent {
         self.named.extend(named);
     }
 
+    pub(super) fn has_named(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     /// Those that this machine has named.
     pub(crate) fn named_by(&self, producer: MachineId) -> &[Named] {
         if producer == self.producer { &self.named } else { &[] }
     }
 
     /// This doubt, for an object that only the named ones could be later than. A new disk has most likely saved all that it
-    /// has after the old one's loss, though it could have lain in a drawer meanwhile. So that only warns.
+    /// has after the old one's loss, though it could have lain in a drawer meanwhile. So that is no lack.
     pub(crate) fn beside(mut self, position: u64) -> Self {
         let is_later = |it: &Named| it.later_disk.is_some_and(|disk| disk.abs_diff(position) < ONE_OUTBOX);
         if Absence::UNSENT.contains(&self.why) && self.named.iter().all(is_later) {
@@ -374,7 +357,7 @@ impl Doubts {
         self.0.is_empty()
     }
 
-    /// Whether any is more than a warning.
+    /// Whether any says that this node lacks something.
     pub fn any_lack(&self) -> bool {
         self.iter().any(Doubt::is_lack)
     }
@@ -434,6 +417,11 @@ impl Doubts {
         self.only(|doubt| doubt.folder().is_none_or(is_asked))
     }
 
+    /// Those that are about no one station, and so bear on every name.
+    pub fn of_the_mesh(&self) -> Self {
+        self.only(|doubt| doubt.folder().is_none())
+    }
+
     /// Those that bear on one name.
     pub(crate) fn about(&self, name: &str) -> Self {
         let folder = name.split_once('/').map_or(name, |(folder, _)| folder);
@@ -476,7 +464,7 @@ impl IntoIterator for Doubts {
 impl Display for Doubts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut doubts: Vec<_> = self.iter().collect();
-        doubts.sort_by_key(|doubt| !doubt.is_lack());
+        doubts.sort_by_key(|doubt| Reverse(doubt.weight()));
         let lines = Vec::from_iter(doubts.iter().map(|doubt| doubt.words(self.may_hide_replicated())));
         f.write_str(&spell_out(&lines, "\n"))
     }

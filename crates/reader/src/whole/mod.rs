@@ -5,10 +5,11 @@
 //! 3. The catalog takes those in.
 //! 4. `holes` looks at what the producers' logs still lack.
 //!
-//! Whatever goes wrong on the way becomes a [`Doubt`]. One that says what is missing stops the read, unless
-//! the user has asked for what is at hand. The rest only warn. [`Salvage`](crate::Salvage) has no archives to
+//! Whatever goes wrong on the way becomes a [`Doubt`]. `demand` decides which of those stop the read, and
+//! which only warn. [`Salvage`](crate::Salvage) has no archives to
 //! ask, and begins at step 4.
 
+mod demand;
 mod doubt;
 mod fetch;
 mod holes;
@@ -26,9 +27,9 @@ use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use futures_util::future::join;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::{Accounts, Losses};
@@ -39,7 +40,7 @@ use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::layout::Lookup;
-use crate::{Error, Hint, Host, Logs, Network, Result, Store};
+use crate::{Error, Host, Logs, Network, Result, Store};
 
 /// The store's file of the suspect data that this machine's operator does not expect to see.
 const SUSPECTS_FILE: &str = "suspects-written-off";
@@ -51,44 +52,6 @@ const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a read waits for keys that may be on their way.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// What a reader does about an answer that it knows to lack something. The strictest comes first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Demand {
-    /// It fails with [`Error::NotWhole`].
-    #[default]
-    Whole,
-    /// It answers with what it has, and says what that lacks.
-    AtHand,
-    /// The same, and it waits for no archive's news first. It still fetches the bytes that it does not have.
-    AtOnce,
-}
-
-impl Demand {
-    /// Passes on the doubts about an answer, unless they are more than this demand allows.
-    pub fn accept(self, doubts: Doubts) -> Result<Doubts> {
-        if self == Self::Whole && doubts.any_lack() { Err(Error::NotWhole(doubts)) } else { Ok(doubts) }
-    }
-
-    /// Fails unless this node is sure that `what`, which it did not find, does not exist.
-    pub fn accept_absence(self, what: &str, doubts: &Doubts) -> Result<()> {
-        if doubts.may_hide_replicated() {
-            return Err(self.not_found(what.to_owned(), doubts.clone(), Hint::List));
-        }
-        Ok(())
-    }
-
-    /// The error for something that was not found. Only a node that is sure says that it does not exist.
-    pub(crate) fn not_found(self, what: String, doubts: Doubts, hint: Hint) -> Error {
-        if !doubts.may_hide_replicated() {
-            Error::NotFound { what, hint, doubts: doubts.for_listing() }
-        } else if self == Self::Whole {
-            Error::Behind { what, doubts }
-        } else {
-            Error::NotAtHand(what)
-        }
-    }
-}
 
 /// How many rebuilds of the catalog one read's doubts allow for. Another read's check says nothing of that.
 #[derive(Default)]
@@ -310,7 +273,7 @@ impl Checker {
             return Ok(if analysts > 1 { Doubt::Offline } else { Doubt::NoArchives }.into());
         }
         match demand {
-            Demand::Whole => self.hear_archives(prefix, Patience::Full).await,
+            Demand::Whole | Demand::NoLack => self.hear_archives(prefix, Patience::Full).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
             Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::AtHand))
                 .await
@@ -361,7 +324,7 @@ impl Checker {
             Ok(())
         };
         // Seals take as long as the link needs. What is still sealed after that becomes a doubt.
-        let limit = if demand == Demand::Whole { Duration::MAX } else { KEY_TIMEOUT };
+        let limit = if demand.takes_what_is_at_hand() { KEY_TIMEOUT } else { Duration::MAX };
         timeout(limit, opening).await.unwrap_or(Ok(()))
     }
 

@@ -46,6 +46,8 @@ pub enum Reply {
 #[derive(Serialize, Deserialize)]
 pub enum Offer {
     Selected(Stamp),
+    /// A read of it may be refused, so no copy is taken for current until it has been tried.
+    Doubtful,
     /// Its time is outside the period, so it is not fetched.
     OtherDate(Stamp),
     /// All its versions are suspect or retracted.
@@ -134,6 +136,10 @@ impl<'a> Pass<'a> {
                         stamp.into_iter().for_each(|copy| self.destination.expect(&name, copy));
                         wanted.push(Wanted { name, stamp });
                     }
+                }
+                (Offer::Doubtful, stamp) => {
+                    stamp.into_iter().for_each(|copy| self.destination.expect(&name, copy));
+                    wanted.push(Wanted { name, stamp });
                 }
                 (Offer::OtherDate(current), Some(stamp)) if !stamp.matches(current) => {
                     let why = "the mesh now has other contents under this name, with a date that you did not ask for. \

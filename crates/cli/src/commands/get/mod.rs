@@ -178,7 +178,7 @@ impl Call for Read {
 /// The range, less the file's gaps for a user who will take what is at hand.
 fn ranges_to_read(reader: &Reader, file: &File, wanted: Range<u64>) -> Vec<Range<u64>> {
     let (mut ranges, mut from) = (Vec::new(), wanted.start);
-    for gap in file.gaps().filter(|gap| reader.demand() != Demand::Whole && gap.start < wanted.end) {
+    for gap in file.gaps().filter(|gap| reader.demand().takes_what_is_at_hand() && gap.start < wanted.end) {
         ranges.push(from..gap.start);
         from = from.max(gap.end);
     }

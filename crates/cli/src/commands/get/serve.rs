@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindmesh_node::{Answer, Browse, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
+use blindmesh_node::{Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
@@ -30,6 +30,8 @@ struct Source {
     selection: Selection,
     stamper: Stamper,
     warnings: Warnings,
+    /// The first doubt of this pass that spoils the listing, about a name that is not fetched.
+    spoilers: Doubts,
 }
 
 /// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
@@ -57,10 +59,12 @@ impl Call for Mirror {
             selection: Selection::new(&self.pattern, self.period)?,
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
+            spoilers: Doubts::default(),
         };
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();
+            source.spoilers = Doubts::default();
             let doubts = source.selection.check(&source.reader).await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.for_listing());
@@ -68,7 +72,7 @@ impl Call for Mirror {
                 // The failure at the end says these.
                 source.warnings.unsaid.clear();
             }
-            let can_list = verdict.is_ok() || !doubts.is_cut_off();
+            let can_list = !source.reader.demand().refuses_any(&doubts.of_the_mesh());
             let selected = if can_list { source.send_changes(&doubts, caller).await? } else { 0 };
             caller.output.message(&Reply::Passed).await?;
             source.warnings.add(source.selection.take_warning());
@@ -76,6 +80,7 @@ impl Call for Mirror {
             source.warnings.end_pass();
             if !self.follow {
                 verdict?;
+                source.reader.demand().accept(source.spoilers)?;
                 if selected == 0 && self.period.is_all_time() {
                     source.reader.demand().accept_absence(&self.pattern, &doubts)?;
                 }
@@ -106,7 +111,7 @@ impl Source {
                 let page = page.tell(&mut self.warnings);
                 for entry in page.files {
                     let Some((name, offer)) = self.offer(entry).await? else { continue };
-                    selected += usize::from(matches!(offer, Offer::Selected(_)));
+                    selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
                     offers.push((name, offer));
                 }
                 if offers.len() >= PAGE_FILES {
@@ -124,13 +129,22 @@ impl Source {
         if !self.selection.has_name(&name) {
             return Ok(None);
         }
-        let offer = match answer.tell(&mut self.warnings) {
+        let mut doubts = Doubts::default();
+        let offer = match answer.tell(&mut doubts) {
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {
+                if self.reader.demand().refuses_any(&doubts) {
+                    // Its read tells of them.
+                    return Ok(Some((name, Offer::Doubtful)));
+                }
                 Offer::Selected(self.stamper.stamp(&file))
             }
             Some(file) => Offer::OtherDate(self.stamper.stamp(&file)),
             None => Offer::Hidden,
         };
+        self.warnings.warn_of(&doubts);
+        if self.spoilers.is_empty() {
+            self.spoilers = doubts.only(Doubt::spoils_listing);
+        }
         Ok(Some((name, offer)))
     }
 

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubts, Node, ObjectId, Role, Target, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Target, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,8 @@ pub struct List {
 struct Flaws {
     first: Vec<String>,
     more: u64,
+    /// The first that spoils a listing of names.
+    spoilers: Doubts,
 }
 
 impl Args {
@@ -196,10 +198,14 @@ impl Call for List {
             View::Versions => versions::list(&reader, &mut selection, &mut flaws, output).await?,
             View::Objects => objects::list_named(node, &reader, &mut selection, output).await?,
         }
+        // `--versions` is how a user looks into such a name, and it shows them all.
+        let spoilers =
+            if self.view == View::Versions { Doubts::default() } else { mem::take(&mut flaws.spoilers) };
         output.warn(&flaws.into_text()).await?;
         output.warn(&selection.take_warning()).await?;
         verdict?;
         output.warn_of(&doubts);
+        reader.demand().accept(spoilers)?;
         if self.is_for_people && !selection.has_station(&reader) {
             let station = self.pattern.split('/').next().unwrap_or_default();
             output
@@ -212,6 +218,9 @@ impl Call for List {
 
 impl Warn for Flaws {
     fn warn_of(&mut self, doubts: &Doubts) {
+        if self.spoilers.is_empty() {
+            self.spoilers = doubts.only(Doubt::spoils_listing);
+        }
         for doubt in doubts.for_listing() {
             if self.first.len() < FLAWS_SPELLED_OUT {
                 self.first.push(doubt.words(doubts.may_hide_replicated()));

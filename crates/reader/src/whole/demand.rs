@@ -1,0 +1,168 @@
+//! The one place that decides which doubts stop a read, for commands, S3 and Python alike.
+//!
+//! Each doubt has a [`Weight`], and a [`Demand`] says how much weight a reader bears before it refuses.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Absence, Doubt, Doubts};
+use crate::{Cause, Error, Flaw, Hint, Result};
+
+/// How much a doubt matters. The lightest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Weight {
+    /// The answer has all that was confirmed. The user is told, and nothing is refused.
+    Note,
+    /// Something is left out, and an admin has accepted that. Only S3 refuses, since its clients show no warning.
+    Accepted,
+    /// The answer may be short, or an old version.
+    Real,
+    /// This node knows that it lacks something, or cannot know anything.
+    Lack,
+}
+
+/// What a reader does about its doubts. The strictest comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Demand {
+    /// It fails with [`Error::NotWhole`] for a real doubt or a lack.
+    #[default]
+    Whole,
+    /// It fails only for a lack. That is for a caller which refuses the rest itself, as S3 does, to name the file's version.
+    NoLack,
+    /// It answers with what it has, and says what that lacks.
+    AtHand,
+    /// The same, and it waits for no archive's news first. It still fetches the bytes that it does not have.
+    AtOnce,
+}
+
+impl Doubt {
+    /// How much it matters.
+    pub fn weight(&self) -> Weight {
+        match self {
+            Self::Removed
+            | Self::Offline
+            | Self::Unasked
+            | Self::Unindexed(_)
+            | Self::Contested { .. }
+            | Self::Moved { .. }
+            | Self::Damaged(_) => Weight::Lack,
+            Self::NoArchives | Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
+            Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
+            Self::Dark(_) => Weight::Note,
+            // A gateway that names an object as lost has confirmed that it had saved it.
+            Self::Absent(absent) if absent.why == Absence::Abandoned && absent.has_named() => Weight::Real,
+            Self::Absent(absent) => absent.why.weight(),
+            Self::Flaw(_, flaw) => flaw.weight(),
+        }
+    }
+
+    /// Whether it stops a read by name, unless the user will take what is at hand.
+    pub fn is_real(&self) -> bool {
+        self.weight() >= Weight::Real
+    }
+
+    /// Whether this node knows that it lacks something, or cannot know anything.
+    pub fn is_lack(&self) -> bool {
+        self.weight() == Weight::Lack
+    }
+
+    /// Whether this doubt about one name stops a listing that takes the name in. It does if no line could be true:
+    /// nothing shows which version is the later, or the name would just be missing.
+    pub fn spoils_listing(&self) -> bool {
+        match self {
+            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::BegunAgain | Cause::SavedAgain),
+            Self::Flaw(_, Flaw::Hidden { is_suspect }) => *is_suspect,
+            _ => false,
+        }
+    }
+}
+
+impl Absence {
+    fn weight(&self) -> Weight {
+        match self {
+            // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
+            Self::OnTheirWay | Self::Abandoned | Self::NoCopy => Weight::Note,
+            Self::WrittenOff => Weight::Accepted,
+            Self::OnAnEarlierDisk
+            | Self::Rumoured
+            | Self::KnownElsewhere(_)
+            | Self::SealedSuspect
+            | Self::Capped => Weight::Real,
+            Self::HeldUp
+            | Self::ReportedHeldUp
+            | Self::Lost
+            | Self::Reported
+            | Self::Vanished
+            | Self::Unfetched
+            | Self::Unstored(_)
+            | Self::Sealed
+            | Self::NotInFolder => Weight::Lack,
+        }
+    }
+}
+
+impl Flaw {
+    fn weight(&self) -> Weight {
+        match self {
+            // The size counts a gap, and a read that touches it fails.
+            Self::Gap(_) | Self::SuspectParts => Weight::Note,
+            Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
+            Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            Self::Hidden { is_suspect: true }
+            | Self::LapsedRetraction(_)
+            | Self::LapsedRestoration(_)
+            | Self::PastCutoff
+            | Self::Joined(..)
+            | Self::Unfinished
+            | Self::LaterUnfinished(_)
+            | Self::LaterNotKept
+            | Self::LaterSuspect
+            | Self::Suspect => Weight::Real,
+        }
+    }
+}
+
+impl Demand {
+    /// Whether the user would rather have a short or old answer now than none.
+    pub fn takes_what_is_at_hand(self) -> bool {
+        self >= Self::AtHand
+    }
+
+    /// Whether this doubt is more than it allows.
+    pub fn refuses(self, doubt: &Doubt) -> bool {
+        match self {
+            Self::Whole => doubt.is_real(),
+            Self::NoLack => doubt.is_lack(),
+            Self::AtHand | Self::AtOnce => false,
+        }
+    }
+
+    /// Passes on the doubts about an answer, unless they are more than this demand allows.
+    pub fn accept(self, doubts: Doubts) -> Result<Doubts> {
+        if self.refuses_any(&doubts) { Err(Error::NotWhole(doubts)) } else { Ok(doubts) }
+    }
+
+    /// Whether any of these is more than it allows.
+    pub fn refuses_any(self, doubts: &Doubts) -> bool {
+        doubts.iter().any(|doubt| self.refuses(doubt))
+    }
+
+    /// Fails unless this node is sure that `what`, which it did not find, does not exist.
+    pub fn accept_absence(self, what: &str, doubts: &Doubts) -> Result<()> {
+        match self.not_found(what.to_owned(), doubts.clone(), Hint::List) {
+            Error::NotFound { .. } => Ok(()),
+            unsure => Err(unsure),
+        }
+    }
+
+    /// The error for something that was not found. Only a node that is sure says that it does not exist.
+    pub(crate) fn not_found(self, what: String, doubts: Doubts, hint: Hint) -> Error {
+        let may_hide_replicated = doubts.may_hide_replicated();
+        if may_hide_replicated && self.takes_what_is_at_hand() {
+            Error::NotAtHand(what)
+        } else if may_hide_replicated || self.refuses_any(&doubts) {
+            Error::Behind { what, doubts }
+        } else {
+            Error::NotFound { what, hint, doubts: doubts.for_listing() }
+        }
+    }
+}
