@@ -72,6 +72,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [Telling a person](telling.md) | What counts as data, what is usual, and why a storm is one message |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
+| [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |

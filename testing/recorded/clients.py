@@ -269,6 +269,8 @@ class Clients:
             absent=answer.code == 1 and "not found" in answer.said,
             **answer.facts,
         )
+        if answer.code == 3 and not stale and "add --stale" in answer.said:
+            self.get(m, dice, name, True, id, span)
 
     def ls(self, m, dice, prefix=None, view=None):
         prefix, view = (

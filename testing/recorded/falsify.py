@@ -46,6 +46,11 @@ class Lies:
     def p31_a_silent_read_has_an_older_version(self):
         self.give_oldest("get")
 
+    def p31_a_read_with_an_older_version_only_warns(self):
+        read = self.quiet_read("get")
+        self.give_oldest("get")
+        read.update(said="! 3 archives are dark", stale=False)
+
     def p50_an_s3_read_has_an_older_version(self):
         self.give_oldest("s3")
 

@@ -21,6 +21,13 @@ SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
 NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files")
+# Without `--stale`, a read that exits 0 may lack only what an admin has accepted, or what a gap that it names leaves out.
+ACCEPTED = re.compile(r"and written off|has retracted parts|has a gap|has suspect parts")
+# These doubts are about one file, and stay in a healed mesh until an admin decides. S3 answers 409 for them.
+LASTING = re.compile(
+    r"has a conflicting version|is joined from|that is suspect|has only suspect|has since been removed"
+    r"|has not all arrived|an earlier disk damaged|suspect, and|known to an archive|said to be lost"
+)
 HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
@@ -186,6 +193,9 @@ class Judge:
         """What the user was told that bears on this name, and could excuse an old or a short answer."""
         lines = [line for line in read["said"].splitlines() if not NO_EXCUSE.search(line) and line.strip()]
         lines = [line for line in lines if not ("pinned" in read and "no archive in reach, so" in line)]
+        if read["code"] == 0 and not read.get("stale") and read["way"] in ("get", "get -r", "python", "ls"):
+            # A listing is not refused for a doubt that is about one of its files.
+            lines = [line for line in lines if ACCEPTED.search(line) or read["way"] == "ls" and LASTING.search(line)]
         is_of_another = lambda line: (
             (MARK in line and name not in line)
             or (of := re.search(r"objects? of (\S+) ", line))
@@ -287,6 +297,7 @@ class Judge:
                 self.check("P35", set(others) <= {name.split("/")[0]}, "refused over another station", read)
             if self.is_calm(read) and any(w["safe"] < inf and self.hidden(w, read) is False for w in self.writes[name]):
                 is_told = "sha" in read or read["code"] in (409, 416) or id and self.by_id[id]["safe"] == inf
+                is_told = is_told or read["code"] == 3 and LASTING.search(read["said"] + read.get("error", ""))
                 self.check(
                     "P34 P14" if read["t0"] > self.phases.get("two dark", inf) else "P19 P94 B14",
                     is_told,
@@ -328,7 +339,8 @@ class Judge:
                     lacks=lacks[:3],
                 )
             elif self.is_calm(read) and not is_rescue:
-                self.check(f"{ids} P94", read["code"] == 0, "no whole answer from a healed mesh", read)
+                is_told = read["code"] == 3 and LASTING.search(read["said"])
+                self.check(f"{ids} P94", read["code"] == 0 or is_told, "no whole answer from a healed mesh", read)
 
     def listings(self):
         for read in self.of["list"]:

@@ -774,6 +774,8 @@ class Run:
             do.ls(m[laptop], dice, "", "--objects")
             do.ls(m[laptop], dice, "", "--versions")
             do.mirror(m[laptop], dice, "", fresh=laptop == "eve")
+            # A doubt about one file makes that exit 3, and the others' bytes must still be judged.
+            do.mirror(m[laptop], dice, "", fresh=laptop == "eve", flags=["--stale"])
             shutil.rmtree(root / f"{laptop}.kept", ignore_errors=True)
         for step in [do.s3_read] * 60 + [do.get] * 60 + [do.python] * 10:
             step(m[dice.choice(["ada", "cara"])], dice)

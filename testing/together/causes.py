@@ -66,6 +66,17 @@ WORDS = {
     "an admin chose not to trust": [LAPSED],
     "has only suspect or retracted versions": [LEFT_OUT],
 }
+# READING.md: these alone let a read by name exit 0 without `--stale`. Any other words tell of a real doubt.
+ONLY_WARN = {
+    "You still have all that was replicated",
+    "What is missing here may be there",
+    "on the way from it",
+    "it was removed or wiped",
+    "lost, and written off",
+    "has a gap",
+    "has suspect parts",
+    "has retracted parts",
+}
 # The same for the codes in S3's header, and in JSON.
 CODES = {
     "behind": [DARK, PARTED, OFFLINE],
@@ -88,6 +99,11 @@ def named(text, causes):
     """Those of `causes` that the text tells of. The note of one or two dark archives admits to nothing worse."""
     told = [[DARK] if DARK in meant else meant for words, meant in WORDS.items() if words in text]
     return {cause for cause in causes for meant in told if _is_among(cause, meant)}
+
+
+def real_doubts(text):
+    """The words in the text for which a read is refused."""
+    return "\n".join(words for words in WORDS if words in text and words not in ONLY_WARN)
 
 
 def is_warning(text):

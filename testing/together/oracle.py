@@ -21,6 +21,7 @@ from .causes import (
     UNORDERED,
     is_warning,
     named,
+    real_doubts,
     unfounded,
 )
 from .model import Known
@@ -101,14 +102,15 @@ class Name:
 
     def judge(self, answer):
         if answer.is_refused:
-            told = self.told(answer.word)
-            # S3.md: a backlog or a loss also stops a read of a name that is not known.
-            is_awaited = told & {SENDING, ABANDONED} and not self._sure and answer.way.startswith("S3")
-            self._require(is_awaited or any(it.may_refuse for it in told), "refusal with no cause", answer)
+            # S3.md: a loss that is written off still stops a read of a name that is not known.
+            is_awaited = "and written off" in answer.word and not self._sure and answer.way.startswith("S3")
+            self._require(is_awaited or self.is_rightly_refused(answer.word), "refusal with no cause", answer)
         elif answer.data is None:
             self._require(self.is_rightly_absent(answer.word), "replicated name not found", answer)
         else:
             self._judge_bytes(answer)
+            is_insisted_on = answer.is_stale or answer.way.startswith("S3")
+            self._require(is_insisted_on or not real_doubts(answer.word), "real doubt, and no refusal", answer)
 
     def judge_word(self, answer):
         is_known = answer.data is None or not answer.word or is_warning(answer.word)
@@ -117,6 +119,9 @@ class Name:
 
     def told(self, word):
         return named(word, self.causes)
+
+    def is_rightly_refused(self, word):
+        return any(it.may_refuse for it in self.told(word)) or bool(named(real_doubts(word), self.grounds))
 
     def is_rightly_absent(self, word):
         return not self._sure or any(it.may_be_older and it.may_refuse for it in self.told(word))
@@ -152,7 +157,8 @@ class Name:
         is_told = any(it.may_refuse for it in self.told(answer.word))
         self._require(is_told, "short file without a word" if is_short else "wrong bytes", answer)
         if not self._is_a_beginning(answer):
-            has_gap = answer.is_stale and self.may_refuse and self._has_only_true_lines(answer.data)
+            is_cut = any(words in answer.word for words in ("has a gap", "has suspect parts", "has retracted parts"))
+            has_gap = is_cut and answer.is_stale and self.may_refuse and self._has_only_true_lines(answer.data)
             self._require(has_gap, "short file" if is_short else "wrong bytes", answer)
 
     def _lacks_rows(self, answer):

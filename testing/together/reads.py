@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from . import ways
-from .causes import ABANDONED, LEFT_OUT, PARTED, SENDING, is_warning, named, unfounded
+from .causes import ABANDONED, LEFT_OUT, PARTED, SENDING, is_warning, named, real_doubts, unfounded
 from .model import Known
 from .oracle import Answer
 from .story import Failure
@@ -87,9 +87,12 @@ class Reads:
             held[name], is_named = after, name in reply.error
             is_left = before == after and (is_named or reply.code == 3)
             has_own_cause |= _judge_change(expected, before, after, is_named, name in replaced)
-            if is_left and (reply.code and expected.may_refuse or expected.may_be_absent):
+            said = _about(name, reply.error, names)
+            is_refused = reply.code == 3 and (expected.may_refuse or expected.is_rightly_refused(said))
+            if is_left and (is_refused or expected.may_be_absent):
                 continue
-            answers[name] = Answer("get -r", after, _about(name, reply.error, names))
+            # With exit 3, a doubt about the whole station is told beside the files that it does not bear on.
+            answers[name] = Answer("get -r", after, said, is_stale=reply.code == 3)
             expected.judge(answers[name])
         is_empty = reply.code == 1 and all(expected.may_be_absent for expected in names.values())
         # After `write-off` it still warns of the loss if `get` would for any of the files.
@@ -142,8 +145,9 @@ class Reads:
         return {name: self._mesh.name(name) for name in station.writes}
 
     def _judge_summary(self, way, reply, station, names, more=frozenset()):
-        causes = named(reply.error, self._causes_in_folder(reply, station, names) | more)
-        if reply.code and not any(cause.may_refuse for cause in causes):
+        standing = self._causes_in_folder(reply, station, names) | more
+        is_real = any(it.may_refuse for it in named(reply.error, standing)) or named(real_doubts(reply.error), standing)
+        if reply.code and not is_real:
             raise Failure("refusal with no cause", f"{way} {station.name}/: {reply.error}")
         if reply.error and names and not is_warning(reply.error):
             raise Failure("warning that names no cause", f"{way} {station.name}/: {reply.error}")

@@ -122,6 +122,12 @@ def _write_off(mesh, station):
 
 def _require_agreement(expected, answers, listed_size):
     plain = answers[0]
+    if plain.is_refused and not expected.may_refuse:
+        # Only a doubt about this very file stops it, so each way that insists must give the same bytes.
+        given = [answer for answer in answers if not answer.is_refused]
+        if not all(answer.word for answer in given if answer.data is not None):
+            expected.fail("ways disagree", f"{plain}; but {[str(answer) for answer in given]}")
+        plain, answers = given[0], given
     for answer in answers[1:]:
         if plain.is_refused:
             agrees = answer.data is None or bool(answer.word)

@@ -2,7 +2,7 @@
 
 import unittest
 
-from .causes import DARK, OFFLINE, PARTED
+from .causes import DARK, OFFLINE, PARTED, real_doubts
 from .model import Disk, Known, Producer, Station, now
 from .oracle import Answer, Name
 from .story import Failure
@@ -35,6 +35,8 @@ class Oracle(unittest.TestCase):
         self.station.is_sending = False
 
     def verdict(self, data, word="", causes=(), **more):
+        """Bytes come with a real doubt only under `--stale`, so that is assumed unless a test says otherwise."""
+        more.setdefault("is_stale", bool(real_doubts(word)))
         name, answer = Name(self.station, "weir/a", causes), Answer("get", data, word, **more)
         try:
             name.judge(answer)
@@ -71,6 +73,14 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"new", f"{SAYS_DARK}. {SAYS_CONFLICT}", [DARK]), "warning with no cause")
         self.assertEqual(self.verdict(b"new", causes=[DARK], aside="behind, lost"), "warning with no cause")
         self.assertEqual(self.verdict(None, SAYS_CONFLICT, [PARTED], is_refused=True), "refusal with no cause")
+
+    def test_a_real_doubt_must_refuse_and_a_backlog_must_not(self):
+        self.put(b"old")
+        self.put(b"new")
+        self.assertEqual(self.verdict(b"old", SAYS_PARTED, [PARTED], is_stale=False), "real doubt, and no refusal")
+        self.assertEqual(self.verdict(None, SAYS_PARTED, [PARTED], is_refused=True), "right")
+        self.disk.save("a", b"newer", [0], "id")
+        self.assertEqual(self.verdict(None, SAYS_SENDING, is_refused=True), "refusal with no cause")
 
     def test_three_dark_archives_excuse_only_an_answer_that_tells_of_them(self):
         self.put(b"old")

@@ -11,7 +11,6 @@ import boto3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
-from .causes import ABANDONED, SENDING, named
 from .machine import S3_PORT
 from .oracle import Answer
 from .story import PATIENCE_S, Failure
@@ -138,7 +137,7 @@ def _has_had_only(mesh, name, data):
     return all(write.data == data for write in mesh.name(name).writes if write.is_replicated and not write.file)
 
 
-def _is_among_versions(mesh, reader, name, may_ask_again=True):
+def _is_among_versions(mesh, reader, name):
     """A loss stops a listing even where the name is proved to be later. Such a refusal needs a cause, like any other."""
     try:
         versions = s3_client(reader).list_object_versions(Bucket="blindmesh", Prefix=key_of(name))["Versions"]
@@ -146,16 +145,7 @@ def _is_among_versions(mesh, reader, name, may_ask_again=True):
     except ClientError as error:
         if error.response["Error"]["Code"] != "ServiceUnavailable":
             raise
-        refusal, expected = Answer("S3's list of versions", None, str(error), is_refused=True), mesh.name(name)
-    # S3.md: a backlog or a loss stops every listing. Then `ls` says the same, unless the backlog has just arrived.
-    station = expected.station
-    causes = [SENDING] * station.may_have_a_backlog + [ABANDONED] * bool(station.abandoned and not station.is_written_off)
-    if told := named(refusal.word, causes):
-        if named(reader.ask("ls", "--names", name, quietly=True).error, told):
-            return True
-        if may_ask_again and SENDING in told:
-            return _is_among_versions(mesh, reader, name, may_ask_again=False)
-    expected.judge(refusal)
+        mesh.name(name).judge(Answer("S3's list of versions", None, str(error), is_refused=True))
     return True
 
 
@@ -171,7 +161,8 @@ def python(mesh, reader, name, stale=False):
             data = None
         except blindmesh.Error as error:
             return Answer("Python", None, str(error), is_refused=True)
-    return Answer("Python", data, " ".join(str(it.message) for it in caught if it.category is blindmesh.Doubt))
+    word = " ".join(str(it.message) for it in caught if it.category is blindmesh.Doubt)
+    return Answer("Python", data, word, is_stale=stale)
 
 
 def whole_ways(reader):

@@ -1,13 +1,13 @@
 """An analyst pins some names, and reads with no link. What is pinned must be there, as new as at its last sync."""
 
 from .. import ways
-from ..causes import OFFLINE
+from ..causes import OFFLINE, named, real_doubts
 from ..story import Failure, only_if
 from .feature import Feature, step
 
 
 class Pins(Feature):
-    draws = ["pin", "unpin --all", "get --no-wait"]
+    draws = ["pin --stale", "unpin --all", "get --no-wait"]
 
     def after_enrolling(self, dice):
         self._pinned = set()
@@ -20,6 +20,9 @@ class Pins(Feature):
         # A glob must be refused, unless it pins what `ls` would list.
         if dice.random() < 0.7 or mesh.admin.ask("pin", f"{station.name[:2]}*/").code:
             reply = mesh.admin.ask("pin", f"{station.name}/")
+            standing = mesh.causes.union(*(mesh.name(name).grounds for name in station.writes))
+            if reply.code == 3 and named(real_doubts(reply.error), standing):
+                reply = mesh.admin.ask("pin", "--stale", f"{station.name}/")
             if reply.code:
                 raise Failure("pin failed", reply.error)
         self._pinned.add(station)

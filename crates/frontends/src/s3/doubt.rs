@@ -17,7 +17,7 @@ pub const REFUSED_DOUBTS: [&str; 9] =
     ["behind", "conflict", "joined", "lapsed", "lost", "retracted", "suspect", "unfinished", "unsent"];
 
 /// Those that a node accepts if it was told to answer with what is at hand.
-pub(super) const STALE_DOUBTS: [&str; 3] = ["behind", "lost", "unsent"];
+pub(super) const STALE_DOUBTS: [&str; 2] = ["behind", "lost"];
 
 /// The doubts that one request has met.
 pub(super) struct Warnings {
