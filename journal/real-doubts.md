@@ -38,3 +38,6 @@ None of these was measured. They differ in what users see, and not in speed.
 
 `get -r` judged only the files that it fetched. A copy that was current by size and time was never opened, so a conflict that arose later passed with
 exit 0. The listing now marks such a file, and it is opened like any other.
+
+We made "this founder knows of no archive" a real doubt, since S3 refuses for it. Then a newcomer's first `ls`, just after `init` and `put`, exited 3.
+So it is the one doubt that only warns though no admin has accepted it. A name that is not found still exits 3 there.

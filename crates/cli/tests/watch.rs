@@ -218,8 +218,15 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
     let restored = early + &rows("second", 10);
     fs::write(site.folder.join("level.csv"), &restored)?;
     site.gateway().start()?;
-    site.wait_for("level.csv", |bytes| bytes.len() == restored.len())?;
-    assert_eq!(String::from_utf8_lossy(&site.fleet["analyst-0"].get("gateway-0/level.csv")?), restored);
+    // The first life's last row is a conflict.
+    let (analyst, mut read) = (&site.fleet["analyst-0"], Vec::new());
+    wait_until("the second life's rows", || {
+        site.gateway().sync()?;
+        read = analyst.plain_command(["get", "--stale", "gateway-0/level.csv"]).output()?.stdout;
+        Ok(read.len() == restored.len())
+    })?;
+    assert_eq!(String::from_utf8_lossy(&read), restored);
+    assert!(analyst.get("gateway-0/level.csv").is_err());
     Ok(())
 }
 

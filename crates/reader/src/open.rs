@@ -183,12 +183,9 @@ impl Reader {
         }
         let doubts = self.check(name).await?;
         let Some(mut answer) = self.open_if_unsent(name, which).await? else { return Ok(None) };
-        answer.doubts.extend(doubts.into_iter().filter_map(|doubt| match doubt {
-            // So the one analyst of a new mesh reads what it has saved.
-            Doubt::NoArchives => Some(Doubt::Offline),
-            _ if doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack() => Some(doubt),
-            _ => None,
-        }));
+        let is_unheard =
+            |doubt: &Doubt| doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack();
+        answer.doubts.extend(doubts.only(is_unheard));
         Ok(Some(answer))
     }
 

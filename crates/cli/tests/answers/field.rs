@@ -32,6 +32,24 @@ pub fn attempt(node: &Node, args: &[&str]) -> Result<Output> {
     Ok(node.plain_command(args).output()?)
 }
 
+/// Runs a read that a real doubt must stop, and then gives what the same read does with `--stale`.
+pub fn doubted(node: &Node, args: &[&str]) -> Result<Output> {
+    let refused = attempt(node, args)?;
+    let has_no_bytes = args[0] != "get" || args.contains(&"-r") || refused.stdout.is_empty();
+    assert!(refused.status.code() == Some(UNHEALTHY) && has_no_bytes, "{args:?}: {refused:?}");
+    attempt(node, &[args, &["--stale"]].concat())
+}
+
+/// Runs a read, and again with `--stale` if a doubt stops it.
+pub fn insisting(node: &Node, args: &[&str]) -> Result<Output> {
+    let first = attempt(node, args)?;
+    if first.status.code() == Some(UNHEALTHY) {
+        attempt(node, &[args, &["--stale"]].concat())
+    } else {
+        Ok(first)
+    }
+}
+
 pub fn exit_code(node: &Node, args: &[&str]) -> Result<i32> {
     Ok(attempt(node, args)?.status.code().expect("no signal ends it"))
 }

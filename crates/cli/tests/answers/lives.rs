@@ -108,7 +108,7 @@ fn a_later_write_that_fills_a_hole_in_another_disks_log_is_a_conflict() -> Resul
     carry(gateway, station.analyst())?;
     station.analyst().sync()?;
     station.analyst().output(station.analyst().command(["write-off"]))?;
-    let got = attempt(station.analyst(), &["get", "gateway-0/config"])?;
+    let got = doubted(station.analyst(), &["get", "gateway-0/config"])?;
     let said = String::from_utf8_lossy(&got.stderr);
     assert!(got.stdout == b"older" && said.contains("conflicting"), "{said}");
     Ok(())
@@ -275,7 +275,7 @@ fn a_restored_laptop_warns_that_what_it_has_yet_to_send_is_older_than_what_it_we
     image.restore(analyst)?;
     analyst.set_flags(["--rate-limit", "200kB"]);
     analyst.start()?;
-    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    let read = doubted(analyst, &["get", "analyst-0/notes"])?;
     let said = String::from_utf8_lossy(&read.stderr);
     assert!(read.status.success() && said.contains(&later), "{said}");
     Ok(())
@@ -295,7 +295,7 @@ fn a_restored_laptop_warns_of_what_it_went_on_to_save_though_its_clock_had_gone_
     image.restore(analyst)?;
     analyst.set_flags(["--rate-limit", "200kB"]);
     analyst.start()?;
-    let read = attempt(analyst, &["get", "analyst-0/notes"])?;
+    let read = doubted(analyst, &["get", "analyst-0/notes"])?;
     let said = String::from_utf8_lossy(&read.stderr);
     assert!(read.status.success() && said.contains(&later), "{said}");
     Ok(())

@@ -32,15 +32,46 @@ fn a_copy_that_goes_back_to_before_a_theft_is_named_and_so_is_each_that_stays_fo
     assert_eq!(mirror(analyst, &recent, &["--since", &theft])?.1, "");
     analyst.remove("gateway-0", &["--trust-through", &last_good])?;
 
-    let (printed, warned) = mirror(analyst, &plain, &[])?;
+    let refused = attempt(analyst, &["get", "-r", "gateway-0/", "-o", plain.to_str().unwrap()])?;
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(
+        refused.status.code() == Some(UNHEALTHY) && has_line(&said, "gateway-0/level", "suspect"),
+        "{said}"
+    );
+    assert!(has_line(&said, "plain/gateway-0/extra", "left as it is"), "{said}");
+
+    let (printed, warned) = mirror(analyst, &plain, &["--stale"])?;
     assert_eq!(fs::read(plain.join("gateway-0/level"))?, b"honest");
     assert!(has_line(&printed, "gateway-0/level", "Replaced"), "{printed}");
     assert!(has_line(&warned, "gateway-0/level", "suspect"), "{warned}");
     assert!(has_line(&warned, "plain/gateway-0/extra", "left as it is"), "{warned}");
 
-    let (_, warned) = mirror(analyst, &recent, &["--since", &theft])?;
+    let (_, warned) = mirror(analyst, &recent, &["--since", &theft, "--stale"])?;
     for copy in ["recent/gateway-0/level", "recent/gateway-0/extra"] {
         assert!(has_line(&warned, copy, "left as it is"), "{warned}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_is_current_is_no_success_once_its_file_has_a_conflict() -> Result<()> {
+    let mesh = mesh()?;
+    let (gateway, analyst, folder) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("copy"));
+    gateway.put_replicated("level", b"first card")?;
+    gateway.wipe()?;
+    gateway.put_replicated("level", b"second card")?;
+    gateway.put_replicated("rain", b"0.2")?;
+    let get = ["get", "-r", "gateway-0/", "-o", folder.to_str().unwrap()];
+    assert_eq!(exit_code(analyst, &get)?, UNHEALTHY);
+    assert_eq!(files_under(&folder), [folder.join("gateway-0/rain")]);
+
+    mirror(analyst, &folder, &["--stale"])?;
+    assert_eq!(fs::read(folder.join("gateway-0/level"))?, b"second card");
+    for refused in [&get[..], &["ls", "gateway-0/"], &["ls", "--exact", "gateway-0/level"]] {
+        assert_eq!(exit_code(analyst, refused)?, UNHEALTHY, "{refused:?}");
+    }
+    for answered in [["ls", "--versions", "gateway-0/"], ["ls", "--names", "gateway-0/rain"]] {
+        assert_eq!(exit_code(analyst, &answered)?, 0, "{answered:?}");
     }
     Ok(())
 }

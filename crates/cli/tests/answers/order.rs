@@ -117,7 +117,7 @@ fn a_suspect_version_from_a_restored_card_is_warned_of_though_it_ranks_lower() -
     gateway.output(gateway.command(["export", &file.to_string_lossy()]))?;
     analyst.remove("gateway-0", &[])?;
     analyst.output(analyst.command(["import", &file.to_string_lossy()]))?;
-    let got = attempt(analyst, &["get", "gateway-0/config"])?;
+    let got = doubted(analyst, &["get", "gateway-0/config"])?;
     assert!(got.stdout == b"two" && String::from_utf8_lossy(&got.stderr).contains("is suspect"), "{got:?}");
 
     analyst.output(analyst.command(["retract", &latest]))?;

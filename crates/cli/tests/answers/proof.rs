@@ -13,7 +13,7 @@ fn warning(node: &Node, args: &[&str]) -> Result<String> {
 }
 
 #[test]
-fn a_suspect_batch_beyond_a_hole_stops_no_read() -> Result<()> {
+fn a_suspect_batch_beyond_a_hole_stops_no_read_after_a_write_off() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     let last_good = gateway.put_replicated("level", b"1.42")?.id.to_string();
@@ -34,10 +34,13 @@ fn a_suspect_batch_beyond_a_hole_stops_no_read() -> Result<()> {
     let (phrase, out) = (mesh.root().join("phrase"), mesh.root().join("out"));
     fs::write(&phrase, mesh.recovery_phrase())?;
     let [phrase, out, archive] = [&phrase, &out, mesh["archive-0"].dir()].map(|path| path.to_str().unwrap());
+    // Its report of the loss may be the thief's, and may be true. An admin decides.
+    assert_eq!(exit_code(analyst, &["get", "gateway-0/level"])?, UNHEALTHY);
+    assert_eq!(exit_code(analyst, &["write-off"])?, 0);
     for args in [
         &["get", "gateway-0/level"][..],
-        &["ls"],
-        &["get", "-r", "gateway-0/", "-o", out],
+        &["ls", "gateway-0/level"],
+        &["get", "-r", "gateway-0/level", "-o", out],
         &["recover", "read", "--from", archive, "--phrase-file", phrase, "-o", out],
     ] {
         warning(analyst, args)?;

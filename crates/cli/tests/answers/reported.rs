@@ -55,7 +55,7 @@ fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result
     let fleet = after_a_loss()?;
     assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);
     for laptop in fleet.of(Role::Analyst) {
-        let read = attempt(laptop, &GET)?;
+        let read = doubted(laptop, &GET)?;
         assert!(
             read.stdout == b"older" && String::from_utf8_lossy(&read.stderr).contains("lost"),
             "{read:?}"
@@ -350,7 +350,7 @@ fn the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card() -> Re
     // It could have saved this before the loss, and have lain in a drawer since.
     gateway.put("unheard", b"")?;
     gateway.sync()?;
-    let unheard = attempt(analyst, &["get", "gateway-0/unheard"])?;
+    let unheard = doubted(analyst, &["get", "gateway-0/unheard"])?;
     assert!(
         unheard.status.success() && String::from_utf8_lossy(&unheard.stderr).contains("not proved"),
         "{unheard:?}"

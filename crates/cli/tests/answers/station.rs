@@ -13,7 +13,7 @@ pub struct Station {
     pub logger: PathBuf,
 }
 
-/// What `get` gave, with exit 0.
+/// What `get` gave. If there are rivals, that took `--stale`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Read {
     pub text: String,
@@ -74,9 +74,13 @@ impl Station {
 
     pub fn read(&self, name: &str) -> Result<Read> {
         let name = format!("gateway-0/{name}");
-        let got = attempt(self.analyst(), &["get", &name])?;
-        let said = String::from_utf8_lossy(&got.stderr);
-        assert!(got.status.success() && said.lines().all(|line| line.contains("conflicting")), "{said}");
+        let plain = attempt(self.analyst(), &["get", &name])?;
+        let said = text(plain.stderr.clone());
+        let got = if said.is_empty() { plain } else { doubted(self.analyst(), &["get", &name])? };
+        assert!(
+            got.status.success() && said.lines().skip(1).all(|line| line.contains("conflicting")),
+            "{said}"
+        );
         let offers =
             said.split("To read that: `get ").skip(1).filter_map(|rest| rest.split_once(" --version "));
         let rivals = offers.map(|(name, id)| {
@@ -94,7 +98,7 @@ impl Station {
     pub fn wait_to_read_from(&self, gateway: &Node, name: &str, text: &str) -> Result<Read> {
         wait_until(&format!("{name} to read {text:.80?}"), || {
             gateway.sync()?;
-            Ok(attempt(self.analyst(), &["get", &format!("gateway-0/{name}")])?.stdout == text.as_bytes())
+            Ok(insisting(self.analyst(), &["get", &format!("gateway-0/{name}")])?.stdout == text.as_bytes())
         })?;
         self.read(name)
     }

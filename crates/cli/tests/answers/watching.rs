@@ -772,12 +772,12 @@ fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_
         wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
     }
     station.sync_and_kill()?;
-    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    let read = doubted(station.analyst(), &["get", "gateway-0/level.csv"])?;
     assert_eq!((read.status.code(), &*read.stdout), (Some(0), &b"1\n22\n333\n"[..]));
 
     // A logger that replaces the file would have left just the same.
     let mirror = station.mesh.root().join("mirror");
-    let mirrored = attempt(station.analyst(), &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
+    let mirrored = doubted(station.analyst(), &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
     for said in [&read.stderr, &mirrored.stderr].map(|it| String::from_utf8_lossy(it)) {
         assert_eq!(said.matches("`get gateway-0/level.csv --range 5-`").count(), 1, "{said}");
     }
@@ -793,7 +793,7 @@ fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_
 
 /// Waits for a read to give this text, and returns the id that its warning of a join says to settle.
 fn join_in(station: &Station, text: &str) -> Result<Option<String>> {
-    let read = || attempt(station.analyst(), &["get", "gateway-0/level.csv"]);
+    let read = || insisting(station.analyst(), &["get", "gateway-0/level.csv"]);
     wait_until("the files to be joined", || {
         station.gateway().sync()?;
         Ok(read()?.stdout == text.as_bytes())
@@ -985,7 +985,7 @@ fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_confl
     fs::rename(draft, station.logger.join("level.csv"))?;
     let mut said = String::new();
     wait_until("the start to arrive", || {
-        let read = attempt(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
+        let read = insisting(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
         said = String::from_utf8_lossy(&read.stderr).into_owned();
         Ok(said.contains("has not all arrived") && read.stdout == old.as_bytes())
     })?;

@@ -18,6 +18,13 @@ fn answer(node: &Node, args: &[&str]) -> Result<(String, String)> {
     Ok((String::from_utf8_lossy(&output.stdout).into(), String::from_utf8_lossy(&output.stderr).into()))
 }
 
+/// The same with `--stale`, for a command that must exit 3 without it.
+fn despite(node: &Node, args: &[&str]) -> Result<(String, String)> {
+    let output = doubted(node, args)?;
+    assert!(output.status.success(), "{args:?}: {output:?}");
+    Ok((String::from_utf8_lossy(&output.stdout).into(), String::from_utf8_lossy(&output.stderr).into()))
+}
+
 /// The bytes of a name, which must come with no warning.
 fn sure(node: &Node, name: &str) -> Result<String> {
     let (text, warning) = answer(node, &["get", name])?;
@@ -80,7 +87,7 @@ fn an_analyst_whose_link_has_died_silently_gives_no_old_version_unasked() -> Res
 }
 
 #[test]
-fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<()> {
+fn two_frozen_or_dead_archives_only_warn_and_three_stop_a_read() -> Result<()> {
     let mesh = Fleet::running(BINARY, 1, 9, 1)?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     mesh.converge()?;
@@ -88,11 +95,16 @@ fn frozen_and_dead_archives_cost_no_replicated_write_and_only_warn() -> Result<(
     for (version, dead) in [("a", "archive-1"), ("b", "archive-2"), ("c", "archive-3")] {
         mesh[dead].kill();
         gateway.put_replicated("level", version.as_bytes())?;
-        let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
-        assert!(text == version && warning.contains(dead), "{text} {warning}");
+        if version == "a" {
+            let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+            assert!(text == version && warning.contains(dead), "{text} {warning}");
+        } else {
+            assert_not_whole(analyst, &["get", "gateway-0/level"], dead)?;
+        }
     }
-    assert!(answer(analyst, &["ls", "gateway-0/nothing"])?.1.contains("dark"));
-    assert_not_whole(analyst, &["get", "-r", "gateway-0/nothing"], "may exist")?;
+    assert_not_whole(analyst, &["ls", "gateway-0/nothing"], "dark")?;
+    assert_not_whole(analyst, &["pin", "gateway-0/"], "dark")?;
+    assert_not_whole(analyst, &["get", "-r", "gateway-0/nothing"], "dark")?;
     assert_not_whole(analyst, &["get", "gateway-0/nothing"], "may exist")
 }
 
@@ -180,7 +192,7 @@ fn two_archives_that_are_restored_do_not_vouch_for_each_other() -> Result<()> {
     restored.iter().try_for_each(|archive| archive.start())?;
     restored.iter().try_for_each(|archive| wait_for_alert(archive, "holders_dark").map(drop))?;
     assert_not_whole(analyst, &["get", "gateway-0/flood"], "3 archives are dark")?;
-    assert!(answer(analyst, &["get", "gateway-0/level"])?.1.contains("3 archives are dark"));
+    assert!(despite(analyst, &["get", "gateway-0/level"])?.1.contains("3 archives are dark"));
     assert_ne!(exit_code(restored[0], &["sync", "--timeout", "2s"])?, 0);
 
     mesh["archive-2"].start()?;
@@ -213,7 +225,7 @@ fn an_archive_that_is_started_again_on_its_old_host_does_not_vouch_for_its_old_d
     start_on("old-host")?;
     emptied.start()?;
     wait_until("the emptied one to refill", || Ok(emptied.status()?.objects.held == 1))?;
-    let (_, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    let (_, warning) = despite(analyst, &["get", "gateway-0/level"])?;
     assert!(warning.contains("3 archives are dark"), "{warning}");
 
     mesh["archive-2"].start()?;
@@ -522,7 +534,7 @@ fn a_file_whose_last_part_rotted_unsent_never_reads_short_unasked() -> Result<()
     gateway.sync()?;
     assert_not_whole(analyst, &["get", "gateway-0/level.csv"], "lost")?;
     assert_eq!(sure(analyst, "gateway-0/later")?, "lives on");
-    assert!(answer(analyst, &["pin", "gateway-0/"])?.1.contains("lost"));
+    assert!(despite(analyst, &["pin", "gateway-0/"])?.1.contains("lost"));
 
     let out = mesh.root().join("out");
     assert_not_whole(analyst, &["get", "-r", "", "-o", out.to_str().unwrap()], "level.csv")?;
@@ -1456,14 +1468,14 @@ fn the_other_side_of_a_fork_does_not_stand_for_what_an_archive_has_lost() -> Res
     assert_eq!(exit_code(holder, &["verify"])?, UNHEALTHY);
     start_and_sync_archives(&mesh)?;
     assert!(holder.status()?.has_alert("damaged"));
-    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    let (text, warning) = despite(analyst, &["get", "gateway-0/level"])?;
     assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
     let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
     assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
 
     wait_until("the archive's operator to accept the loss", || {
         attempt(holder, &["write-off"])?;
-        Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty())
+        Ok(attempt(analyst, &["get", "gateway-0/level"])?.stderr.is_empty())
     })?;
     holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
     Ok(())
@@ -1534,12 +1546,12 @@ fn a_fork_that_comes_after_a_loss_does_not_hide_it() -> Result<()> {
     assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
     start_and_sync_archives(&mesh)?;
     assert!(holder.status()?.has_alert("damaged"));
-    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    let (text, warning) = despite(analyst, &["get", "gateway-0/level"])?;
     assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
 
     wait_until("the archive's operator to accept the loss", || {
         attempt(holder, &["write-off"])?;
-        Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty())
+        Ok(attempt(analyst, &["get", "gateway-0/level"])?.stderr.is_empty())
     })?;
     holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
     Ok(())

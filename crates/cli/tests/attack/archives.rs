@@ -530,7 +530,7 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
 }
 
 #[test]
-fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
+fn a_loss_that_an_archive_made_up_ends_with_its_removal() {
     let fleet = mesh_with_news(4);
     let (analyst, lair) = (&fleet["analyst-0"], Lair::seize(&fleet));
     analyst.start().unwrap();
@@ -552,7 +552,8 @@ fn a_loss_that_an_archive_made_up_stops_no_read_and_ends_with_its_removal() {
     drop((line, lair));
 
     let get = || analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
-    let warned = get();
+    assert_eq!(get().status.code(), Some(3));
+    let warned = analyst.plain_command(["get", "--stale", "gateway-0/level"]).output().unwrap();
     let warning = String::from_utf8_lossy(&warned.stderr);
     assert!(warned.stdout == b"1.42" && warning.contains("said to be lost"), "{warned:?}");
     assert!(analyst.command(["remove", "archive-0", "--yes"]).output().unwrap().status.success());
@@ -632,6 +633,8 @@ fn a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves() {
     gateway.sync().unwrap();
     analyst.wait_for("the new disk", |status| !status.has_alert("gateway_saved_lost")).unwrap();
     let get = |name| analyst.plain_command(["get", name]).output().unwrap();
+    // What it saved before it had heard of the loss is not proved to be later.
+    gateway.put_replicated("rain", b"0.2").unwrap();
     let (rain, level) = (get("gateway-0/rain"), get("gateway-0/level"));
     assert!(rain.stdout == b"0.2" && !level.status.success(), "{rain:?} {level:?}");
 }

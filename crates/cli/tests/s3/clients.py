@@ -247,7 +247,7 @@ def no_form_of_signature_outlives_its_date():
         assert send(url, headers=signed, method="GET")[0] == status, age
 
 
-def a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accepted():
+def a_backlog_stops_no_read_and_no_listing_and_shows_in_the_header():
     analyst, level = client("analyst-0"), "gateway-0/level"
     client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=b"older")
     settle()
@@ -262,25 +262,20 @@ def a_backlog_that_could_hide_a_version_or_a_name_is_refused_until_that_is_accep
             pass
 
     assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/newest")["Body"].read() == b"1.42"
-    assert refusal(analyst.get_object, Key=level) == "ServiceUnavailable"
-    assert refusal(analyst.get_object, Key="gateway-0/photo-49") == "ServiceUnavailable"
-    assert refusal(analyst.list_objects_v2) == "ServiceUnavailable"
-    assert analyst.list_objects_v2(Bucket=BUCKET, Delimiter="/")["CommonPrefixes"] == [{"Prefix": "gateway-0/"}]
-    with restarted_analyst("--s3-despite=unsent") as analyst:
-        reply = analyst.get_object(Bucket=BUCKET, Key=level)
-        assert reply["Body"].read() == b"older" and "unsent" in doubt(reply)
+    reply = analyst.get_object(Bucket=BUCKET, Key=level)
+    assert reply["Body"].read() == b"older" and "unsent" in doubt(reply)
+    assert refusal(analyst.get_object, Key="gateway-0/photo-49") == "NoSuchKey"
+    assert {level, "gateway-0/newest"} <= {file["Key"] for file in analyst.list_objects_v2(Bucket=BUCKET)["Contents"]}
 
     shutil.rmtree(Path(NODES["gateway-0"]["dir"], "data"))
     with started("gateway-0") as gateway:
         gateway.put_object(Bucket=BUCKET, Key="later", Body=b"1.57")
         blindmesh("gateway-0", "sync")
-    with started("analyst-0") as analyst:
-        blindmesh("analyst-0", "sync")
-        assert refusal(analyst.get_object, Key=level) == "DoubtfulFile"
-        blindmesh("analyst-0", "write-off")
-        assert refusal(analyst.get_object, Key=level) == "DoubtfulFile"
-        listed = analyst.list_objects_v2(Bucket=BUCKET, Prefix="gateway-0/l")["Contents"]
-        assert [file["ETag"] == '"doubtful-1"' for file in listed] == [False, True], listed
+    # Nor does one that will never come.
+    blindmesh("analyst-0", "sync")
+    assert analyst.get_object(Bucket=BUCKET, Key=level)["Body"].read() == b"older"
+    listed = analyst.list_objects_v2(Bucket=BUCKET, Prefix="gateway-0/l")["Contents"]
+    assert [file["ETag"] == '"doubtful-1"' for file in listed] == [False, False], listed
 
 
 def no_listing_lets_a_copy_of_a_doubtful_file_pass_for_current():

@@ -45,7 +45,9 @@ impl Doubt {
             | Self::Contested { .. }
             | Self::Moved { .. }
             | Self::Damaged(_) => Weight::Lack,
-            Self::NoArchives | Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
+            // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
+            Self::NoArchives => Weight::Accepted,
+            Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
             Self::Dark(_) => Weight::Note,
             // A gateway that names an object as lost has confirmed that it had saved it.
