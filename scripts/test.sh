@@ -11,6 +11,7 @@ export PATH="$PWD/.venv/bin:$PATH"
 cores=$(nproc)
 export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 8 ? cores : 8))}"
 
+scripts/lint-python.sh
 python3 -m testing.known --check
 cargo fmt --all --check
 cargo clippy --workspace --all-targets --locked -- -D warnings

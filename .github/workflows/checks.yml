@@ -15,6 +15,9 @@ jobs:
       options: --privileged
     steps:
       - uses: actions/checkout@v4
+        # The tests of upgrades build an older commit, and the lint of Python asks which files are new.
+        with:
+          fetch-depth: 0
       - run: scripts/test.sh
 
   dependencies:
