@@ -38,3 +38,14 @@ backup of its archive: the other archives are.
 Throughput against a distant bucket is unmeasured, and so is any server but `s3s-fs`. Objects that a wiped
 archive leaves in its bucket are neither used again nor deleted. Up to 16 segments that have moved can keep
 their local space for as long as the store has them open.
+
+## A bucket that refuses
+
+A Garage over its quota takes all the parts of a file, and refuses at the end. Only local errors backed off, so one file of 20 MB cost 721 MB in 40 s.
+A back-off for each file would not do, since a queue of a thousand files then makes a thousand first tries. The pause is for the whole queue, and grows fourfold, to an hour. An outage is
+told from a refusal by the small object beside the data, which is asked for before each upload, so a bucket that comes back is not kept waiting.
+
+`object_store` has no `Retry-After`, so its HTTP client is wrapped. During a pause a request fails at once. Waiting inside the request would have been taken for a silent bucket after 30 s.
+
+Unfinished uploads could be listed and aborted at each start, but `object_store` cannot list them, and it would take another right. The upload's id is noted in `cold/unfinished` instead, which also
+covers a crash. An archive that is never started again leaves at most one upload.

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{ClientConfigKey, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::Error;
+use crate::pauses::HeedingPauses;
 
 /// An object that is always there. A wrong endpoint, a wrong prefix and a bucket still being restored
 /// all say "not found" too, so that answer is believed only beside this one.
@@ -60,6 +62,13 @@ impl fmt::Display for Location {
     }
 }
 
+/// An upload in parts. Until it is finished or aborted, its parts take room that no listing of objects shows.
+#[derive(Clone)]
+pub(crate) struct Unfinished {
+    pub path: String,
+    pub id: MultipartId,
+}
+
 pub(crate) struct Bucket {
     client: AmazonS3,
     prefix: Path,
@@ -83,6 +92,20 @@ impl Bucket {
         for (key, value) in settings {
             builder = builder.with_config(key.parse()?, value);
         }
+        // A bucket with Object Lock takes nothing without one.
+        if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
+        // Whoever writes `http://` means it. All that is sent is sealed, and a request is signed without its secret.
+        let endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+        if endpoints
+            .iter()
+            .filter_map(|key| builder.get_config_value(key))
+            .any(|it| it.starts_with("http://"))
+        {
+            builder = builder.with_allow_http(true);
+        }
+        builder = builder.with_http_connector(HeedingPauses);
         Ok(Self { client: builder.build()?, prefix: location.prefix.clone() })
     }
 
@@ -144,8 +167,29 @@ impl Bucket {
         sending(bytes.len(), self.client.put(&self.key(path), bytes.into())).await.map(drop)
     }
 
-    pub async fn put_in_parts(&self, path: &str) -> Result<Box<dyn MultipartUpload>> {
-        unless_silent(self.client.put_multipart(&self.key(path))).await
+    pub async fn begin_parts(&self, path: &str) -> Result<Unfinished> {
+        let id = unless_silent(self.client.create_multipart(&self.key(path))).await?;
+        Ok(Unfinished { path: path.to_owned(), id })
+    }
+
+    pub async fn put_part(&self, upload: &Unfinished, index: usize, bytes: Bytes) -> Result<PartId> {
+        let key = self.key(&upload.path);
+        sending(bytes.len(), self.client.put_part(&key, &upload.id, index, bytes.into())).await
+    }
+
+    /// Some servers copy the parts before they answer, so it waits as it would for so many bytes.
+    pub async fn finish_parts(&self, upload: &Unfinished, parts: Vec<PartId>, bytes: usize) -> Result<()> {
+        sending(bytes, self.client.complete_multipart(&self.key(&upload.path), &upload.id, parts))
+            .await
+            .map(drop)
+    }
+
+    /// It is no failure if the bucket has finished or dropped the upload already.
+    pub async fn abort_parts(&self, upload: &Unfinished) -> Result<()> {
+        match unless_silent(self.client.abort_multipart(&self.key(&upload.path), &upload.id)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            aborted => aborted,
+        }
     }
 
     fn key(&self, path: &str) -> Path {
@@ -154,12 +198,12 @@ impl Bucket {
 }
 
 /// Waits for an answer, or for the next piece of one.
-pub(crate) async fn unless_silent<T>(answer: impl Future<Output = Result<T>>) -> Result<T> {
+async fn unless_silent<T>(answer: impl Future<Output = Result<T>>) -> Result<T> {
     sending(0, answer).await
 }
 
 /// Waits for the answer to a request of this length.
-pub(crate) async fn sending<T>(bytes: usize, answer: impl Future<Output = Result<T>>) -> Result<T> {
+async fn sending<T>(bytes: usize, answer: impl Future<Output = Result<T>>) -> Result<T> {
     let limit = SILENCE + Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_S);
     let silent = |_| object_store::Error::Generic { store: "S3", source: "it has stopped answering".into() };
     tokio::time::timeout(limit, answer).await.map_err(silent)?

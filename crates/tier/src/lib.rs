@@ -35,6 +35,7 @@ mod disk;
 #[doc(hidden)]
 pub mod fuzz;
 mod mover;
+mod pauses;
 mod stubs;
 
 pub use bucket::Location;

@@ -8,10 +8,9 @@ use std::time::Duration;
 use blindmesh_seal::saturating_usize;
 use blindmesh_store::File;
 use bytes::Bytes;
-use object_store::MultipartUpload;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::bucket::{sending, unless_silent};
+use crate::bucket::Unfinished;
 use crate::disk::{RETRY_AFTER, Tier};
 use crate::stubs;
 
@@ -24,6 +23,8 @@ const LOW_DISK_BYTES: u64 = 1 << 30;
 const PROBE_INTERVAL: Duration = Duration::from_secs(60);
 /// The longest between two tries at a file that fails to move.
 const MAX_BACKOFF: Duration = Duration::from_secs(6 * 3600);
+/// The longest between two uploads that the bucket refuses. Each may cost a whole file of the archive's line.
+const MAX_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(3600);
 
 /// The finished files that are still local, oldest first.
 #[derive(Default)]
@@ -35,6 +36,8 @@ pub(crate) struct Queue {
     moving: Option<String>,
     /// Those that could not be read, or otherwise failed here, at their last try.
     stuck: BTreeMap<String, Stuck>,
+    /// Set if the bucket answers, but failed the last upload, as when it is full. That holds for every file.
+    refused: Option<Stuck>,
 }
 
 struct Stuck {
@@ -69,7 +72,18 @@ impl Queue {
 
     /// What keeps a file from moving, if anything here does.
     pub fn trouble(&self) -> Option<String> {
-        self.stuck.first_key_value().map(|(path, stuck)| format!("{path}: {}", stuck.why))
+        let of_a_file = || self.stuck.first_key_value().map(|(path, stuck)| format!("{path}: {}", stuck.why));
+        self.refused.as_ref().map(|refused| refused.why.clone()).or_else(of_a_file)
+    }
+
+    /// A full bucket may take all of a file before it says so. So the tries soon grow rare.
+    fn pause(&mut self, error: &object_store::Error) {
+        let longer = |last: &Stuck| MAX_PAUSE_AFTER_REFUSAL.min(4 * last.backoff);
+        let backoff = self.refused.as_ref().map_or(RETRY_AFTER, longer);
+        let why = format!(
+            "the bucket did not take an upload, so the tries grow rarer, down to one an hour: {error}"
+        );
+        self.refused = Some(Stuck { why, backoff, retry_at: Instant::now() + backoff });
     }
 
     /// A read error may pass, or may be a bad sector that the scrub will mend. Each try uploads all that
@@ -86,6 +100,10 @@ impl Queue {
     /// that cannot move holds up no other.
     fn next(&mut self, allowance: u64) -> Option<String> {
         if self.bytes <= allowance {
+            self.refused = None;
+            return None;
+        }
+        if self.refused.as_ref().is_some_and(|refused| Instant::now() < refused.retry_at) {
             return None;
         }
         let is_ready = |path| self.stuck.get(path).is_none_or(|stuck| Instant::now() >= stuck.retry_at);
@@ -102,6 +120,9 @@ enum Failure {
     Local(#[from] io::Error),
     #[error(transparent)]
     Bucket(#[from] object_store::Error),
+    /// The bucket had answered just before.
+    #[error(transparent)]
+    Upload(object_store::Error),
 }
 
 /// Moves files, and does the tier's other chores, for ever.
@@ -126,6 +147,13 @@ pub(crate) async fn run(tier: Arc<Tier>) {
                 tier.queue.lock().put_off(path, &error);
                 None
             }
+            (Err(Failure::Upload(error)), _) => {
+                tracing::warn!(%error, "the bucket did not take a file, so it stays on this disk and is tried again later");
+                tier.queue.lock().pause(&error);
+                // The next look tells a refusal from an outage.
+                next_probe = Instant::now();
+                None
+            }
             (Err(error), _) => tier.note(Err(error)),
         };
         match succeeded {
@@ -143,10 +171,34 @@ fn allowance(tier: &Tier) -> Option<u64> {
 /// Makes sure that the bucket is the one to which files have moved before, or makes it so for the first.
 async fn reach(tier: &Arc<Tier>) -> Result<(), Failure> {
     if on_disk(tier, |tier| stubs::is_in_use(&*tier.local)).await? {
-        return Ok(tier.bucket.check_landmark().await?);
+        tier.bucket.check_landmark().await?;
+        return Ok(abort_unfinished(tier).await?);
     }
     tier.bucket.set_landmark().await?;
     Ok(on_disk(tier, |tier| stubs::set_in_use(&*tier.local)).await?)
+}
+
+/// Drops the parts that a failure, a stop or a crash has left in the bucket.
+async fn abort_unfinished(tier: &Arc<Tier>) -> io::Result<()> {
+    let Some(upload) = on_disk(tier, |tier| Ok(stubs::unfinished(&*tier.local))).await? else {
+        return Ok(());
+    };
+    match tier.bucket.abort_parts(&upload).await {
+        Ok(()) => note_unfinished(tier, None).await,
+        // The parts only take room, so they must not stop the moves.
+        Err(error) => {
+            tracing::warn!(%error, "an unfinished upload cannot be aborted, and takes room in the bucket")
+        }
+    }
+    Ok(())
+}
+
+/// A full disk must be able to move a file, so it goes without the note.
+async fn note_unfinished(tier: &Arc<Tier>, upload: Option<Unfinished>) {
+    if let Err(error) = on_disk(tier, move |tier| stubs::set_unfinished(&*tier.local, upload.as_ref())).await
+    {
+        tracing::debug!(%error, "an upload could not be noted");
+    }
 }
 
 /// A crash at any point leaves the file local, or in the bucket with its stub, or both.
@@ -158,8 +210,10 @@ async fn move_file(tier: &Arc<Tier>, path: String) -> Result<(), Failure> {
             tier.queue.lock().withdraw(&path);
             return Ok(());
         }
+        Err(Failure::Bucket(error)) => return Err(Failure::Upload(error)),
         size => size?,
     };
+    tier.queue.lock().refused = None;
     if tier.bucket.size(&path).await? != size {
         return Err(io::Error::other("the bucket has not kept all of an upload").into());
     }
@@ -203,11 +257,11 @@ async fn upload(tier: &Arc<Tier>, path: &str) -> Result<u64, Failure> {
         tier.bucket.put(path, read(tier, &file, 0, size).await?).await?;
         return Ok(size);
     }
-    let mut parts = tier.bucket.put_in_parts(path).await?;
-    let sent = send_parts(tier, &file, size, &mut *parts).await;
-    if sent.is_err() {
-        // Parts that are left behind only take room in the bucket.
-        unless_silent(parts.abort()).await.ok();
+    let upload = tier.bucket.begin_parts(path).await?;
+    note_unfinished(tier, Some(upload.clone())).await;
+    let sent = send_parts(tier, &file, size, &upload).await;
+    if sent.is_ok() || tier.bucket.abort_parts(&upload).await.is_ok() {
+        note_unfinished(tier, None).await;
     }
     sent.map(|()| size)
 }
@@ -231,16 +285,15 @@ async fn send_parts(
     tier: &Arc<Tier>,
     file: &Arc<dyn File>,
     size: u64,
-    parts: &mut dyn MultipartUpload,
+    upload: &Unfinished,
 ) -> Result<(), Failure> {
     let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
+    let mut parts = Vec::new();
     for offset in (0..size).step_by(saturating_usize(part_bytes)) {
         let part = read(tier, file, offset, part_bytes).await?;
-        sending(part.len(), parts.put_part(part.into())).await?;
+        parts.push(tier.bucket.put_part(upload, parts.len(), part).await?);
     }
-    // Some servers copy the parts before they answer.
-    sending(saturating_usize(PART_BYTES), parts.complete()).await?;
-    Ok(())
+    Ok(tier.bucket.finish_parts(upload, parts, saturating_usize(PART_BYTES)).await?)
 }
 
 async fn read(tier: &Arc<Tier>, file: &Arc<dyn File>, offset: u64, len: u64) -> io::Result<Bytes> {

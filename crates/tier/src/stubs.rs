@@ -6,12 +6,15 @@ use std::io::{self, ErrorKind};
 
 use blindmesh_store::{Disk, File};
 
+use crate::bucket::Unfinished;
 use crate::{Error, Location};
 
 const SETTINGS: &str = "cold";
 const LOCATION: &str = "cold/location";
 /// Present once the bucket has its landmark, which must then never be set again.
 const IN_USE: &str = "cold/in-use";
+/// The upload in parts that was last begun, until it has been finished or aborted: its path, and its id, a line each.
+const UNFINISHED: &str = "cold/unfinished";
 const MAX_LOCATION_BYTES: usize = 4096;
 const STUB_BYTES: usize = 16;
 
@@ -67,6 +70,20 @@ pub(crate) fn is_in_use(disk: &dyn Disk) -> io::Result<bool> {
 
 pub(crate) fn set_in_use(disk: &dyn Disk) -> io::Result<()> {
     replace(disk, IN_USE, &[])
+}
+
+/// A note that cannot be read counts as none, which costs only room in the bucket.
+pub(crate) fn unfinished(disk: &dyn Disk) -> Option<Unfinished> {
+    let bytes = disk.open(UNFINISHED).and_then(|file| file.read_at(0, MAX_LOCATION_BYTES)).ok()?;
+    let (path, id) = str::from_utf8(&bytes).ok()?.split_once('\n')?;
+    Some(Unfinished { path: path.to_owned(), id: id.to_owned() })
+}
+
+pub(crate) fn set_unfinished(disk: &dyn Disk, upload: Option<&Unfinished>) -> io::Result<()> {
+    match upload {
+        Some(Unfinished { path, id }) => replace(disk, UNFINISHED, format!("{path}\n{id}").as_bytes()),
+        None => disk.remove(UNFINISHED),
+    }
 }
 
 fn encode(size: u64) -> Vec<u8> {

@@ -2,6 +2,7 @@
 
 #[path = "../../../store/tests/store/fixture.rs"]
 mod fixture;
+mod refusals;
 mod server;
 
 use std::fs;

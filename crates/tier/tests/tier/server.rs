@@ -90,6 +90,33 @@ impl Server {
         })
     }
 
+    /// Another endpoint for it, which gives this answer to each request that `is_refused` by its first bytes.
+    #[allow(dead_code, reason = "each test crate uses a different part")]
+    pub fn answering(
+        &self,
+        answer: &'static str,
+        is_refused: impl Fn(&str) -> bool + Send + Sync + 'static,
+    ) -> String {
+        let is_refused = Arc::new(is_refused);
+        self.behind(move |mut near, mut far| {
+            trickle(far.try_clone().unwrap(), near.try_clone().unwrap(), 100 << 20);
+            let is_refused = is_refused.clone();
+            thread::spawn(move || {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(len @ 1..) = near.read(&mut bytes) {
+                    let head = String::from_utf8_lossy(&bytes[..len.min(2048)]);
+                    if head.contains(" HTTP/1.1\r\n") && is_refused(&head) {
+                        write!(near, "HTTP/1.1 {answer}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n")
+                            .ok();
+                        std::io::copy(&mut near, &mut std::io::sink()).ok();
+                    } else if far.write_all(&bytes[..len]).is_err() {
+                        break;
+                    }
+                }
+            });
+        })
+    }
+
     fn behind(&self, relay: impl Fn(TcpStream, TcpStream) + Send + 'static) -> String {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let (endpoint, server) = (listener.local_addr().unwrap(), self.port.local_addr().unwrap());
@@ -105,12 +132,8 @@ impl Server {
     /// The variables with which a client reaches it.
     pub fn environment(&self) -> Vec<(String, String)> {
         let endpoint = format!("http://{}", self.port.local_addr().unwrap());
-        let variables = [
-            ("AWS_ENDPOINT", &*endpoint),
-            ("AWS_ALLOW_HTTP", "true"),
-            ("AWS_ACCESS_KEY_ID", KEYS.0),
-            ("AWS_SECRET_ACCESS_KEY", KEYS.1),
-        ];
+        let variables =
+            [("AWS_ENDPOINT", &*endpoint), ("AWS_ACCESS_KEY_ID", KEYS.0), ("AWS_SECRET_ACCESS_KEY", KEYS.1)];
         variables.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
     }
 }
