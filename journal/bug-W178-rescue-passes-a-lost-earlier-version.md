@@ -17,3 +17,6 @@ A write that a crash tore was never noted, and does not count.
 **Attacked.** In about 800 rescues, no sound folder was called damaged. They had kills, running archives, refills, a bucket, erasure, a full archive, twins, forks and mended rot, but no power cuts.
 
 In three recorded runs, a rescue also exited 0 with a flipped bit in `keys`, as it had before the fix. The files that it wrote were right. That has not been traced, and the script does not show it.
+
+**Ended.** A rescue with no prefix now reads every large object after it has written the files, and one with a prefix says that it has not. That reads the written ones twice. Marking those that had been read
+would spare it, but a file can use only part of an object. A gap in `keys` is still not counted: erasures leave such gaps on a sound disk, and a capsule that the rescue needs and lacks is told of already.

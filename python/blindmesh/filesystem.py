@@ -17,6 +17,8 @@ BLOCK_BYTES = 16 << 20
 
 # For each name and second, the fingerprint of the version that `modified` has dated so.
 _DATED = {}
+# The date of a folder that has no file.
+_NEVER = datetime.fromtimestamp(0, timezone.utc)
 
 
 class FileSystem(AbstractFileSystem):
@@ -112,8 +114,10 @@ class FileSystem(AbstractFileSystem):
 
     def modified(self, path):
         """DuckDB keeps what it has read while this stays in the same second. So a version that shares its second with
-        one that this process has seen is dated later. `info` has the logger's own time."""
+        one that this process has seen is dated later. `info` has the logger's own time. A folder has its newest file's."""
         details = self.info(path)
+        if details["type"] == "directory":
+            return max((file["mtime"] for file in self.find(path, detail=True).values()), default=_NEVER)
         if _is_url(path):
             details = self._queries.asked_about(details, is_dated=True)
         time, fingerprint = details["mtime"], details["fingerprint"]

@@ -133,6 +133,10 @@ class Reading(unittest.TestCase):
         self.assertRaises(FileNotFoundError, self.mesh.cat, "well/2014/07/32.csv")
         self.assertRaises(PermissionError, self.mesh.pipe, "ben/note.txt", b"")
 
+    def test_a_folder_was_modified_when_its_newest_file_was(self):
+        times = [file["mtime"] for file in self.mesh.ls("well/2014/07/")]
+        self.assertEqual(self.mesh.modified("well/2014"), max(times))
+
     def test_a_glob_that_ends_with_a_slash_gives_only_folders(self):
         for name in ["slash/file", "slash/folder/file", "slash/both", "slash/both/file"]:
             self.put(name, b"1")

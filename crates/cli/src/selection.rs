@@ -115,6 +115,9 @@ impl Selection {
 
     /// Whether it has what a name reads as. If that is too old, what came before it may show that the clock went back.
     pub async fn has_file(&mut self, reader: &Reader, file: &Stat) -> Result<bool> {
+        if file.is_folder_marker() {
+            return Ok(false);
+        }
         let is_too_old = self.is_too_old(file.time_ns);
         let is_doubtful = is_time_doubtful(file.time_ns)
             || is_too_old

@@ -56,6 +56,11 @@ pub struct Stat {
 }
 
 impl Stat {
+    /// Whether it is the empty object that an S3 client writes under the key `folder/`, only to show a folder.
+    pub fn is_folder_marker(&self) -> bool {
+        self.size == 0 && self.has_attributes && self.name.ends_with("/ ")
+    }
+
     /// Of the file that ends with `latest`, if nothing before that is hidden.
     pub(crate) fn of(latest: &Object) -> Self {
         let Object { key, details, .. } = latest;

@@ -1097,7 +1097,7 @@ fn recover_read_says_that_the_newest_segment_is_gone_after_its_archive_has_opene
 
 #[test]
 fn recover_read_tells_of_an_earlier_version_whose_bytes_are_gone_until_they_are_back() -> Result<()> {
-    for harm in ["deleted", "halved", "small and rotten"] {
+    for harm in ["deleted", "halved", "large and rotten", "small and rotten"] {
         let mesh = mesh()?;
         let archive = &mesh["archive-0"];
         let size = if harm == "small and rotten" { 20_000 } else { MIB };
@@ -1109,6 +1109,7 @@ fn recover_read_tells_of_an_earlier_version_whose_bytes_are_gone_until_they_are_
         match harm {
             "deleted" => fs::remove_file(large())?,
             "halved" => fs::File::options().write(true).open(large())?.set_len(length(&large()) / 2)?,
+            "large and rotten" => spoil(&large(), 500_000, 16)?,
             _ => spoil(&last_segment(archive), 10_000, 8)?,
         }
         let (code, files, said) = rescue(&mesh, &[])?;

@@ -422,6 +422,17 @@ def an_upload_is_either_aborted_or_saved():
 ODD_KEYS = ["", " ", "-", ".", "..", "/", "//x", "./x", ".hidden", "../x", "a", "a b+c%20?#é", "a/", "a/ ", "a//b", "t\tn\n"]
 
 
+def a_folders_marker_is_no_file_outside_s3():
+    analyst, mirror = client("analyst-0"), Path(NODES["analyst-0"]["dir"]).with_name("mirror")
+    keys = ["analyst-0/day/", "analyst-0/day/level.csv"]
+    for key, body in zip(keys, [b"", b"1.42"]):
+        analyst.put_object(Bucket=BUCKET, Key=key, Body=body)
+    assert [it["Key"] for it in analyst.list_objects_v2(Bucket=BUCKET)["Contents"]] == keys
+    assert [it["name"] for it in blindmesh("analyst-0", "ls", "--names")] == keys[1:]
+    blindmesh("analyst-0", "get", "-r", "analyst-0/", "-o", mirror)
+    assert [it.name for it in (mirror / "analyst-0/day").iterdir()] == ["level.csv"]
+
+
 def odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size():
     analyst, keys = client("analyst-0"), sorted(f"analyst-0/odd/{key}" for key in ODD_KEYS)
     for key in keys:

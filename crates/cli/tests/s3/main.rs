@@ -80,6 +80,7 @@ tests! {
     a_put_that_was_given_up_does_not_pass_the_next: 1,
     a_completion_that_was_given_up_does_not_pass_a_later_write: 1,
     an_upload_is_either_aborted_or_saved: 1,
+    a_folders_marker_is_no_file_outside_s3: 0,
     odd_keys_are_kept_apart_and_listed_in_order_on_pages_of_any_size: 0,
     no_key_from_a_gateway_leads_a_client_or_get_out_of_its_folder: 1,
     a_date_or_a_resumed_range_never_joins_two_versions: 1,

@@ -138,6 +138,11 @@ impl Salvage {
         self.is_empty
     }
 
+    /// Reads every large object, whether or not a name needs it, and counts those that have rotted.
+    pub fn count_rotten_large(&self, on_read: impl FnMut(u64)) -> Result<u64> {
+        self.shelf.count_rotten_large(on_read)
+    }
+
     /// What the folder lacks of the names that start with `prefix`.
     pub fn check(&self, prefix: &str) -> Doubts {
         let mut doubts = self.doubts.under(&[prefix]);

@@ -11,6 +11,8 @@ use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::{Error, Result};
 
+const PIECE_BYTES: usize = 1 << 20;
+
 pub(super) struct Shelf {
     db: Connection,
     disk: Arc<dyn Disk>,
@@ -83,6 +85,21 @@ impl Shelf {
             bytes.ok().filter(|bytes| ObjectId::of(bytes) == item.id).map(CutBodies::Small)
         };
         Ok(ciphertext.map(|ciphertext| (batch.clone(), index, ciphertext)))
+    }
+
+    /// Reads every large object to its end, and counts those that are there but have rotted. Small ones were checked as they were found.
+    pub fn count_rotten_large(&self, mut on_read: impl FnMut(u64)) -> Result<u64> {
+        let (mut select, mut rotten) = (self.db.prepare("SELECT bytes, path FROM batches")?, 0);
+        for row in select.query_map([], |row| <(Vec<u8>, String)>::try_from(row))? {
+            let (bytes, path) = row?;
+            let batch = Batch::parse_trusted(self.mesh, bytes.into()).or(Err(Error::CatalogDamaged))?;
+            let Some(item) = batch.items().next().filter(|_| batch.is_large()) else { continue };
+            let Ok(file) = LargeFile::open(&*self.disk, &path, item.id, item.size) else { continue };
+            let mut pieces = (0..item.size).step_by(PIECE_BYTES).map(|at| file.read(at, PIECE_BYTES));
+            let is_intact = pieces.all(|piece| piece.map(|it| on_read(it.len() as u64)).is_ok());
+            rotten += u64::from(!is_intact);
+        }
+        Ok(rotten)
     }
 
     fn placed(&self, id: BatchId) -> Result<Option<Placed>> {

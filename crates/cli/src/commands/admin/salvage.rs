@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use blindmesh_node::Role;
-use blindmesh_node::admin::{self, Including, RecoveryKey, Salvaged, SalvagedFile};
+use blindmesh_node::admin::{self, Including, RecoveryKey, Salvage, Salvaged, SalvagedFile};
 use blindmesh_node::{Answer, Doubt, Doubts, Folder};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -99,6 +99,7 @@ impl Read {
                 count(hidden, "suspect or retracted version")
             ))?;
         }
+        let has_rot = self.check_the_rest(&salvage)?;
         let why_skipped = why_skipped();
         if let Some(why) = &why_skipped {
             remark(format!(
@@ -107,7 +108,7 @@ impl Read {
             ))?;
         }
         doubts.iter().try_for_each(remark)?;
-        let is_short = doubts.any_lack() || why_skipped.is_some();
+        let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot;
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
         let is_others = Folder::new(&self.from).role().is_ok_and(|role| role != Role::Archive);
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {
@@ -132,6 +133,21 @@ impl Read {
         ensure!(failed == 0 && !is_short, Failure { message, is_lack: is_damaged || is_short });
         Ok(())
     }
+
+    /// Whether any large object has rotted. The files come first, since this may take long.
+    fn check_the_rest(&self, salvage: &Salvage) -> Result<bool> {
+        if !self.prefix.is_empty() {
+            remark("Large objects that were not written were not checked. With no prefix, every one is.")?;
+            return Ok(false);
+        }
+        let bar = output::byte_bar("Checking", None);
+        let rotten = salvage.count_rotten_large(|bytes| bar.inc(bytes))?;
+        bar.finish_and_clear();
+        if rotten > 0 {
+            remark(format!("This folder has rot in {}.", count(rotten, "large object")))?;
+        }
+        Ok(rotten > 0)
+    }
 }
 
 impl Rescue<'_> {
@@ -141,6 +157,9 @@ impl Rescue<'_> {
         let file = file.tell(&mut doubts);
         for doubt in doubts.iter().filter(|doubt| !self.of_folder.iter().any(|told| told == *doubt)) {
             self.bar.suspend(|| remark(printable(&doubt.to_string())))?;
+        }
+        if file.stat().is_folder_marker() {
+            return Ok(());
         }
         let size = file.stat().size;
         let written = self.destination.update(name, 0, Stamp::plain(file.stat()), |out| {
