@@ -54,6 +54,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Administration](administration.md) | What `remove` signs, and how the phrase gets back in |
 | [Ending a theft](thefts.md) | Six holes around sound cryptography, and a search for the next |
 | [What is trusted after a theft](trust.md) | Cutoffs that rest on proof or stop, and deeds that end with their author |
+| [Commands that have ended](ended-commands.md) | One check before every step of a call, fresh facts in one place, and asking about a theft after the removal |
 | [The rewrap](rewrap.md) | Capsules and not keys, with the archives keeping the to-do list |
 | [Live writes during a removal](live-writes-during-removal.md) | Dead connections, and a rewrap that held the lock |
 | [Cryptography](cryptography.md) | Post-quantum sealing, shared among many objects |

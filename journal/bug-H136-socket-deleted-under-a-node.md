@@ -14,3 +14,5 @@ With all of `run` deleted, it said after five seconds that it was waiting for an
 **Test.** Its script in `testing/known`, for the first case.
 
 **Attacked.** With `run` deleted, the new advice appears, and a restart cures it.
+
+**Ended.** The node looks for its socket every five seconds, and makes it and its lock again. Exiting would have done under systemd, and would have stopped a node that was started by hand.

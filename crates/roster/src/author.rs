@@ -50,7 +50,9 @@ impl Roster {
         // A void one may be a thief's, and must hold up nobody.
         let mut mates = self.station_mates(old).into_iter().map(|it| it.id);
         let last = mates.rfind(|&id| id == old || !self.is_void_successor(id));
-        if last.is_none_or(|last| last != old && last != request.id()) {
+        if request.profile().role != Role::Gateway
+            || last.is_none_or(|last| last != old && last != request.id())
+        {
             return Err(Error::CannotReplace(request.name().to_owned()));
         }
         self.admit_profiles(
@@ -195,7 +197,12 @@ impl Roster {
 
     /// The same, where the operator has chosen what to trust. That prevails over the records that had not seen it.
     pub fn cut_off(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
-        self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, true)
+        self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, Record::sign_wary)
+    }
+
+    /// The same, where the operator has not said whether they were stolen. That is asked until an admin answers.
+    pub fn remove_with_theft_open(&mut self, signer: &Signer, targets: Vec<Trust>) -> Result<Record, Error> {
+        self.sign_as(signer, Deed::Remove { targets: tidy(targets) }, Record::sign_open)
     }
 
     /// Adds a generation, whose id is the record's.
@@ -278,10 +285,15 @@ impl Roster {
 
     fn sign(&mut self, signer: &Signer, deed: Deed) -> Result<Record, Error> {
         let is_wary = matches!(deed, Deed::Restate { .. });
-        self.sign_as(signer, deed, is_wary)
+        self.sign_as(signer, deed, if is_wary { Record::sign_wary } else { Record::sign })
     }
 
-    fn sign_as(&mut self, signer: &Signer, deed: Deed, is_wary: bool) -> Result<Record, Error> {
+    pub(crate) fn sign_as(
+        &mut self,
+        signer: &Signer,
+        deed: Deed,
+        sign: fn(&Signer, Heads, Deed) -> Result<Record, Error>,
+    ) -> Result<Record, Error> {
         let is_recovery = signer.id() == self.recovery_id();
         if self.is_full() && !is_recovery {
             return Err(Error::Flooded);
@@ -295,10 +307,8 @@ impl Roster {
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
         let record = if first_release::must_not_see(&self.view(), &deed) {
             Record::sign_hidden(signer, parents, deed)?
-        } else if is_wary {
-            Record::sign_wary(signer, parents, deed)?
         } else {
-            Record::sign(signer, parents, deed)?
+            sign(signer, parents, deed)?
         };
         let graph = merge::with(self.mesh(), graph, std::slice::from_ref(&record))?;
         if graph.is_nearly_full() && !is_urgent {

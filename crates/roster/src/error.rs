@@ -51,6 +51,11 @@ pub enum Error {
         "the name {0} belongs, or once belonged, to another machine. If this gateway takes the place of that one, remove that one first, and then admit this one with `--replaces {0}`. Otherwise make a request with a new name"
     )]
     NameTaken(String),
+    /// The same, for an analyst or an archive, which cannot take another's place.
+    #[error(
+        "the name {0} belongs, or once belonged, to another machine, and only a gateway can take over a name. Make a request with a new name"
+    )]
+    NameSpent(String),
     /// Only a gateway replaces another, and only one that is removed.
     #[error(
         "{0} cannot replace that machine. Both must be gateways, and the old one must have been removed and not replaced yet; `blindmesh members` shows how it stands"

@@ -76,6 +76,12 @@ impl Roster {
         self.state().generations.aware_authors.contains(&machine)
     }
 
+    /// Whether a machine was admitted only after all of those, so that its ticket had them.
+    pub fn was_admitted_after_removals(&self, machine: MachineId) -> bool {
+        let (graph, barriers) = (self.graph(), &self.state().generations.barriers);
+        graph.grants_to(machine).all(|grant| barriers.iter().all(|&it| graph.saw(grant.record, it)))
+    }
+
     /// The latest removals and restatements that this copy has gained since its [`Self::record_count`]
     /// was `count`. Any others are in their past.
     pub fn removals_after(&self, count: usize) -> impl Iterator<Item = RecordId> {

@@ -62,6 +62,7 @@ mod membership;
 mod merge;
 mod name;
 mod names;
+mod open_thefts;
 mod past;
 mod record;
 mod request;

@@ -237,6 +237,9 @@ struct Sequel {
     /// See [`Record::is_wary`].
     #[cbor(n(1), decode_with = "true_or_ignored")]
     is_wary: Option<bool>,
+    /// See [`Record::leaves_theft_open`].
+    #[cbor(n(2), decode_with = "true_or_ignored")]
+    leaves_theft_open: Option<bool>,
 }
 
 /// Earlier versions took a record whatever it had in this place.
@@ -317,19 +320,25 @@ impl Record {
         if deed.is_unknown_to_first_release() {
             return Self::sign_hidden(signer, parents, deed);
         }
-        let sequel = Some(Sequel { deed: None, is_wary: None });
+        let sequel = Some(Sequel { deed: None, is_wary: None, leaves_theft_open: None });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a removal that is a cut-off, or a restatement under which a removal that it had not seen suspends any machine.
+    /// Signs a removal that is a cut-off, a vouching that denies a theft, or a restatement under which a removal that it had not seen suspends any machine.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: None, is_wary: Some(true) });
+        let sequel = Some(Sequel { deed: None, is_wary: Some(true), leaves_theft_open: None });
+        Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
+    }
+
+    /// Signs a removal whose author has not said whether its targets were stolen.
+    pub fn sign_open(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
+        let sequel = Some(Sequel { deed: None, is_wary: None, leaves_theft_open: Some(true) });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
     /// Signs a record in which the first release sees no deed.
     pub fn sign_hidden(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
-        let sequel = Some(Sequel { deed: Some(deed.into()), is_wary: None });
+        let sequel = Some(Sequel { deed: Some(deed.into()), is_wary: None, leaves_theft_open: None });
         Self::of(signer, Body { author: signer.id(), parents, deed: NOTHING, sequel })
     }
 
@@ -395,6 +404,11 @@ impl Record {
     /// versions are not, and must go on meaning what they did.
     pub(crate) fn is_wary(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_wary.is_some())
+    }
+
+    /// Whether it was signed [so](Self::sign_open).
+    pub(crate) fn leaves_theft_open(&self) -> bool {
+        self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.leaves_theft_open.is_some())
     }
 
     pub(crate) fn has_first_layout(&self) -> bool {

@@ -99,7 +99,8 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
         // A void machine gives way: it may be a thief's.
         let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
         if view.graph.namesakes(&machine.name, past).any(holds_name) || !new_names.insert(&machine.name) {
-            return Err(Error::NameTaken(machine.name.clone()));
+            let taken = if machine.role == Role::Gateway { Error::NameTaken } else { Error::NameSpent };
+            return Err(taken(machine.name.clone()));
         }
     }
     Ok(())

@@ -26,6 +26,8 @@ pub struct RemovalPlan {
     pub kept: Vec<MachineId>,
     /// Whether the operator has chosen what to trust. See [`Roster::cut_off`].
     pub is_cutoff: bool,
+    /// Whether the operator has yet to say if they were stolen. See [`Roster::open_thefts`].
+    pub leaves_theft_open: bool,
 }
 
 /// Whom a restatement is to list.
@@ -67,7 +69,14 @@ impl Roster {
                 _ => {}
             }
         }
-        RemovalPlan { targets, dependants, staying, kept: keep.to_vec(), is_cutoff: false }
+        RemovalPlan {
+            targets,
+            dependants,
+            staying,
+            kept: keep.to_vec(),
+            is_cutoff: false,
+            leaves_theft_open: false,
+        }
     }
 
     /// Signs a plan: keeps whom it keeps, removes the machines in `trusted`, and gives back the names that
@@ -83,7 +92,11 @@ impl Roster {
         let leaving: Machines = trusted.iter().map(|trust| trust.machine).collect();
         unless_full(next.keep(signer, &kept))?;
         if !trusted.is_empty() {
-            let remove = if plan.is_cutoff { Self::cut_off } else { Self::remove };
+            let remove = match plan {
+                RemovalPlan { is_cutoff: true, .. } => Self::cut_off,
+                RemovalPlan { leaves_theft_open: true, .. } => Self::remove_with_theft_open,
+                _ => Self::remove,
+            };
             remove(&mut next, signer, trusted.clone())?;
         }
         let owners: Vec<_> = next

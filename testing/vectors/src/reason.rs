@@ -53,7 +53,7 @@ impl From<Roster> for Reason {
             Roster::NotRecoveryKey => "not-recovery-key",
             Roster::Barred(_) => "barred",
             Roster::AlreadyMember(_) => "already-member",
-            Roster::NameTaken(_) => "name-taken",
+            Roster::NameTaken(_) | Roster::NameSpent(_) => "name-taken",
             Roster::CannotReplace(_) => "cannot-replace",
             Roster::UnknownMachine(_) => "unknown-machine",
             Roster::BadName(_) => "bad-name",

@@ -165,6 +165,7 @@ impl Call for Admission {
     type Reply = Admitted;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        node.admin().finish_earlier_changes().await;
         // It is no error to be offline: a name that is then given twice is contested, and raises an alert.
         let _ = tokio::time::timeout(self.sync_timeout, node.admin().catch_up_on_roster()).await;
         let admitted = node.admin().admit(self.asked).await?;

@@ -61,10 +61,7 @@ impl Call for Follow {
         caller.output.message(&Line::Following).await?;
         loop {
             caller.output.flush().await?;
-            let mut next = tokio::select! {
-                event = events.next() => event,
-                () = caller.input.hung_up() => return Ok(()),
-            };
+            let mut next = events.next().await;
             if next.is_none() {
                 bail!("the node has stopped");
             }

@@ -26,7 +26,7 @@ use blindmesh_node::{Folder, Node};
 
 #[cfg(feature = "full")]
 use crate::demo;
-use crate::local::{Call, Caller, Client};
+use crate::local::{Caller, Client, name_of};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -215,8 +215,8 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
     macro_rules! one_of {
         ($($(#[$only:meta])? $call:ty,)*) => {
             match name {
-                $($(#[$only])? <$call>::NAME => caller.serve::<$call>(node).await,)*
-                _ => bail!("the running node is too old to know `{name}`: restart it"),
+                $($(#[$only])? _ if name == name_of::<$call>() => caller.serve::<$call>(node).await,)*
+                _ => bail!("the running node is too old to know `{name}`: restart it. If it is the newer, upgrade this command"),
             }
         };
     }
@@ -228,7 +228,7 @@ pub async fn dispatch(name: &str, node: &Node, caller: &mut Caller) -> Result<()
 pub fn decoders() -> Vec<(&'static str, crate::fuzz::Decode)> {
     macro_rules! each_of {
         ($($(#[$only:meta])? $call:ty,)*) => {
-            vec![$($(#[$only])? (<$call>::NAME, crate::fuzz::decode::<$call> as _),)*]
+            vec![$($(#[$only])? (<$call as crate::local::Call>::NAME, crate::fuzz::decode::<$call> as _),)*]
         };
     }
     with_every_call!(each_of)

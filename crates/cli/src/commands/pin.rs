@@ -63,13 +63,10 @@ impl Call for Pin {
     const NAME: &str = "pin";
     type Reply = Pinned;
 
-    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         let reader = node.reader()?;
         if let Some(prefix) = &self.prefix {
-            tokio::select! {
-                pinned = pin(&reader, prefix) => pinned?.tell(output),
-                () = input.hung_up() => return Ok(()),
-            }
+            pin(&reader, prefix).await?.tell(output);
         }
         for pinned in reader.pins().await? {
             if self.prefix.as_ref().is_none_or(|prefix| *prefix == pinned.prefix) {

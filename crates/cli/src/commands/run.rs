@@ -9,6 +9,7 @@ use blindmesh_frontends::watch;
 use blindmesh_frontends::{dashboard, monitor::Monitor, s3};
 use blindmesh_node::{Folder, NetOptions, Node, Options, Role};
 use blindmesh_platform::files::CAN_SEE_OPEN_FILES;
+use blindmesh_platform::local::Listener;
 use blindmesh_platform::process;
 
 use super::Context;
@@ -19,6 +20,8 @@ use crate::{folder, logging};
 /// Time for a process that has the folder to end.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 const COMMAND_RETRY: Duration = Duration::from_millis(20);
+/// How soon a socket that has been deleted is made again. A command waits far longer for it.
+const LOOK_FOR_SOCKET: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(after_help = "Any flag can also be a line of DIR/config.toml, such as: sync-interval = \"15m\"")]
@@ -41,18 +44,18 @@ impl Args {
         );
         let runtime = blindmesh_node::runtime(role)?;
         let folder = folder::unlock(&context.folder)?;
-        let claim = claim(&folder)?;
+        let mut claim = claim(&folder)?;
         wait_for_commands(&folder, role == Role::Gateway || self.settings.watch.options().is_some());
         if role == Role::Gateway {
             // Opening a full roster takes twice its size for a moment.
             process::shed_code();
         }
-        let outcome = runtime.block_on(self.run_node(&folder, &claim));
+        let outcome = runtime.block_on(self.run_node(&folder, &mut claim));
         runtime.shutdown_background();
         outcome
     }
 
-    async fn run_node(&self, folder: &Folder, claim: &Claim) -> Result<()> {
+    async fn run_node(&self, folder: &Folder, claim: &mut Claim) -> Result<()> {
         let options = Options {
             lock_timeout: COMMAND_TIMEOUT,
             serves_while_indexing: true,
@@ -67,7 +70,7 @@ impl Args {
         outcome.inspect(|()| tracing::info!("stopped"))
     }
 
-    async fn serve(&self, node: &Node, claim: &Claim) -> Result<()> {
+    async fn serve(&self, node: &Node, claim: &mut Claim) -> Result<()> {
         let stop_requested = process::stop_requested()?;
         match self.settings.watch.options() {
             Some(options) if options.delete && !CAN_SEE_OPEN_FILES => anyhow::bail!(
@@ -93,7 +96,7 @@ impl Args {
         }
         process::announce_ready();
         tokio::select! {
-            () = local::accept(socket, node.clone(), Beside::Run(monitor)) => {}
+            answered = answer_commands(socket, claim, node, Beside::Run(monitor)) => answered?,
             closed = process::stdin_closed(), if self.until_stdin_closes => closed?,
             () = stop_requested => {}
         }
@@ -125,6 +128,23 @@ impl Args {
             tracing::info!(url = %format_args!("http://{address}"), bucket = s3::BUCKET, "serving S3");
         }
         Ok(())
+    }
+}
+
+/// Answers for ever, and makes the socket again if it is deleted. If that fails the node stops, so as to be restarted.
+async fn answer_commands(mut socket: Listener, claim: &mut Claim, node: &Node, beside: Beside) -> Result<()> {
+    loop {
+        let deleted = async {
+            // If the node's own folder has gone, nothing is made in its place: `folder_gone` tells of that.
+            while claim.is_found() || !node.is_in_place() {
+                tokio::time::sleep(LOOK_FOR_SOCKET).await;
+            }
+        };
+        tokio::select! {
+            () = local::accept(socket, node.clone(), beside.clone()) => {}
+            () = deleted => tracing::warn!("the local socket was deleted, so it is made again"),
+        }
+        socket = claim.renew().and_then(|()| claim.listen()).context("cannot make the local socket again")?;
     }
 }
 

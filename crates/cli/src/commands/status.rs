@@ -202,6 +202,7 @@ fn row(label: &str, value: impl Display) -> io::Result<()> {
 
 impl Call for Report {
     const NAME: &str = "status";
+    const IS_TIMELESS: bool = true;
     type Reply = Status;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {

@@ -103,7 +103,6 @@ impl Call for Args {
         let status = tokio::select! {
             biased;
             synced = sync => synced?,
-            () = caller.input.hung_up() => return Ok(()),
             () = tokio::time::sleep(timeout) => {
                 let status = node.status();
                 ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);

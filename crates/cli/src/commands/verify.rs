@@ -41,13 +41,12 @@ impl Call for Verify {
     const NAME: &str = "verify";
     type Reply = Verified;
 
-    async fn serve(self, node: &Node, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {
         let (progress, mut latest) = watch::channel(Verified::default());
         let mut verifying = std::pin::pin!(node.verify(|so_far| progress.send_modify(|it| *it = so_far)));
         loop {
             tokio::select! {
                 verified = &mut verifying => return output.message(&verified?).await,
-                () = input.hung_up() => return Ok(()),
                 _ = latest.changed() => {
                     let so_far = *latest.borrow_and_update();
                     output.message(&so_far).await?;

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::lease::Lease;
-use super::{Call, GROWN, GoOnline, Socket};
+use super::{Call, GoOnline, Socket, name_of};
 use crate::output::{printable, remark};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -30,7 +30,6 @@ const GIVE_WAY: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(5);
 /// How often a command that waits on a stand-in looks for a `run`.
 const LOOK_FOR_RUN: Duration = Duration::from_millis(100);
-const IF_DELETED: &str = "If `run` in its folder, or the socket there, has been deleted, restart the node.";
 
 /// A way to call a folder's node, running or not.
 pub struct Client(Reach);
@@ -89,10 +88,7 @@ impl Client {
                 }
             }
             if !has_explained && start.elapsed() > SILENT_WAIT {
-                remark(format!(
-                    "Waiting for another command to finish with {}. {IF_DELETED}",
-                    folder.path().display()
-                ))?;
+                remark(format!("Waiting for another command to finish with {}.", folder.path().display()))?;
                 has_explained = true;
             }
             thread::sleep(RETRY);
@@ -142,10 +138,7 @@ impl Client {
         loop {
             match socket.connect().with_context(cannot)? {
                 None if !socket.is_claimed() => return Ok(None),
-                None => ensure!(
-                    start.elapsed() < TIMEOUT,
-                    "the node is still starting: try again soon. {IF_DELETED}"
-                ),
+                None => ensure!(start.elapsed() < TIMEOUT, "the node is still starting: try again soon."),
                 connected => return Ok(Some(Self(Reach::Running { socket, unused: connected.into() }))),
             }
             thread::sleep(RETRY);
@@ -204,7 +197,7 @@ pub(super) fn converse_on<C: Call>(socket: Stream, call: &C) -> Result<(Sender, 
     let mut sender =
         Sender { socket: BufWriter::with_capacity(BUFFER_BYTES, socket.try_clone()?), is_refused: false };
     sender
-        .message(&[C::NAME, if C::HAS_GROWN { GROWN } else { "" }].concat())
+        .message(&name_of::<C>())
         .and_then(|()| sender.message(call))
         .and_then(|()| sender.flush())
         .map_err(cut)?;

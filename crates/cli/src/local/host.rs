@@ -148,6 +148,7 @@ impl StandIn {
 
 impl Call for Hold {
     const NAME: &str = "hold";
+    const IS_TIMELESS: bool = true;
     const OUTLIVES_CALLER: bool = true;
     type Reply = ();
 
@@ -182,6 +183,7 @@ impl Call for Hold {
 
 impl Call for Close {
     const NAME: &str = "close";
+    const IS_TIMELESS: bool = true;
     const OUTLIVES_CALLER: bool = true;
     type Reply = ();
 
@@ -193,6 +195,7 @@ impl Call for Close {
 
 impl Call for GoOnline {
     const NAME: &str = "go-online";
+    const IS_TIMELESS: bool = true;
     type Reply = ();
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {

@@ -23,19 +23,19 @@ pub use lease::{close_stand_in, see_off_others};
 pub use server::{Beside, Caller, Input, Output, accept, answer};
 pub use socket::{Claim, Socket};
 
-/// Makes a call's name one that no earlier build knows.
-pub const GROWN: &str = " (2)";
+/// Follows a call's name. A node of another release could ignore an argument, and so answer another question, so it
+/// must not know the name. Change this in any release in which a call changes its meaning.
+const RELEASE: &str = " (5)";
 
 /// The half of a command that runs beside the node. List each one in [`crate::commands::dispatch`].
 pub trait Call: Serialize + DeserializeOwned + Send {
     /// What it is known by on the socket.
     const NAME: &str;
 
-    /// Whether an earlier build knows the name, but not all of the arguments. It would ignore those, and answer another
-    /// question, so the name is sent with [`GROWN`] after it.
-    const HAS_GROWN: bool = false;
+    /// Whether every release means the same by it. A logger's `put` must not fail between an upgrade and a restart.
+    const IS_TIMELESS: bool = false;
 
-    /// Whether it is begun even if its command has gone by then. Most are not, since they could undo a later command.
+    /// Whether it goes on once its command has gone. Any other call is dropped, wherever it is waiting.
     const OUTLIVES_CALLER: bool = false;
 
     /// What it sends with [`Output::message`], any number of times.
@@ -43,4 +43,9 @@ pub trait Call: Serialize + DeserializeOwned + Send {
 
     /// Does the work. An error is shown to the user, and is never logged: it may hold an object's name.
     fn serve(self, node: &Node, caller: &mut Caller) -> impl Future<Output = anyhow::Result<()>> + Send;
+}
+
+/// The name that crosses the socket.
+pub fn name_of<C: Call>() -> String {
+    [C::NAME, if C::IS_TIMELESS { "" } else { RELEASE }].concat()
 }

@@ -12,14 +12,15 @@ use anyhow::Result;
 use blindmesh_frontends::monitor::Monitor;
 use blindmesh_node::{Doubts, Warn};
 use blindmesh_node::{Fault, Node};
-use blindmesh_platform::local::{Listener, ReadHalf, WriteHalf, has_closed};
+use blindmesh_platform::local::{Listener, Presence, ReadHalf, WriteHalf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::time::MissedTickBehavior;
 
+use super::Call;
 use super::frame::{self, CHUNK_BYTES, HEADER_BYTES, Kind};
 use super::host::StandIn;
-use super::{Call, GROWN};
 #[cfg(not(feature = "full"))]
 use crate::left_out::Never as Monitor;
 
@@ -28,10 +29,17 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// A process that is out of descriptors gets some back as calls end.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
+/// How soon a call that is only waiting is dropped once its command has gone. It does nothing meanwhile.
+const LOOK_FOR_CALLER: Duration = Duration::from_secs(1);
+
+/// How long a listing waits for the archives to confirm that it is current.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(3);
+
 /// The command at the other end of a call.
 pub struct Caller {
     pub input: Input,
     pub output: Output,
+    pub presence: Arc<Presence>,
     beside: Beside,
 }
 
@@ -68,14 +76,19 @@ pub async fn accept(mut listener: Listener, node: Node, beside: Beside) {
 
 /// Answers one call.
 pub async fn answer((read, write): (ReadHalf, WriteHalf), node: Node, beside: Beside) {
+    let Some(presence) = node.alerts().track_about(Fault::CannotAccept, "a command", Presence::of(&read))
+    else {
+        return;
+    };
     let mut caller = Caller {
+        presence: Arc::new(presence),
         input: Input::new(BufReader::with_capacity(BUFFER_BYTES, read)),
         output: Output { socket: write, gathered: Vec::new() },
         beside,
     };
     let outcome = async {
         let name: String = caller.input.message().await?.ok_or_else(frame::out_of_step)?;
-        crate::commands::dispatch(name.strip_suffix(GROWN).unwrap_or(&name), &node, &mut caller).await
+        crate::commands::dispatch(&name, &node, &mut caller).await
     }
     .await;
     // If the caller has gone, there is nobody to tell.
@@ -92,7 +105,7 @@ impl Caller {
 
     /// Warns that a running node's list may be old. A command knows by itself when the node is not running.
     pub async fn warn_if_behind(&mut self, node: &Node) -> Result<()> {
-        if self.stand_in().is_some() || !node.may_be_behind() {
+        if self.stand_in().is_some() || node.confirm_current(CONFIRMED_WITHIN).await {
             return Ok(());
         }
         let text = "The node is catching up, or too few archives have answered it, so this list may be out of date: \
@@ -107,18 +120,25 @@ impl Caller {
     /// Reads the arguments of a call whose name has been read, and serves it.
     pub async fn serve<C: Call>(&mut self, node: &Node) -> Result<()> {
         let call: C = self.input.message().await?.ok_or_else(frame::out_of_step)?;
-        if !C::OUTLIVES_CALLER && self.input.is_abandoned() {
-            return Err(io::Error::from(io::ErrorKind::BrokenPipe).into());
-        }
-        Box::pin(call.serve(node, self)).await
+        let presence = self.presence.clone();
+        let work = Box::pin(call.serve(node, self));
+        if C::OUTLIVES_CALLER { work.await } else { while_present(&presence, work).await }
     }
 }
 
-impl Input {
-    /// Whether the caller has gone by now, even if some of what it sent has yet to be read.
-    pub fn is_abandoned(&self) -> bool {
-        has_closed(self.socket.get_ref())
-    }
+/// A command that has ended has ended: its call takes no further step, since any step could undo a later command.
+async fn while_present(caller: &Presence, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut work = pin!(work);
+    let mut looks = tokio::time::interval(LOOK_FOR_CALLER);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    poll_fn(|context| {
+        if caller.has_closed() {
+            return Poll::Ready(Err(io::Error::from(io::ErrorKind::BrokenPipe).into()));
+        }
+        while looks.poll_tick(context).is_ready() {}
+        work.as_mut().poll(context)
+    })
+    .await
 }
 
 impl<S: AsyncBufRead + Unpin> Input<S> {
@@ -137,8 +157,8 @@ impl<S: AsyncBufRead + Unpin> Input<S> {
         self.next(Kind::Data).await
     }
 
-    /// Returns once the caller has gone. For calls that take no input, and could wait for ever.
-    pub async fn hung_up(&mut self) {
+    /// Returns once the caller has gone. For a call that outlives it, and takes no more input.
+    pub(super) async fn hung_up(&mut self) {
         // An error means that it has gone too.
         let _ = self.socket.fill_buf().await;
     }

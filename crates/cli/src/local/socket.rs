@@ -95,6 +95,19 @@ impl Socket {
 }
 
 impl Claim {
+    /// Whether commands can still find the listener. Someone may have deleted its socket, or its whole folder.
+    pub fn is_found(&self) -> bool {
+        self.folder.join(ADDRESS_FILE).try_exists().unwrap_or(true)
+    }
+
+    /// Takes a new lock if the one that this holds has been deleted. Nobody can hold that, unless it is a second `run`.
+    pub fn renew(&mut self) -> io::Result<()> {
+        if let Some(mut new) = (Socket { folder: self.folder.clone() }).claim_now()? {
+            std::mem::swap(&mut self._lock, &mut new._lock);
+        }
+        Ok(())
+    }
+
     /// Replaces whatever socket a killed node left. Call it within a runtime.
     pub fn listen(&self) -> io::Result<Listener> {
         self.has_listened.store(true, Relaxed);

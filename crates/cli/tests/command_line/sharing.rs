@@ -24,6 +24,19 @@ fn a_second_run_fails_and_the_first_goes_on() {
 }
 
 #[test]
+fn a_node_whose_socket_is_deleted_makes_it_again() {
+    let fleet = Fleet::found(BINARY).unwrap();
+    let node = &fleet["analyst-0"];
+    node.start().unwrap();
+    fs::remove_file(node.dir().join("run/socket")).unwrap();
+    node.put("level", b"1.42").unwrap();
+    fs::remove_dir_all(node.dir().join("run")).unwrap();
+    node.put("level", b"1.43").unwrap();
+    assert_ne!(node.status().unwrap().state, State::Stopped);
+    assert_fails(&run(node.plain_command(["run"]), b""), "already in use");
+}
+
+#[test]
 fn a_check_fails_on_a_node_that_is_stopped_or_frozen() {
     let fleet = Fleet::found(BINARY).unwrap();
     let node = &fleet["analyst-0"];

@@ -485,3 +485,21 @@ fn receipts_of_a_retired_archive_are_no_problem_once_later_ones_cover_their_obje
     assert_eq!(round_trip(&fleet, "analyst-0")?.1["unreplicated"], 0);
     Ok(())
 }
+
+#[test]
+fn a_file_that_was_cut_between_two_entries_is_told_of_whatever_follows_it_in_a_stream() -> Result<()> {
+    let fleet = enrolled(2, 3)?;
+    start_all_but_gateways(&fleet)?;
+    fleet["gateway-0"].put("level", b"1.42")?;
+    let cut = entries(&export(&fleet, "gateway-0", &[])?)?;
+    let stream = fleet.root().join("stream");
+    for next in ["gateway-1", "gateway-0"] {
+        let whole = entries(&export(&fleet, next, &[])?)?;
+        for kept in 1..=cut.len() {
+            rewrite(&stream, &[&cut[..kept], &whole].concat())?;
+            let report = import(&fleet["analyst-0"], &stream)?;
+            assert_eq!(problems(&report).contains(&("cut_short", 0)), kept < cut.len(), "{kept}: {report}");
+        }
+    }
+    Ok(())
+}

@@ -14,6 +14,7 @@ mod field;
 mod first_release;
 mod floods;
 mod forger;
+mod fresh_facts;
 mod full_disks;
 mod generations;
 mod guesses;

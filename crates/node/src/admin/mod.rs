@@ -23,6 +23,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{MachineId, Signer};
 use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
 
 pub use admit::{Admission, Admitted};
 pub(crate) use authority::Authority;
@@ -68,11 +69,19 @@ pub struct Admin {
     driver: Arc<Driver>,
     authority: Authority,
     cx: Arc<Context>,
+    /// Shared by the changes that have begun.
+    under_way: Arc<RwLock<()>>,
 }
 
 impl Admin {
     pub(crate) fn new(reader: Arc<LazyReader>, store: LocalStore, driver: Arc<Driver>) -> Self {
-        Self { reader, store, authority: Authority::new(driver.clone()), cx: driver.cx().clone(), driver }
+        let (authority, cx) = (Authority::new(driver.clone()), driver.cx().clone());
+        Self { reader, store, authority, cx, driver, under_way: Arc::default() }
+    }
+
+    /// Waits for the changes that earlier commands had begun to write, even if those commands have gone.
+    pub async fn finish_earlier_changes(&self) {
+        drop(self.under_way.write().await);
     }
 
     fn id(&self) -> MachineId {
@@ -84,8 +93,12 @@ impl Admin {
         &self,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let this = self.clone();
-        blocking(move || work(&this)).await
+        let (this, begun) = (self.clone(), self.under_way.clone().read_owned().await);
+        blocking(move || {
+            let _until_done = begun;
+            work(&this)
+        })
+        .await
     }
 
     /// Signs a change on a copy of the roster, and enacts it.

@@ -21,6 +21,8 @@ pub struct Removal {
     pub keep: Vec<String>,
     /// How much of what they wrote stays trusted.
     pub cutoff: Cutoff,
+    /// Whether the operator says that they were not stolen. That, or a cut-off, spares the alert that asks.
+    pub not_stolen: bool,
     /// Sign again all that would end with the admins among them.
     pub keep_deeds: bool,
     /// Go ahead even if no admin, fewer than three archives, or too few copies would be left.
@@ -45,6 +47,8 @@ pub struct RemovalOutline {
     /// Each admin who chose to trust less of a machine than this does, with what it chose.
     #[serde(default)]
     pub cutoffs: Vec<(String, Tally)>,
+    /// The machines that are out already, and that this says were not stolen.
+    pub not_stolen: Vec<String>,
 }
 
 /// A removal that is ready to be signed.
@@ -56,6 +60,7 @@ pub struct RemovalPlan {
     whom: blindmesh_roster::RemovalPlan,
     trusted: Vec<Trust>,
     kept_deeds: Option<Deeds>,
+    not_stolen: Vec<MachineId>,
     /// How long its checks may wait. A removal that is forced has none.
     checks_within: Option<Duration>,
 }
@@ -67,6 +72,8 @@ pub struct Removed {
     pub removed: Vec<String>,
     /// The generation that came with it. A machine that removes itself leaves that to another admin.
     pub generation: Option<GenerationId>,
+    /// Those of them of which an admin has yet to say whether they were stolen.
+    pub theft_unanswered: Vec<String>,
 }
 
 impl Admin {
@@ -77,6 +84,9 @@ impl Admin {
             [find_all(&roster, &removal.targets)?, self.left_by(&roster, &removal.admitted_by)?].concat();
         let mut whom = roster.plan_removal(self.id(), &named, &find_all(&roster, &removal.keep)?);
         whom.is_cutoff = removal.cutoff != Cutoff::Everything;
+        whom.leaves_theft_open = !removal.not_stolen;
+        let mut not_stolen = roster.open_thefts();
+        not_stolen.retain(|machine| removal.not_stolen && named.contains(machine));
         // Removing a machine again says afresh what is trusted, which must not happen by accident.
         let targets = if removal.cutoff == Cutoff::Everything { &whom.targets } else { &named };
         let leaving = [&targets[..], &whom.dependants].concat();
@@ -84,7 +94,7 @@ impl Admin {
         if removal.keep_deeds && admins.contains(&self.id()) {
             return Err(AdminError::KeepingOwnDeeds.into());
         }
-        if leaving.is_empty() && !removal.keep_deeds {
+        if leaving.is_empty() && !removal.keep_deeds && not_stolen.is_empty() {
             let name = names_of(&roster, named).pop();
             return Err(name.map_or(AdminError::NothingLeft, AdminError::AlreadyRemoved).into());
         }
@@ -126,9 +136,17 @@ impl Admin {
         let kept_deeds = removal.keep_deeds.then(|| deeds.clone());
         let ended = roster.deeds_ended_by(&admins, &[]);
         let deeds = self.outline_deeds(&roster, (&deeds, &ended), removal.keep_deeds).await?;
-        let outline = RemovalOutline { targets: tallies, dependants, staying, machines, deeds, cutoffs };
+        let outline = RemovalOutline {
+            targets: tallies,
+            dependants,
+            staying,
+            machines,
+            deeds,
+            cutoffs,
+            not_stolen: names_of(&roster, not_stolen.clone()),
+        };
         let checks_within = (!removal.force).then_some(removal.timeout);
-        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, checks_within })
+        Ok(RemovalPlan { outline, roster, whom, trusted, kept_deeds, not_stolen, checks_within })
     }
 
     /// Who chose to trust fewer than so many of a machine's objects, and how many.
@@ -152,7 +170,9 @@ impl Admin {
             }
         }
         self.run(move |this| {
-            let RemovalPlan { mut roster, whom, trusted, kept_deeds, .. } = plan;
+            let RemovalPlan { mut roster, whom, trusted, kept_deeds, not_stolen, .. } = plan;
+            let only_answers = trusted.is_empty() && kept_deeds.is_none() && !not_stolen.is_empty();
+            roster.deny_theft(&this.cx.signer, &not_stolen)?;
             // Signed on the roster that the operator was shown. Whomever a thief has admitted
             // since is then unseen, and so void.
             roster.remove_as_planned(&this.cx.signer, &whom, trusted)?;
@@ -161,13 +181,15 @@ impl Admin {
             }
             roster.absorb(&this.driver.roster())?;
             // Both records travel together, so that no gateway is left without a generation in between.
-            let generation = if roster.is_admin(this.id()) {
+            let generation = if roster.is_admin(this.id()) && !only_answers {
                 Some(this.authority.mint_on(&roster, &this.cx.signer)?)
             } else {
                 this.authority.enact(&roster)?;
                 None
             };
-            Ok(Removed { removed, generation })
+            let mut theft_unanswered = names_of(&roster, roster.open_thefts());
+            theft_unanswered.retain(|name| removed.contains(name));
+            Ok(Removed { removed, generation, theft_unanswered })
         })
         .await
     }

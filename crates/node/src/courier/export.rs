@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use blindmesh_seal::{Entropy, OsEntropy};
 use blindmesh_store::{Cut, CutBodies, LargeFile, Outbox, OutboxCursor};
-use blindmesh_sync::courier::{Entry, last_batches};
+use blindmesh_sync::courier::{Entry, Letter, last_batches};
 use blindmesh_sync::{Embargo, Engine, Now};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -50,7 +51,13 @@ impl Courier {
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter(&heads))).await?;
         let mut export = Export { courier: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
-        let letter = Entry::Letter(letter);
+        let mut number = [0; 4];
+        OsEntropy.fill(&mut number);
+        let numbered = |mut letter: Letter| {
+            letter.export = Some(u32::from_le_bytes(number));
+            Entry::Letter(letter)
+        };
+        let letter = numbered(letter);
         export.write(&letter).await?;
         export.write(&letter).await?;
         export.write_proofs().await?;
@@ -59,9 +66,7 @@ impl Courier {
         let lost = count_lost();
         if lost > 0 || lost_before > 0 {
             // This export may be what has found them, or read them after all, and then the first letter's report is out of date.
-            export
-                .write(&Entry::Letter(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?))
-                .await?;
+            export.write(&numbered(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?)).await?;
         }
         export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(Exported { lost, ..export.done })

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use blindmesh_seal::MachineId;
 use blindmesh_sync::courier::{Entry, Found, Rejection};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,10 @@ pub(super) struct Tally {
     /// How many objects the file should have: by its letter, and better by its end.
     expected: u64,
     has_end: bool,
+    /// Which file its letters are of: their author, and the number of that export.
+    file: Option<(MachineId, Option<u32>)>,
+    /// Whether an earlier file of the same stream had no end.
+    was_cut_before: bool,
     /// How many objects the earlier files of the same stream should have.
     expected_before: u64,
     /// Why the roster of one of those was not taken.
@@ -72,9 +77,16 @@ pub(super) struct Tally {
 impl Tally {
     pub fn note(&mut self, found: &Found) {
         self.has_entries |= matches!(found, Found::Entry(_));
-        if self.has_end && matches!(found, Found::Entry(_)) {
+        let lettered = match found {
+            Found::Entry(Entry::Letter(letter)) => Some((letter.author, letter.export)),
+            _ => None,
+        };
+        let follows_an_end = self.has_end && matches!(found, Found::Entry(_));
+        let is_of_another_file = lettered.zip(self.file).is_some_and(|(next, this)| next != this);
+        if follows_an_end || is_of_another_file {
             self.begin_another_file();
         }
+        self.file = lettered.or(self.file);
         match found {
             Found::Damage(bytes) if self.damage.len() < LISTED_DAMAGE => self.damage.push(bytes.clone()),
             Found::Damage(_) => self.unlisted_damage += 1,
@@ -89,7 +101,8 @@ impl Tally {
     fn begin_another_file(&mut self) {
         self.missed_before = self.why_no_roster();
         self.expected_before = self.expected_before.saturating_add(self.expected);
-        (self.expected, self.has_end, self.roster) = (0, false, None);
+        self.was_cut_before |= !self.has_end;
+        (self.expected, self.has_end, self.roster, self.file) = (0, false, None, None);
     }
 
     pub fn note_letter(&mut self, from: Option<String>, new_records: u64, taken: Result<(), Rejection>) {
@@ -151,7 +164,7 @@ impl Tally {
                 "it tells of a loss that the archives may not know of: run `blindmesh sync` here".to_owned(),
             );
         }
-        if !self.has_end {
+        if !self.has_end || self.was_cut_before {
             add("cut_short", "the file's end is missing".to_owned());
         }
         if let Some(why) = self.why_no_roster() {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 /// The end that blocks. One clone can be written while another is read.
@@ -35,9 +35,19 @@ impl Listener {
     }
 }
 
-/// Whether the other end has closed by now, even if some of what it sent has yet to be read.
-pub fn has_closed(socket: &ReadHalf) -> bool {
-    rustix::io::write(socket.as_ref(), &[]) == Err(rustix::io::Errno::PIPE)
+/// Tells whether the other end of a connection is still there. The connection stays open while this is kept.
+pub struct Presence(OwnedFd);
+
+impl Presence {
+    /// It takes a descriptor of its own, so that it can be asked while the connection is being read.
+    pub fn of(socket: &ReadHalf) -> io::Result<Self> {
+        socket.as_ref().as_fd().try_clone_to_owned().map(Self)
+    }
+
+    /// Whether the other end has closed by now, even if some of what it sent has yet to be read.
+    pub fn has_closed(&self) -> bool {
+        rustix::io::write(&self.0, &[]) == Err(rustix::io::Errno::PIPE)
+    }
 }
 
 /// `None` if nothing listens.

@@ -5,7 +5,7 @@
 #![allow(missing_docs, reason = "see unix/local.rs")]
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::windows::io::{AsRawHandle, RawHandle};
+use std::os::windows::io::{AsRawHandle, BorrowedHandle, OwnedHandle, RawHandle};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -105,15 +105,25 @@ pub fn connect(folder: &Path) -> io::Result<Option<Stream>> {
     }
 }
 
-pub fn has_closed(pipe: &ReadHalf) -> bool {
-    const BYTES: u32 = 40;
-    const _: () = assert!(size_of::<FILE_PIPE_LOCAL_INFORMATION>() == BYTES as usize);
-    let (mut outcome, mut local) = (IO_STATUS_BLOCK::default(), FILE_PIPE_LOCAL_INFORMATION::default());
-    let (handle, into) = (pipe.handle as RawHandle, (&raw mut local).cast());
-    // SAFETY: the handle is open, and the call, which ends before it returns, writes at most that many bytes.
-    let status =
-        unsafe { NtQueryInformationFile(handle, &raw mut outcome, into, BYTES, FilePipeLocalInformation) };
-    status == 0 && local.NamedPipeState == FILE_PIPE_CLOSING_STATE
+pub struct Presence(OwnedHandle);
+
+impl Presence {
+    pub fn of(pipe: &ReadHalf) -> io::Result<Self> {
+        // SAFETY: `pipe` keeps the handle open for as long as it is borrowed.
+        unsafe { BorrowedHandle::borrow_raw(pipe.handle as RawHandle) }.try_clone_to_owned().map(Self)
+    }
+
+    pub fn has_closed(&self) -> bool {
+        const BYTES: u32 = 40;
+        const _: () = assert!(size_of::<FILE_PIPE_LOCAL_INFORMATION>() == BYTES as usize);
+        let (mut outcome, mut local) = (IO_STATUS_BLOCK::default(), FILE_PIPE_LOCAL_INFORMATION::default());
+        let (handle, into) = (self.0.as_raw_handle(), (&raw mut local).cast());
+        // SAFETY: the handle is open, and the call, which ends before it returns, writes at most that many bytes.
+        let status = unsafe {
+            NtQueryInformationFile(handle, &raw mut outcome, into, BYTES, FilePipeLocalInformation)
+        };
+        status == 0 && local.NamedPipeState == FILE_PIPE_CLOSING_STATE
+    }
 }
 
 pub fn pair(runtime: &Handle) -> io::Result<(Stream, (ReadHalf, WriteHalf))> {
@@ -216,9 +226,9 @@ mod tests {
         let (pipe, _writing) = listener.accept().await.unwrap();
         // The runtime reads less than this ahead.
         caller.write_all(&[1; 10_000]).unwrap();
-        assert!(!has_closed(&pipe));
+        assert!(!Presence::of(&pipe).unwrap().has_closed());
         drop(caller);
-        assert!(has_closed(&pipe));
+        assert!(Presence::of(&pipe).unwrap().has_closed());
     }
 
     #[tokio::test]

@@ -31,7 +31,7 @@ fn a_record_that_renames_a_machine_or_reuses_a_name_is_invalid() {
     for (owner, name, role, refusal) in [
         ("b", "cara", Role::Analyst, Error::AlreadyMember("cara".into())),
         ("gauge", "gauge", Role::Analyst, Error::AlreadyMember("gauge".into())),
-        ("decoy", "b", Role::Analyst, Error::NameTaken("b".into())),
+        ("decoy", "b", Role::Analyst, Error::NameSpent("b".into())),
     ] {
         let deed = Deed::Admit { admin: false, machines: vec![request_as(owner, name, role).profile()] };
         let record = Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap();

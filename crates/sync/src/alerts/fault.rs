@@ -164,6 +164,9 @@ faults! {
     DoubtedRemoval = 47, "doubted_removal",
         "an admin that you shut out with `recover restate` had removed these machines, perhaps with good reason",
         "For each, run `blindmesh remove NAME` if it should be out, or `blindmesh keep NAME` if not. They may be out until you do. `blindmesh keep --doubted` keeps all the gateways and archives that are left.";
+    TheftUnanswered = 51, "theft_unanswered",
+        "nobody has said whether these removed machines were stolen, so whatever a thief sent before the removal reads as true",
+        "For each, run `blindmesh remove NAME --trust-before TIME` with the time of the theft, or `blindmesh remove NAME --not-stolen`.";
     ContestedName = 48, "contested_name",
         "two machines were given the same name, so nothing can be read under it",
         "Remove the machine that should not have the name. Or give the name to one of them with `blindmesh keep NAME~ID`. If a gateway may belong to a station, give its true one with `blindmesh keep STATION/NAME~ID`, even if it has been removed.";

@@ -35,6 +35,7 @@ pub enum Entry {
 
 /// What a [`Scanner`] comes to next.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "only one is held at a time")]
 pub enum Found {
     /// An entry that is as it was written.
     Entry(Entry),

@@ -39,6 +39,9 @@ pub struct Letter {
     /// The objects that others have signed that they lost, for their other disks to hear of.
     #[n(8)]
     pub(crate) losses: Option<Box<[RelayedReport]>>,
+    /// A random number that all the letters of one file share. It shows where a file that was cut ends in a stream.
+    #[n(9)]
+    pub export: Option<u32>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -73,6 +76,7 @@ impl Letter {
             enclosure: None,
             report: None,
             losses: None,
+            export: None,
         }
     }
 

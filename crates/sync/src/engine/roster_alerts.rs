@@ -37,6 +37,7 @@ pub(super) fn roster_alerts(roster: &Roster, me: MachineId) -> Vec<(Fault, Strin
         (Fault::VoidMembers, list(void.map(name))),
         (Fault::UnaccountedMembers, list(unaccounted.into_iter().map(with_admitter))),
         (Fault::DoubtedRemoval, list(doubted.iter().copied().map(name))),
+        (Fault::TheftUnanswered, list(roster.open_thefts().into_iter().map(name))),
         (Fault::ContestedName, list(contested.chain(moved))),
     ];
     lists

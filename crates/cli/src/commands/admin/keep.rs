@@ -5,7 +5,7 @@ use blindmesh_node::Node;
 use blindmesh_node::admin::{Described, Keeping};
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, Report, Step, Syncing, await_consent, show_every_machine};
+use super::{Consent, Facts, Report, Step, Syncing, show_every_machine};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{GOOD, count, paint, say, size};
@@ -76,18 +76,18 @@ impl Keep {
 
 impl Call for Keep {
     const NAME: &str = "keep";
-    const HAS_GROWN: bool = true;
     type Reply = Step<Outline, Kept>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        // No sync first: the operator keeps what they could look at, and not what arrives now.
+        let is_wholesale = self.doubted || !self.admitted_by.is_empty();
+        let change = self.syncing.begin(node, if is_wholesale { Facts::AsShown } else { Facts::Fresh }).await;
         let plan = node.admin().plan_keeping(&Keeping {
             machines: self.machines,
             admitted_by: self.admitted_by,
             doubted: self.doubted,
         })?;
-        await_consent(caller, Outline { machines: plan.outline.clone() }, true).await?;
-        let report = self.syncing.deliver(node, true, Kept { kept: node.admin().keep(plan).await? }).await;
+        change.await_consent(caller, Outline { machines: plan.outline.clone() }).await?;
+        let report = change.deliver(Kept { kept: node.admin().keep(plan).await? }).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -107,11 +107,8 @@ impl Call for Allow {
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let Self { monthly_bytes, producers, syncing } = self;
-        let synced = syncing.sync(node).await;
+        let change = syncing.begin(node, Facts::Fresh).await;
         node.admin().allow(&producers, monthly_bytes).await?;
-        caller
-            .output
-            .message(&syncing.deliver(node, synced, Allowed { monthly_bytes, producers }).await)
-            .await
+        caller.output.message(&change.deliver(Allowed { monthly_bytes, producers }).await).await
     }
 }

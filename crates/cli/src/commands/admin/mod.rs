@@ -76,21 +76,64 @@ impl Syncing {
         Ok(client)
     }
 
+    /// Every change begins here: it comes after those of earlier commands, and on the facts that it asks for.
+    async fn begin(self, node: &Node, facts: Facts) -> Change<'_> {
+        node.admin().finish_earlier_changes().await;
+        let mut change = Change { node, syncing: self, is_in_reach: true, is_informed: true };
+        if facts != Facts::AsShown {
+            change.is_in_reach = self.sync(node).await;
+            change.is_informed = change.is_in_reach;
+        }
+        if facts == Facts::AllThatIsReplicated && change.is_in_reach {
+            let heard = tokio::time::timeout(self.sync_timeout, node.hear_all()).await;
+            change.is_informed = matches!(heard, Ok(Ok(true)));
+        }
+        change
+    }
+
     /// Whether the node got in step with the archives in time.
     async fn sync(self, node: &Node) -> bool {
         !self.sync_timeout.is_zero()
             && matches!(tokio::time::timeout(self.sync_timeout, node.exchange()).await, Ok(Ok(())))
     }
+}
 
-    /// Whether it has also heard of all that is replicated. A plan that chooses what to trust needs that.
-    async fn hear_all(self, node: &Node) -> bool {
-        matches!(tokio::time::timeout(self.sync_timeout, node.hear_all()).await, Ok(Ok(true)))
+/// What a change rests on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Facts {
+    /// The roster that the archives have now.
+    Fresh,
+    /// That, and every replicated object. A plan that chooses what to trust needs this.
+    AllThatIsReplicated,
+    /// What the operator could look at before the command. "Trust them all" must not take in what arrives only now.
+    AsShown,
+}
+
+/// A change that has begun, beside the node. Only this makes a [`Report`], so no command can leave its beginning out.
+struct Change<'a> {
+    node: &'a Node,
+    syncing: Syncing,
+    is_in_reach: bool,
+    /// Whether it has the facts that it asked for.
+    is_informed: bool,
+}
+
+impl Change<'_> {
+    /// Sends the plan, and returns only if the operator agrees to it.
+    async fn await_consent<Plan: Serialize + Sync>(&self, caller: &mut Caller, what: Plan) -> Result<()> {
+        let plan = Report { what, synced: self.is_informed, is_out: false };
+        caller.output.message(&Step::<Plan, ()>::Planned(plan)).await?;
+        caller.output.flush().await?;
+        match caller.input.message().await? {
+            Some(true) => Ok(()),
+            _ => bail!("nothing was changed"),
+        }
     }
 
     /// Passes on what was done, unless the archives have only just proved to be out of reach.
-    async fn deliver<T>(self, node: &Node, was_synced: bool, what: T) -> Report<T> {
-        let synced = was_synced && self.sync(node).await;
-        Report { what, synced, is_out: node.roster().member(node.id()).is_none() }
+    async fn deliver<T>(self, what: T) -> Report<T> {
+        let synced = self.is_in_reach && self.syncing.sync(self.node).await;
+        Report { what, synced, is_out: self.node.roster().member(self.node.id()).is_none() }
     }
 }
 
@@ -146,21 +189,16 @@ impl Consent {
     }
 }
 
-/// Beside the node: sends the plan, and returns only if the operator agrees to it.
-async fn await_consent<Plan: Serialize + Sync>(caller: &mut Caller, what: Plan, synced: bool) -> Result<()> {
-    caller.output.message(&Step::<Plan, ()>::Planned(Report { what, synced, is_out: false })).await?;
-    caller.output.flush().await?;
-    match caller.input.message().await? {
-        Some(true) => Ok(()),
-        _ => bail!("nothing was changed"),
-    }
+fn confirm() -> io::Result<bool> {
+    Ok(matches!(ask("Go ahead? [y/N]")?.to_lowercase().as_str(), "y" | "yes"))
 }
 
-fn confirm() -> io::Result<bool> {
-    write!(io::stderr(), "Go ahead? [y/N] ")?;
+/// The operator's answer, which is empty at the end of the input.
+fn ask(question: &str) -> io::Result<String> {
+    write!(io::stderr(), "{question} ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    Ok(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"))
+    Ok(answer.trim().to_owned())
 }
 
 impl<T: Serialize> Report<T> {

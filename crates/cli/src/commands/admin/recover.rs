@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 
 use super::deeds::show_deeds;
 use super::salvage::Read;
-use super::{Consent, Report, Step, Syncing, await_consent, pick, show_every_machine, show_machines};
+use super::{Consent, Facts, Report, Step, Syncing, pick, show_every_machine, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say, say_json, short};
@@ -194,11 +194,12 @@ impl Call for Restate {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let RestateFlags { without, keep, undo_removals, keep_deeds, syncing, .. } = self.flags;
         let asked = Restatement { without, keep, undo_removals, keep_deeds };
-        let synced = syncing.sync(node).await && syncing.hear_all(node).await;
+        let mut change = syncing.begin(node, Facts::AllThatIsReplicated).await;
         let plan = node.admin().plan_restatement(RecoveryKey::from_phrase(&self.phrase)?, &asked).await?;
-        await_consent(caller, &plan.outline, synced).await?;
+        change.await_consent(caller, &plan.outline).await?;
         // A laptop that was out could not sync before, and can now.
-        let report = syncing.deliver(node, true, node.admin().restate(plan).await?).await;
+        change.is_in_reach = true;
+        let report = change.deliver(node.admin().restate(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
@@ -247,7 +248,7 @@ impl Call for Keys {
     type Reply = Report<Recovered>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let synced = self.syncing.sync(node).await;
+        let change = self.syncing.begin(node, Facts::Fresh).await;
         let (recovered, doubts) = node.admin().recover_keys(&RecoveryKey::from_phrase(&self.phrase)?).await?;
         if !doubts.is_empty() {
             let warning =
@@ -262,6 +263,6 @@ impl Call for Keys {
             );
             caller.output.warn(&warning).await?;
         }
-        caller.output.message(&self.syncing.deliver(node, synced, recovered).await).await
+        caller.output.message(&change.deliver(recovered).await).await
     }
 }

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::deeds::show_deeds;
 use super::trust::{CutoffFlags, show_suspect_files};
-use super::{Consent, Report, Step, Syncing, await_consent, pick, show_machines};
+use super::{Consent, Facts, Report, Step, Syncing, ask, pick, show_machines};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
-use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, say, short};
+use crate::output::{BOLD, COMMAND, GOOD, count, number, paint, remark, say, short};
 
-#[derive(clap::Args, Serialize, Deserialize)]
+#[derive(clap::Args, Clone, Serialize, Deserialize)]
 pub struct Remove {
     /// The machines to remove
     #[arg(value_name = "NAME|ID", required_unless_present = "admitted_by")]
@@ -34,6 +34,9 @@ pub struct Remove {
     keep_deeds: bool,
     #[command(flatten)]
     cutoff: CutoffFlags,
+    /// Say that they were not stolen, so all that they wrote is true. Without this or a --trust flag, you are asked afterwards
+    #[arg(long, conflicts_with = "CutoffFlags")]
+    not_stolen: bool,
     // Lets a removal go ahead at once; there is no figure for that. Off, since it can retire the only holders
     // of an object. Give it when those machines are stolen, or gone for good. See
     // journal/bug-L07-remove-retires-the-only-holders.md.
@@ -69,7 +72,10 @@ pub struct Readmitted {
 impl Remove {
     pub fn run(self, context: &Context) -> Result<()> {
         let Some(report) = self.consent.obtain(context, self.syncing, &self, show)? else { return Ok(()) };
-        report.print(context, |Removed { removed, generation }| {
+        report.print(context, |Removed { removed, generation, .. }| {
+            if removed.is_empty() && !self.keep_deeds {
+                return say!("{} that there was no theft.", paint(GOOD, "Noted"));
+            }
             if removed.is_empty() {
                 return say!("{} their decisions. The machines themselves had been removed already.", paint(GOOD, "Kept"));
             }
@@ -78,7 +84,42 @@ impl Remove {
                 say!("Each machine that hears of this encrypts all that it sends with the new key, {}.", short(generation))?;
             }
             say!("Leave `blindmesh run` going on a laptop, to lock older data with that key too. To follow the progress, run {}", paint(COMMAND, "blindmesh status"))
-        })
+        })?;
+        // Only now, so that no revocation waits for someone to remember a date.
+        for name in report.what.theft_unanswered.iter().filter(|_| !report.is_out) {
+            let answer = if self.consent.asks() { self.ask_about_theft(name)? } else { None };
+            match answer {
+                Some(answer) => answer.run(context)?,
+                None => remark(format!(
+                    "All that had arrived from {name} stays trusted, even if a thief sent it. The alert `theft_unanswered` stands \
+                     until an admin runs `blindmesh remove {name}` with --trust-before TIME or --not-stolen."
+                ))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The command that gives the operator's answer, if there is one. A cut-off shows its own plan, and asks again.
+    fn ask_about_theft(&self, name: &str) -> Result<Option<Self>> {
+        let (targets, admitted_by, keep) = (vec![name.to_owned()], Vec::new(), self.keep.clone());
+        let again = Self { targets, admitted_by, keep, keep_deeds: false, ..self.clone() };
+        let question = format!(
+            "Was {name} stolen? Type `no`, or when: 2027-01-04T09:30:00Z, or 3d for three days ago. [Enter: answer later]"
+        );
+        loop {
+            let answer = ask(&question)?;
+            if answer.is_empty() {
+                return Ok(None);
+            }
+            if matches!(answer.to_lowercase().as_str(), "n" | "no") {
+                let consent = Consent { yes: true, dry_run: false };
+                return Ok(Some(Self { not_stolen: true, consent, ..again }));
+            }
+            match CutoffFlags::before(&answer) {
+                Ok(cutoff) => return Ok(Some(Self { cutoff, ..again })),
+                Err(error) => remark(format!("Please {error}."))?,
+            }
+        }
     }
 }
 
@@ -94,19 +135,25 @@ impl Call for Remove {
             keep_deeds: self.keep_deeds,
             timeout: self.syncing.sync_timeout,
             cutoff: self.cutoff.cutoff(),
+            not_stolen: self.not_stolen,
             force: self.force,
         };
-        let synced = self.syncing.sync(node).await;
-        let knows_all = synced && self.syncing.hear_all(node).await;
+        let change = self.syncing.begin(node, Facts::AllThatIsReplicated).await;
         let plan = node.admin().plan_removal(&removal).await?;
-        await_consent(caller, &plan.outline, knows_all).await?;
-        let report = self.syncing.deliver(node, synced, node.admin().remove(plan).await?).await;
+        change.await_consent(caller, &plan.outline).await?;
+        let report = change.deliver(node.admin().remove(plan).await?).await;
         caller.output.message(&Self::Reply::Done(report)).await
     }
 }
 
 fn show(out: &mut dyn Write, outline: &RemovalOutline) -> io::Result<()> {
-    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs } = outline;
+    let RemovalOutline { targets, dependants, staying, machines, deeds, cutoffs, not_stolen } = outline;
+    if !not_stolen.is_empty() {
+        writeln!(out, "This says that these were not stolen: {}.", not_stolen.join(", "))?;
+        if targets.is_empty() && dependants.is_empty() && !deeds.are_kept {
+            return Ok(());
+        }
+    }
     show_tallies(out, "This removes, for good:", targets, machines)?;
     let heading = "These laptops were admitted by an admin that you are removing. They are removed too, unless you name them with --keep:";
     show_tallies(out, heading, dependants, machines)?;
@@ -162,8 +209,8 @@ impl Call for Readmit {
     type Reply = Report<Readmitted>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        // No sync first: `--all` must mean those that the operator has seen listed.
+        let change = self.syncing.begin(node, if self.all { Facts::AsShown } else { Facts::Fresh }).await;
         let admitted = node.admin().readmit((!self.all).then_some(self.machines), self.admin).await?;
-        caller.output.message(&self.syncing.deliver(node, true, Readmitted { admitted }).await).await
+        caller.output.message(&change.deliver(Readmitted { admitted }).await).await
     }
 }

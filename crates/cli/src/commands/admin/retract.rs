@@ -4,7 +4,7 @@ use anyhow::Result;
 use blindmesh_node::{Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{Report, Syncing};
+use super::{Facts, Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{COMMAND, GOOD, count, paint, say};
@@ -60,6 +60,9 @@ impl Call for Retract {
     type Reply = Report<Changed>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        // To dismiss is to decide against all that the operator has been warned of.
+        let facts = if self.dismiss.is_some() { Facts::AsShown } else { Facts::Fresh };
+        let change = self.syncing.begin(node, facts).await;
         let (ids, retracted) = if let Some(admin) = &self.dismiss {
             (node.admin().dismiss(admin).await?, false)
         } else if self.undo {
@@ -67,7 +70,7 @@ impl Call for Retract {
         } else {
             (node.admin().retract(&self.objects, &mut caller.output).await?, true)
         };
-        let report = self.syncing.deliver(node, true, Changed { ids, retracted }).await;
+        let report = change.deliver(Changed { ids, retracted }).await;
         caller.output.message(&report).await
     }
 }

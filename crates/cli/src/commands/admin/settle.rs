@@ -4,7 +4,7 @@ use anyhow::Result;
 use blindmesh_node::{Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{Report, Syncing};
+use super::{Facts, Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{GOOD, paint, say};
@@ -41,8 +41,9 @@ impl Call for Settle {
     type Reply = Report<Changed>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
+        let change = self.syncing.begin(node, Facts::Fresh).await;
         node.admin().settle(&self.versions, self.undo).await?;
         let changed = Changed { ids: self.versions, settled: !self.undo };
-        caller.output.message(&self.syncing.deliver(node, true, changed).await).await
+        caller.output.message(&change.deliver(changed).await).await
     }
 }

@@ -8,12 +8,12 @@ use blindmesh_node::admin::{Cutoff, SuspectFile, Tally};
 use blindmesh_node::{BatchId, Node, ObjectId};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NAMES_SHOWN, Report, Syncing};
+use super::{Facts, MAX_NAMES_SHOWN, Report, Syncing};
 use crate::commands::Context;
 use crate::local::{Call, Caller};
 use crate::output::{GOOD, count, number, paint, printable, say};
 
-#[derive(clap::Args, Serialize, Deserialize)]
+#[derive(clap::Args, Clone, Default, Serialize, Deserialize)]
 #[group(multiple = false)]
 pub struct CutoffFlags {
     /// Trust only what it saved before this, by its own clock: 2027-01-04T09:30:00Z, or 3d for three days ago
@@ -44,6 +44,11 @@ pub struct Vouch {
 }
 
 impl CutoffFlags {
+    /// As `--trust-before` would give.
+    pub fn before(time: &str) -> Result<Self> {
+        Ok(Self { trust_before: Some(moment_ns(time)?), ..Self::default() })
+    }
+
     pub fn cutoff(&self) -> Cutoff {
         match *self {
             Self { trust_before: Some(time_ns), .. } => Cutoff::Before { time_ns },
@@ -73,10 +78,10 @@ impl Call for Vouch {
     type Reply = Report<Tally>;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        // No sync first: the operator vouches for what they could look at, not for what arrives now.
+        let change = self.syncing.begin(node, Facts::AsShown).await;
         let tally =
             node.admin().vouch(&self.machine, &self.cutoff.cutoff(), self.syncing.sync_timeout).await?;
-        caller.output.message(&self.syncing.deliver(node, true, tally).await).await
+        caller.output.message(&change.deliver(tally).await).await
     }
 }
 

@@ -133,7 +133,6 @@ fn copy<R: DeserializeOwned>(replies: &mut Receiver<R>, to: &mut dyn Write, bar:
 
 impl Call for Read {
     const NAME: &str = "get";
-    const HAS_GROWN: bool = true;
     type Reply = Heading;
 
     async fn serve(self, node: &Node, Caller { output, .. }: &mut Caller) -> Result<()> {

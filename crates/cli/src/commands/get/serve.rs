@@ -47,7 +47,6 @@ type Planned = ((Heading, Doubts), Result<(File, Vec<Range<u64>>), ReadError>);
 
 impl Call for Mirror {
     const NAME: &str = "get-all";
-    const HAS_GROWN: bool = true;
     type Reply = Reply;
 
     /// Every file that is whole is sent, even if the folder is not.
@@ -82,15 +81,9 @@ impl Call for Mirror {
                 return Ok(());
             }
             caller.output.flush().await?;
-            let news = async {
-                tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE))
-                    .await;
-                tokio::time::timeout(LONGEST_PAUSE, changes.changed()).await
-            };
-            tokio::select! {
-                _ = news => {}
-                () = caller.input.hung_up() => return Ok(()),
-            }
+            tokio::time::sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR).min(LONGEST_PAUSE)).await;
+            // With no news it looks again all the same.
+            let _ = tokio::time::timeout(LONGEST_PAUSE, changes.changed()).await;
         }
     }
 }

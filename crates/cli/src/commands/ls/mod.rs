@@ -165,7 +165,6 @@ impl List {
 
 impl Call for List {
     const NAME: &str = "ls";
-    const HAS_GROWN: bool = true;
     type Reply = serde_json::Value;
 
     /// What is at hand is listed even if it is not whole. The failure follows it.
