@@ -69,6 +69,8 @@ pub enum Error {
         "{0} cannot be opened, because its key was stored wrongly. An admin who has the recovery phrase can try `blindmesh recover keys`"
     )]
     Garbage(ObjectId),
+    #[error("{0} was saved in a way that this program does not know. Upgrade blindmesh to read it")]
+    TooNew(ObjectId),
     #[error(
         "the keys cannot be renewed without an archive and a current key of this laptop's. Run `blindmesh sync`, and try again"
     )]

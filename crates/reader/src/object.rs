@@ -91,6 +91,7 @@ impl Opened {
 
     /// The slices to fetch for a range of the plaintext.
     pub async fn plan(&self, range: Range<u64>) -> Result<Vec<Slice>> {
+        self.label.check_understood().map_err(|_| Error::TooNew(self.id))?;
         let garbage = |_| Error::Garbage(self.id);
         let shape = Shape::new(self.label.packed, self.payload_len).map_err(garbage)?;
         let index = shape.index_range(&range);

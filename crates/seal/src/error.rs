@@ -20,6 +20,11 @@ pub enum Error {
         "the data is encrypted by a method (number {0}) that this program does not know; upgrade blindmesh to read it"
     )]
     UnknownSuite(u8),
+    /// A label has a field that must be understood, and that this build does not know.
+    #[error(
+        "the data was saved in a way (label field {0}) that this program does not know; upgrade blindmesh to read it"
+    )]
+    UnknownField(u64),
     /// The named field has a value or an encoding that the format does not allow.
     #[error("the {0} is malformed")]
     Malformed(&'static str),

@@ -44,6 +44,7 @@ pub fn open_plaintext(
     ciphertext: &[u8],
 ) -> Result<Vec<u8>, Error> {
     let label = open_label(mesh, producer, key, item)?;
+    label.check_understood()?;
     let payload = decrypt(mesh, producer, key, ciphertext)?;
     if item.payload_len() != Some(payload.len() as u64) {
         return Err(FormatError::OutOfBounds("object size").into());

@@ -11,6 +11,7 @@ from .conventions import Fields, Refused, chacha20, keyed, require
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
 _TAKEOVERS = {(("takes", "rows"),): "of rows", (("takes", "grown"),): "if it grew"}
+_DISPLACES = {1024: "version", 2048: "log", 3072: "unknown"}
 _CHECKSUM_BYTES = {1: 4, 2: 4, 3: 8, 4: 20, 5: 32}
 
 
@@ -24,6 +25,8 @@ class Part(NamedTuple):
     follows_unmarked: bool = False
     more_follows: bool = False
     takeover: str | None = None
+    displaces: str | None = None
+    is_absorbed: bool | None = None
 
 
 class Label(NamedTuple):
@@ -37,6 +40,7 @@ class Label(NamedTuple):
     headers: tuple = ()
     written_ns: int | None = None
     digest: int | None = None
+    is_understood: bool = True
 
 
 def open_label(bound, object_id, sealed, version):
@@ -48,7 +52,8 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 1024 and (flags & 2 or not flags & (16 | 128 | 256)), "malformed")
+    require(flags < 16384 and (flags & 2 or not flags & (16 | 128 | 256 | 3072 | 4096)), "malformed")
+    require(flags & 3072 or not flags & 4096, "malformed")
     label = Label(
         time_ns=_time(fields),
         written_ns=_time(fields) if flags & 512 else None,
@@ -59,6 +64,7 @@ def _version_2(bound, object_id, sealed):
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
         headers=_headers(fields) if flags & 64 else (),
+        is_understood=_skip_optional_fields(fields) if flags & 8192 else True,
         name=_name(fields.rest()),
     )
     takeover = label.part and _TAKEOVERS.get(label.headers[:1])
@@ -98,7 +104,20 @@ def _media_type(text):
 def _marked_part(fields, flags):
     file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
     before, after = fields.uint(64) if offset else 0, fields.uint(64)
-    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128))
+    displaces = _DISPLACES.get(flags & 3072)
+    is_absorbed = bool(flags & 4096) if displaces else None
+    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), None, displaces, is_absorbed)
+
+
+def _skip_optional_fields(fields):
+    """Whether none of them must be understood."""
+    count, numbers = fields.varint(), []
+    require(count, "malformed")
+    for _ in range(count):
+        numbers.append(fields.varint())
+        require(len(numbers) == 1 or numbers[-2] < numbers[-1], "malformed")
+        fields.take(fields.varint())
+    return not any(number % 2 for number in numbers)
 
 
 def _checksum(fields):

@@ -55,6 +55,7 @@ def plaintext_length(item, label):
 
 def plaintext(bound, item, label, ciphertext):
     """Yields what was saved, a piece at a time. The object is next in the stream `ciphertext`."""
+    require(label.is_understood, "unknown-version")
     payload = Payload(bound, ciphertext, item.size)
     require(payload.length == payload_length(item.size, item.label_version), "out-of-bounds")
     if label.packed is None:

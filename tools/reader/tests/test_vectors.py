@@ -57,7 +57,10 @@ def run_label(mesh, producer, key, id, sealed):
 def run_label_2(mesh, producer, key, id, sealed):
     label = labels.open_label(objects.bind(key, mesh, producer), id, sealed, 2)
     part = label.part and {field: value for field, value in label.part._asdict().items() if value is not None}
-    return label._asdict() | {"part": part}
+    fields = label._asdict() | {"part": part}
+    if not fields.pop("is_understood"):
+        raise Refused("unknown-version")
+    return fields
 
 
 def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):

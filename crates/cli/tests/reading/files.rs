@@ -105,7 +105,7 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
         // Each file has one history here, so an offset can stand for the bytes before it.
         let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
         let meta = Meta {
-            part: Some(Part { file, offset, marks: Some(marks), more_follows: false, takeover: None }),
+            part: Some(Part { file, offset, marks: Some(marks), ..Part::default() }),
             ..Meta::named(name)
         };
         gateway.save(meta, text.as_bytes()).await?;
@@ -166,7 +166,7 @@ async fn a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_r
         let earlier = arrived.iter().map(|&(offset, text)| (case, offset, text));
         for (file, offset, text) in earlier.chain([(UNVOUCHED | case, 0, next)]) {
             let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
-            let part = Part { file, offset, marks: Some(marks), more_follows: false, takeover: None };
+            let part = Part { file, offset, marks: Some(marks), ..Part::default() };
             let meta = Meta { part: Some(part), ..Meta::named(format!("log-{case}")) };
             gateway.save(meta, text.as_bytes()).await?;
         }

@@ -22,7 +22,7 @@ fn save(fleet: &Fleet, parts: &[(u64, u64, &str)]) -> Result<Vec<String>> {
             let (more_follows, text) = (text.ends_with('+'), text.trim_end_matches('+'));
             // Each file has one history here, so an offset can stand for the bytes before it.
             let marks = Marks { before: offset, after: offset + text.len() as u64, follows_unmarked: false };
-            let part = Some(Part { file, offset, marks: Some(marks), more_follows, takeover: None });
+            let part = Some(Part { file, offset, marks: Some(marks), more_follows, ..Part::default() });
             let saved = gateway.save(Meta { part, ..Meta::named("level.csv") }, text.as_bytes()).await?;
             ids.push(saved.id.to_string());
             gateway.sync().await?;

@@ -24,10 +24,7 @@ async fn save_rows(fleet: &Fleet, (name, file): (&str, u64), numbers: Range<u64>
         // The file has one history, so an offset can stand for the bytes before it.
         let offset = number * ROW_BYTES;
         let marks = Some(Marks { before: offset, after: offset + ROW_BYTES, follows_unmarked: false });
-        let meta = Meta {
-            part: Some(Part { file, offset, marks, more_follows: false, takeover: None }),
-            ..Meta::named(name)
-        };
+        let meta = Meta { part: Some(Part { file, offset, marks, ..Part::default() }), ..Meta::named(name) };
         let mut upload = gateway.upload()?;
         upload.write(rows(number..number + 1).as_bytes()).await?;
         saving.push(upload.finish(meta).await?);

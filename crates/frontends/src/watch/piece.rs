@@ -74,7 +74,7 @@ impl Piece {
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let &Self { more_follows, takeover, .. } = self;
-        let part = Part { file: self.number, offset, marks, more_follows, takeover };
+        let part = Part { file: self.number, offset, marks, more_follows, takeover, ..Part::default() };
         // The mark stands in for the bytes that were deleted.
         let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key) ^ self.earlier.mark));
         Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }

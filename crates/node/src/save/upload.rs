@@ -129,6 +129,7 @@ impl Upload {
             packed,
             checksum,
             headers,
+            unknown_field: None,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
         saver.budget().note_spared(size.saturating_sub(sealed.item.size));

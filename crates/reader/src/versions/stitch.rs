@@ -290,10 +290,8 @@ pub(super) mod tests {
 
     /// A part with no marks. Capitals are retracted.
     pub fn unmarked(offset: u64, text: &'static str, time_ns: u64) -> Text {
-        let (part, is_retracted) = (
-            Part { file: 1, offset, marks: None, more_follows: false, takeover: None },
-            text.contains(char::is_uppercase),
-        );
+        let (part, is_retracted) =
+            (Part { file: 1, offset, ..Part::default() }, text.contains(char::is_uppercase));
         FilePart { object: text, part, size: text.len() as u64, time_ns, is_retracted }
     }
 

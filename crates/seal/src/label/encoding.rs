@@ -1,6 +1,6 @@
 //! A label's plaintext.
 
-use super::{Checksum, Label, LabelVersion, Marks, Part, Takeover, check_headers};
+use super::{Checksum, Displaces, Label, LabelVersion, Marks, Part, Takeover, check_headers};
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
 
@@ -14,7 +14,13 @@ const HAS_HEADERS: u64 = 64;
 const MORE_FOLLOWS: u64 = 128;
 const HAS_DIGEST: u64 = 256;
 const HAS_WRITTEN: u64 = 512;
-const ALL_FLAGS: u64 = 1023;
+const DISPLACES_VERSION: u64 = 1024;
+const DISPLACES_LOG: u64 = 2048;
+const DISPLACES_UNKNOWN: u64 = DISPLACES_VERSION | DISPLACES_LOG;
+const IS_ABSORBED: u64 = 4096;
+/// The last flag that fits in two bytes.
+const HAS_OPTIONAL_FIELDS: u64 = 8192;
+const ALL_FLAGS: u64 = 16_383;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -27,6 +33,7 @@ impl Label {
     /// Its plaintext, in the present version.
     pub(crate) fn to_bytes(&self) -> Result<Vec<u8>, Error> {
         self.validate()?;
+        self.check_understood()?;
         let mut out = Vec::with_capacity(48 + self.name.len());
         let headers = self.written_headers()?;
         put_varint(&mut out, self.flags() | flag(HAS_HEADERS, !headers.is_empty()));
@@ -87,6 +94,13 @@ impl Label {
             | flag(HAS_CHECKSUM, self.checksum.is_some())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
             | flag(MORE_FOLLOWS, self.part.is_some_and(|part| part.more_follows))
+            | flag(IS_ABSORBED, self.part.is_some_and(|part| part.is_absorbed))
+            | match self.part.and_then(|part| part.displaces) {
+                None => 0,
+                Some(Displaces::Version) => DISPLACES_VERSION,
+                Some(Displaces::Log) => DISPLACES_LOG,
+                Some(Displaces::Unknown) => DISPLACES_UNKNOWN,
+            }
     }
 
     /// Reads a label's plaintext. Its producer may have been stolen, so it is checked like any input.
@@ -103,7 +117,7 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST);
+    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST | DISPLACES_UNKNOWN | IS_ABSORBED);
     if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
@@ -117,6 +131,7 @@ fn read(fields: &mut Fields) -> Result<Label, Error> {
         packed: fields.optional(has(IS_PACKED), Fields::varint)?,
         checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
         headers: fields.optional(has(HAS_HEADERS), read_headers)?.unwrap_or_default(),
+        unknown_field: fields.optional(has(HAS_OPTIONAL_FIELDS), skip_optional_fields)?.flatten(),
         name: read_name(fields)?,
     })
 }
@@ -134,13 +149,7 @@ fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
             utf8(fields.take(len.into())?, "media type")
         })?,
         part: fields.optional(has(HAS_PART), |fields| {
-            Ok(Part {
-                file: fields.u64()?,
-                offset: fields.u64()?,
-                marks: None,
-                more_follows: false,
-                takeover: None,
-            })
+            Ok(Part { file: fields.u64()?, offset: fields.u64()?, ..Part::default() })
         })?,
         md5: fields.optional(has(HAS_MD5), Fields::array)?,
         name: read_name(fields)?,
@@ -173,7 +182,34 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
     let (file, offset) = (fields.u64()?, fields.varint()?);
     let before = fields.optional(offset > 0, Fields::u64)?.unwrap_or(0);
     let marks = Marks { before, after: fields.u64()?, follows_unmarked: flags & FOLLOWS_UNMARKED != 0 };
-    Ok(Part { file, offset, marks: Some(marks), more_follows: flags & MORE_FOLLOWS != 0, takeover: None })
+    let displaces = match flags & DISPLACES_UNKNOWN {
+        0 => None,
+        DISPLACES_VERSION => Some(Displaces::Version),
+        DISPLACES_LOG => Some(Displaces::Log),
+        _ => Some(Displaces::Unknown),
+    };
+    let (more_follows, is_absorbed) = (flags & MORE_FOLLOWS != 0, flags & IS_ABSORBED != 0);
+    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces, is_absorbed })
+}
+
+/// No optional field is defined yet. Gives the first that must be understood, which is one with an odd number.
+fn skip_optional_fields(fields: &mut Fields) -> Result<Option<u64>, Error> {
+    let (count, mut last, mut unknown) = (fields.varint()?, None, None);
+    if count == 0 {
+        return Err(Error::Malformed("optional field"));
+    }
+    for _ in 0..count {
+        let number = fields.varint()?;
+        if last.replace(number).is_some_and(|last| last >= number) {
+            return Err(Error::Malformed("optional field"));
+        }
+        let len = fields.varint()?.try_into().map_err(|_| Error::Truncated)?;
+        fields.take(len)?;
+        if number % 2 == 1 {
+            unknown.get_or_insert(number);
+        }
+    }
+    Ok(unknown)
 }
 
 fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {
@@ -248,10 +284,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn what_a_row_displaces_costs_no_byte() {
+        let marks = Some(Marks { before: 1, after: 2, follows_unmarked: false });
+        let row = |displaces, is_absorbed| Label {
+            part: Some(Part { file: 1, offset: 90, marks, displaces, is_absorbed, ..Part::default() }),
+            digest: Some(3),
+            ..Label::new("level.csv", 0)
+        };
+        let plain = row(None, false).to_bytes().unwrap();
+        for displaces in [Displaces::Version, Displaces::Log, Displaces::Unknown] {
+            for label in [row(Some(displaces), false), row(Some(displaces), true)] {
+                let bytes = label.to_bytes().unwrap();
+                assert_eq!(bytes.len(), plain.len());
+                assert_eq!(Label::parse(LabelVersion::Two, &bytes).unwrap(), label);
+            }
+        }
+    }
+
+    #[test]
     fn a_takeover_needs_no_flag_that_earlier_builds_refuse() {
         for (kind, _) in TAKEOVERS {
             let marks = Some(Marks { before: 0, after: 2, follows_unmarked: false });
-            let part = Part { file: 1, offset: 0, marks, more_follows: false, takeover: Some(kind) };
+            let part = Part { file: 1, offset: 0, marks, takeover: Some(kind), ..Part::default() };
             let label = Label { name: "a.csv".into(), part: Some(part), ..Label::default() };
             let bytes = label.to_bytes().unwrap();
             assert!(Fields(&bytes).varint().unwrap() < 1024);

@@ -5,7 +5,7 @@ mod encoding;
 mod name;
 
 pub use cipher::LabelCipher;
-pub use name::{MAX_NAME_BYTES, escape_name, unescape_name};
+pub use name::{MAX_NAME_BYTES, aside_name, escape_name, name_before_aside, unescape_name};
 
 use minicbor::{Decode, Encode};
 
@@ -65,12 +65,14 @@ pub struct Label {
     pub checksum: Option<Checksum>,
     /// HTTP headers to give back with the object: lower-case names, and their values.
     pub headers: Vec<(String, String)>,
+    /// The number of a field that must be understood, and that this build does not know. The object is listed, and not read.
+    pub unknown_field: Option<u64>,
 }
 
 /// Where an object belongs in a file that grows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Part {
-    /// Which file: a random number, which stays when the file is renamed and changes when it is rewritten.
+    /// The file's key: a random number, which stays when the file is renamed and changes when it is rewritten.
     #[n(0)]
     pub file: u64,
     /// Where in the file the object's plaintext begins.
@@ -85,6 +87,27 @@ pub struct Part {
     /// Set in the first parts under a name, if its file may have taken that from rows that the logger never replaced.
     #[n(4)]
     pub takeover: Option<Takeover>,
+    /// What becomes of the file that had its name before. Labels from before this field have none.
+    #[n(5)]
+    pub displaces: Option<Displaces>,
+    /// Whether another file has all its file's bytes. If this is its last part, the file is listed no more.
+    #[n(6)]
+    pub is_absorbed: bool,
+}
+
+/// What a file says of the one that had its name before. Each of its parts under that name says the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Displaces {
+    /// The logger overwrote that one, which is now an earlier version of the name.
+    #[n(0)]
+    Version,
+    /// That one, if there is any, has other rows. It stays listed, under its [`aside_name`].
+    #[n(1)]
+    Log,
+    /// The gateway cannot know. That one stays listed too, unless it is the start of this one.
+    #[n(2)]
+    Unknown,
 }
 
 /// Which kind of file a part may have taken its name from. Readers warn of that one until an admin settles it.
@@ -110,12 +133,12 @@ impl Part {
     ///
     /// The number says so, and not a flag, because a reader refuses a label with a flag that it does not know.
     pub fn is_unvouched(&self) -> bool {
-        self.marks.is_some() && self.file & Self::UNVOUCHED == Self::UNVOUCHED
+        self.displaces.is_none() && self.marks.is_some() && self.file & Self::UNVOUCHED == Self::UNVOUCHED
     }
 
     /// Whether its file is several of the logger's, of which the gateway deleted all but the last, and may not be meant as one.
     pub fn is_joined(&self) -> bool {
-        self.marks.is_some_and(|marks| Marks::is_joined(marks.after))
+        self.displaces.is_none() && self.marks.is_some_and(|marks| Marks::is_joined(marks.after))
     }
 
     /// Whether it is the first part after a join that is in doubt.
@@ -178,6 +201,11 @@ impl Label {
         Self { name: name.into(), time_ns, ..Self::default() }
     }
 
+    /// Fails if the object's bytes cannot be read without a field that this build does not know.
+    pub fn check_understood(&self) -> Result<(), Error> {
+        self.unknown_field.map_or(Ok(()), |number| Err(Error::UnknownField(number)))
+    }
+
     /// Checks all that a reader will check.
     pub fn validate(&self) -> Result<(), Error> {
         if !self.media_type.as_deref().is_none_or(is_media_type) {
@@ -188,6 +216,9 @@ impl Label {
         }
         if self.packed.is_some_and(|size| size > MAX_OBJECT_BYTES) {
             return Err(Error::OutOfBounds("packed size"));
+        }
+        if self.part.is_some_and(|part| part.is_absorbed && part.displaces.is_none()) {
+            return Err(Error::Malformed("label flags"));
         }
         check_headers(&self.headers)?;
         Self::check_name(&self.name)

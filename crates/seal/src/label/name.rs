@@ -63,6 +63,29 @@ pub fn unescape_name(name: &str) -> Option<Vec<u8>> {
     (escape_name(&path) == name).then_some(path)
 }
 
+/// The name under which a file stays listed once another has taken `name`: `level.csv` gives `level~KEY.csv`.
+///
+/// The key goes before the first dot of the last step, so that any pattern for an ending still matches.
+pub fn aside_name(name: &str, file: u64) -> String {
+    let (stem, ending) = name.split_at(ending_start(name));
+    format!("{stem}~{file:016x}{ending}")
+}
+
+/// The name and key that [`aside_name`] gives this name for, if there are any.
+pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
+    let (stem, ending) = aside.split_at(ending_start(aside));
+    let (stem, key) = stem.rsplit_once('~')?;
+    let (name, file) = (format!("{stem}{ending}"), u64::from_str_radix(key, 16).ok()?);
+    (aside_name(&name, file) == aside).then_some((name, file))
+}
+
+/// A dot that begins a step begins no ending.
+fn ending_start(name: &str) -> usize {
+    let step = name.rfind('/').map_or(0, |slash| slash + 1);
+    let mut dots = name[step..].match_indices('.').map(|(at, _)| at);
+    dots.find(|&at| at > 0).map_or(name.len(), |at| step + at)
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -74,6 +97,22 @@ mod tests {
         assert_eq!(escape_name("Gießen/a b.csv".as_bytes()), "Gießen/a b.csv");
         assert_eq!(escape_name(b"Temp\xe9rature\r"), "Temp\u{fffd}E9rature\u{fffd}0D");
         assert_eq!(unescape_name("\u{fffd}2E./a"), None);
+    }
+
+    #[test]
+    fn an_aside_name_keeps_its_folder_and_its_whole_ending() {
+        for (name, aside) in [
+            ("v1.2/level.csv.gz", "v1.2/level~00000000000000ab.csv.gz"),
+            ("messages", "messages~00000000000000ab"),
+            (".state.json", ".state~00000000000000ab.json"),
+            ("a~0000000000000001.csv", "a~0000000000000001~00000000000000ab.csv"),
+        ] {
+            assert_eq!(aside_name(name, 0xab), aside);
+            assert_eq!(name_before_aside(aside), Some((name.to_owned(), 0xab)));
+        }
+        for plain in ["level~ab.csv", "level~00000000000000AB.csv", "a~00000000000000ab/b.csv", "level.csv"] {
+            assert_eq!(name_before_aside(plain), None);
+        }
     }
 
     proptest! {

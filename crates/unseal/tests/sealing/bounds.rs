@@ -91,7 +91,7 @@ fn a_capsule_without_its_reader_seal_is_not_equal_to_one_that_has_it() {
 #[test]
 fn a_label_takes_the_greatest_offset_size_and_headers_and_no_more() {
     let label = Label::new("level.csv", 0);
-    let at = |offset| Some(Part { file: 0, offset, marks: None, more_follows: false, takeover: None });
+    let at = |offset| Some(Part { file: 0, offset, ..Part::default() });
     let header = |bytes: usize| ("a".to_owned(), "b".repeat(bytes - 1));
     let labels = |excess: usize| {
         [

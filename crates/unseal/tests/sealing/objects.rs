@@ -1,6 +1,6 @@
 use blindmesh_seal::{
-    Checksum, Cipher, Encryptor, Entropy, Error as FormatError, Item, Label, LabelVersion, MachineId, Marks,
-    MeshId, ObjectId, Part, Sealed, SeededEntropy, Takeover, object::CHUNK_BYTES, small,
+    Checksum, Cipher, Displaces, Encryptor, Entropy, Error as FormatError, Item, Label, LabelVersion,
+    MachineId, Marks, MeshId, ObjectId, Part, Sealed, SeededEntropy, Takeover, object::CHUNK_BYTES, small,
 };
 use blindmesh_unseal::{Decryptor, Error, RangeDecryptor, decrypt, open_label, open_plaintext};
 use proptest::{prelude::*, sample::Index};
@@ -62,13 +62,22 @@ fn piece() -> impl Strategy<Value = usize> {
 
 fn part() -> impl Strategy<Value = Part> {
     let takeover = prop::sample::select(&[None, Some(Takeover::IfItGrew), Some(Takeover::OfRows)][..]);
-    (any::<(u64, u64, u64, bool, bool)>(), 1..1u64 << 62, takeover).prop_map(
-        |((file, before, after, follows_unmarked, more_follows), offset, takeover)| Part {
+    let kinds = &[None, Some(Displaces::Version), Some(Displaces::Log), Some(Displaces::Unknown)];
+    let displaces = prop::sample::select(&kinds[..]);
+    (any::<(u64, u64, u64, bool, bool, bool)>(), 1..1u64 << 62, takeover, displaces).prop_map(
+        |(
+            (file, before, after, follows_unmarked, more_follows, is_absorbed),
+            offset,
+            takeover,
+            displaces,
+        )| Part {
             file,
             offset,
             marks: Some(Marks { before, after, follows_unmarked }),
             more_follows,
             takeover,
+            displaces,
+            is_absorbed: is_absorbed && displaces.is_some(),
         },
     )
 }
@@ -98,7 +107,7 @@ prop_compose! {
     ) -> Label {
         let (time_ns, written_ns) = (time_ms * 1_000_000, written_ms.map(|ms| ms * 1_000_000));
         let digest = digest.filter(|_| part.is_some());
-        Label { name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers }
+        Label { name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers, unknown_field: None }
     }
 }
 

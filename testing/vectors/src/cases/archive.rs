@@ -25,13 +25,7 @@ pub fn write_archive(data: &Path) -> Result<Value> {
     let whole = |name: &str, time_ns, text: &str| (Label::new(name, time_ns), text.as_bytes().to_vec());
     let part = |name, file, offset, text| {
         let (label, plaintext) = whole(name, 9, text);
-        (
-            Label {
-                part: Some(Part { file, offset, marks: None, more_follows: false, takeover: None }),
-                ..label
-            },
-            plaintext,
-        )
+        (Label { part: Some(Part { file, offset, ..Part::default() }), ..label }, plaintext)
     };
     let photo: Vec<u8> = (0..LARGE_OBJECT_BYTES).map(|at| (at % 251) as u8).collect();
 

@@ -18,7 +18,7 @@ fn with_every_field() -> Label {
             offset: 4096,
             marks: Some(marks),
             more_follows: true,
-            takeover: None,
+            ..Part::default()
         }),
         written_ns: Some(1_799_063_940_000_000_000),
         digest: Some(0x0123_4567_89ab_cdef),
@@ -58,7 +58,7 @@ pub(super) fn labels() -> Cases {
     let many_headers = [varint(129), b"\x01a\0".repeat(129)].concat();
     for (reason, name, flags, fields) in [
         ("truncated", "half a part", 2, &[0; 4][..]),
-        ("malformed", "an unknown flag", 1 << 13, b""),
+        ("malformed", "an unknown flag", 1 << 14, b""),
         ("malformed", "more follows, and is no part", 128, b""),
         ("malformed", "has a digest, and is no part", 256, &[0; 8]),
         ("malformed", "follows unmarked parts, and is no part", 16, b""),
@@ -83,5 +83,24 @@ pub(super) fn labels() -> Cases {
         cases.accept(name, plain(2 | 64, &[&first_part, headers].concat()));
     }
     cases.accept("a takeover's header, and no part", plain(64, b"\x01\x05takes\x04rows"));
+    for (name, flags) in [
+        ("a part whose file overwrote the last of its name", 1024),
+        ("a part whose file has none of the last one's rows", 2048),
+        ("a part whose gateway cannot know what had its name", 1024 | 2048),
+        ("a part whose file is absorbed", 2048 | 4096),
+    ] {
+        cases.accept(name, plain(2 | flags, &first_part));
+    }
+    cases.accept("two optional fields, which are skipped", plain(8192, b"\x02\x00\x00\x04\x03abc"));
+    for (reason, name, flags, fields) in [
+        ("malformed", "displaces, and is no part", 1024, &b""[..]),
+        ("malformed", "is absorbed, and displaces nothing", 2 | 4096, &first_part),
+        ("malformed", "an empty list of optional fields", 8192, b"\0"),
+        ("malformed", "optional fields out of order", 8192, b"\x02\x04\x00\x02\x00"),
+        ("truncated", "an optional field that is longer than the label", 8192, b"\x01\x02\x7f"),
+        ("unknown-version", "a field that must be understood", 8192, b"\x02\x02\x00\x03\x01x"),
+    ] {
+        cases.refuse(reason, name, plain(flags, fields));
+    }
     cases
 }

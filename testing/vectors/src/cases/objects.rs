@@ -102,7 +102,7 @@ pub(super) fn labels() -> Cases {
             offset: 4096,
             marks: None,
             more_follows: false,
-            takeover: None,
+            ..Part::default()
         }),
         md5: Some([0x5d; 16]),
         ..Label::new("2027/01/Gießen.csv", 1_799_064_000_000_000_000)
