@@ -40,7 +40,7 @@ pub fn doubted(node: &Node, args: &[&str]) -> Result<Output> {
     attempt(node, &[args, &["--stale"]].concat())
 }
 
-/// Runs a read, and again with `--stale` if a doubt stops it.
+/// Runs a read, and again with `--stale` if a doubt stops it. So it is for tests of the bytes and the words.
 pub fn insisting(node: &Node, args: &[&str]) -> Result<Output> {
     let first = attempt(node, args)?;
     if first.status.code() == Some(UNHEALTHY) {

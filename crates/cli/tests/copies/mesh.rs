@@ -196,7 +196,11 @@ pub fn below_three(status: &Status, producer: &str) -> u64 {
 
 /// The numbers of live copies that `ls` gives for these objects.
 pub fn copies_of(node: &Node, ids: &[Id]) -> Result<BTreeSet<Option<u32>>> {
-    let listed: BTreeMap<_, _> = node.ls()?.into_iter().map(|line| (line.id, line.copies)).collect();
+    let mut listed = BTreeMap::new();
+    // Copies are counted while archives are dark too.
+    node.each_line(&["ls", "--stale"], |line: blindmesh_lab::harness::Listed| {
+        _ = listed.insert(line.id, line.copies)
+    })?;
     Ok(ids.iter().map(|id| listed.get(id).copied().flatten()).collect())
 }
 

@@ -30,7 +30,7 @@ fn each_is_enough(mesh: &Mesh, survivors: &[&str], once_saved: impl FnOnce() -> 
         analyst.start()?;
         let read = |&number: &usize| {
             let name = format!("gateway-1/{number}");
-            wait_within(PATIENCE, &format!("{name} from {survivor}"), || Ok(analyst.get(&name).ok()))
+            wait_within(PATIENCE, &format!("{name} from {survivor}"), || Ok(analyst.get_stale(&name).ok()))
         };
         for (number, bytes) in side_by_side(&[0, 1], read).into_iter().enumerate() {
             assert_eq!(bytes?, contents(number as u64, SIZES[number]));

@@ -163,6 +163,6 @@ fn a_wiped_gateway_saves_offline_and_publishes_later() -> Result<()> {
     gateway.start()?;
     fleet.converge()?;
     assert_eq!(held(&fleet["archive-1"])?, [first, second].into());
-    assert_eq!(fleet["analyst-0"].get("gateway-0/level.csv")?, b"1.57");
+    assert_eq!(fleet["analyst-0"].get_doubted("gateway-0/level.csv")?, b"1.57");
     Ok(())
 }

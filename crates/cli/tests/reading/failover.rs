@@ -27,6 +27,7 @@ fn reads_pass_over_dead_frozen_and_lying_archives() -> Result {
     }
     fleet["archive-4"].kill();
     fleet["archive-3"].kill();
-    assert!(complaint(&fleet["analyst-0"], "gateway-0/small").contains("no archive"));
+    assert!(complaint(&fleet["analyst-0"], "gateway-0/small").contains("3 archives are dark"));
+    assert!(fleet["analyst-0"].get_stale("gateway-0/small").is_err(), "only liars are left");
     Ok(())
 }

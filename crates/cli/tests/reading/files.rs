@@ -175,7 +175,9 @@ async fn a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_r
     gateway.shutdown().await;
 
     for (case, (_, next, warns)) in (1..).zip(cases) {
-        let read = fleet["analyst-0"].plain_command(["get", &format!("gateway-0/log-{case}")]).output()?;
+        let name = format!("gateway-0/log-{case}");
+        assert_eq!(fleet["analyst-0"].get(&name).is_err(), warns, "{case}");
+        let read = fleet["analyst-0"].plain_command(["get", "--stale", &name]).output()?;
         assert!(read.status.success() && read.stdout == next.as_bytes(), "{read:?}");
         assert_eq!(String::from_utf8_lossy(&read.stderr).contains("lacks rows"), warns, "{case}: {read:?}");
     }

@@ -43,7 +43,7 @@ fn admin(fleet: &Fleet, args: &[&str]) -> Result {
 }
 
 /// Checks that every way of reading gives `text`, or exits 3 if there is none; and that each names the file beside
-/// `warning`, or says nothing if there is none.
+/// `warning`, or says nothing if there is none. But for a retraction, `get` gives a text with a warning only under `--stale`.
 fn assert_reads(fleet: &Fleet, text: Option<&str>, warning: Option<&str>) -> Result {
     let (mirror, rescued, phrase) =
         (fleet.root().join("mirror"), tempfile::tempdir()?, fleet.root().join("phrase"));
@@ -65,7 +65,12 @@ fn assert_reads(fleet: &Fleet, text: Option<&str>, warning: Option<&str>) -> Res
         assert!(warning.map_or(said.is_empty(), is_told), "{args:?} said: {said}");
     };
     for (args, copy) in ways {
-        let output = run(fleet, args)?;
+        let mut output = run(fleet, args)?;
+        if args[0] == "get" && text.is_some() && warning.is_some_and(|it| it != "retracted parts") {
+            assert!(output.status.code() == Some(3) && output.stdout.is_empty(), "{args:?}: {output:?}");
+            assert_says(args, &output);
+            output = run(fleet, &[args, &["--stale"]].concat())?;
+        }
         assert_says(args, &output);
         assert_eq!(output.status.code(), Some(if text.is_some() { 0 } else { 3 }), "{args:?}: {output:?}");
         if let Some(text) = text {
@@ -133,7 +138,8 @@ fn a_file_whose_gateway_is_removed_while_saving_it_again_reads_as_before() -> Re
     save(&fleet, &[(1, 0, "abcde"), (2, 4, "e")])?;
     assert_eq!(run(&fleet, &["get", NAME, "--range", "-1"])?.stdout, b"e");
     admin(&fleet, &["remove", "gateway-0", "--yes"])?;
-    let read = run(&fleet, &["get", NAME])?;
+    assert_eq!(run(&fleet, &["get", NAME])?.status.code(), Some(3));
+    let read = run(&fleet, &["get", "--stale", NAME])?;
     assert_eq!(read.stdout, b"abcde");
     for output in [read, run(&fleet, &["retract", NAME])?] {
         assert!(String::from_utf8_lossy(&output.stderr).contains("this is the one before"), "{output:?}");

@@ -171,7 +171,7 @@ fn the_last_good_object_signed_again_behind_a_forgery_stops_the_removal_and_the_
     let said = stopped(admin, "--trust-through", &good.object())?;
     assert!(said.contains("rival batches"), "{said}");
     admin.remove("gateway-0", &offered(&said, "keys prove"))?;
-    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    assert_eq!(admin.get_doubted("gateway-0/level")?, b"honest");
     Ok(())
 }
 
@@ -246,14 +246,15 @@ fn garbage_under_an_honest_objects_link_casts_no_doubt_on_the_honest_history() -
 }
 
 #[test]
-fn a_suspect_batch_that_nobody_can_open_does_not_stop_a_pin() -> Result<()> {
+fn a_suspect_batch_that_nobody_can_open_does_not_keep_a_pin_from_the_rest() -> Result<()> {
     let mesh = Mesh::running(2, 3, 1)?;
     let (admin, desk) = (&mesh["analyst-0"], Desk::new(&mesh));
     let honest = desk.save("level", b"1.42")?;
     let garbage = desk.sealed_to_nobody(&desk.save("level", b"forged")?);
     desk.publish(&[&honest, &garbage])?;
     admin.remove("gateway-0", &["--trust-through", &honest.object()])?;
-    assert_eq!(admin.json::<Value>(&["pin", "gateway-0/"])?["objects"], 1);
+    assert_eq!(admin.command(["pin", "gateway-0/"]).output()?.status.code(), Some(3));
+    assert_eq!(admin.json::<Value>(&["pin", "--stale", "gateway-0/"])?["objects"], 1);
     Ok(())
 }
 
@@ -504,6 +505,6 @@ fn a_forgery_that_is_dated_between_the_last_honest_object_and_the_theft_stops_a_
 
     let said = stopped(admin, "--trust-before", &theft)?;
     admin.remove("gateway-0", &offered(&said, "1 in all"))?;
-    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    assert_eq!(admin.get_doubted("gateway-0/level")?, b"honest");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use blindmesh_lab::harness::{Node, Result, Role};
 
+use crate::field::insisting;
 use crate::mesh::*;
 
 /// Removes `analyst-1`, and returns the plan.
@@ -24,7 +25,7 @@ fn a_stolen_admins_retraction_ends_with_its_removal_unless_it_is_kept() -> Resul
         plan.contains("retracted 1 object") && plan.contains(&format!("{flood}  gateway-0/level")),
         "{plan}"
     );
-    assert_eq!(admin.get("gateway-0/level")?, b"flood");
+    assert_eq!(admin.get_doubted("gateway-0/level")?, b"flood");
     remove_the_laptop(admin, &["--keep-deeds"])?;
     assert_eq!(admin.get("gateway-0/level")?, b"old");
     Ok(())
@@ -61,7 +62,14 @@ fn a_restatement_carries_a_retraction_forward_only_if_it_is_kept() -> Result<()>
         let flood = mesh["gateway-0"].put_replicated("level", b"flood")?.id.to_string();
         thief.output(thief.command(["retract", &flood]))?;
         recover(&mesh, admin, &[&["restate", "--without", "analyst-1", "--yes"], flags].concat())?;
-        assert_eq!(admin.get("gateway-0/level")?, expected.as_bytes());
+        assert_eq!(
+            if flags.is_empty() {
+                admin.get_doubted("gateway-0/level")
+            } else {
+                admin.get("gateway-0/level")
+            }?,
+            expected.as_bytes()
+        );
     }
     Ok(())
 }
@@ -78,7 +86,7 @@ fn a_stolen_admins_vouching_for_a_stolen_gateway_ends_with_its_removal() -> Resu
 
     let plan = remove_the_laptop(admin, &[])?;
     assert!(plan.contains("They trusted 2 objects of gateway-0. Without their word, it is 1."), "{plan}");
-    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    assert_eq!(admin.get_doubted("gateway-0/level")?, b"honest");
     Ok(())
 }
 
@@ -91,7 +99,7 @@ fn a_gateway_that_a_former_admin_put_in_anothers_place_hides_no_version_without_
     spare.put_replicated("level", b"forged")?;
     let admin = &mesh["analyst-0"];
     let names_the_honest_version = || -> Result<bool> {
-        let read = admin.plain_command(["get", "gateway-0/level"]).output()?;
+        let read = insisting(admin, &["get", "gateway-0/level"])?;
         assert_eq!(read.stdout, b"forged");
         Ok(String::from_utf8_lossy(&read.stderr).contains(&honest))
     };
@@ -143,7 +151,7 @@ fn the_plan_names_the_deeds_that_a_thief_ended_by_removing_an_honest_admin() -> 
 
 /// What a read of the gateway's `level` gives, and what it warns of.
 fn read_level(analyst: &Node) -> Result<(String, String)> {
-    let read = analyst.plain_command(["get", "gateway-0/level"]).output()?;
+    let read = insisting(analyst, &["get", "gateway-0/level"])?;
     Ok((String::from_utf8_lossy(&read.stdout).into(), String::from_utf8_lossy(&read.stderr).into()))
 }
 

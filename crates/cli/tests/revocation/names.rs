@@ -10,7 +10,7 @@ use blindmesh_seal::Heads;
 use serde_json::Value;
 
 use crate::attacker::{assert_new_objects_are_closed_to, roster_of};
-use crate::field::{UNHEALTHY, attempt, set_clock, wait_for_alert};
+use crate::field::{UNHEALTHY, attempt, doubted, insisting, set_clock, wait_for_alert};
 use crate::forger::{Forger, made_up};
 use crate::mesh::*;
 
@@ -177,7 +177,7 @@ fn a_replacement_goes_on_under_a_stolen_gateways_prefix_and_the_thiefs_late_obje
     new.put_replicated("level", b"new")?;
     let admin = &mesh["analyst-0"];
     assert_eq!(admin.get("gateway-0/level")?, b"new");
-    let read = attempt(admin, &["get", "gateway-0/january"])?;
+    let read = doubted(admin, &["get", "gateway-0/january"])?;
     assert_eq!(read.stdout, b"1.42");
     assert!(String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
     Ok(())
@@ -213,7 +213,7 @@ fn a_file_that_a_replacements_logger_begins_again_is_a_new_version_and_the_old_o
 
 /// What `get` gives, and whether it warns of a conflict.
 fn read_level(mesh: &Mesh) -> Result<(String, bool)> {
-    let read = attempt(&mesh["analyst-0"], &["get", "gateway-0/level"])?;
+    let read = insisting(&mesh["analyst-0"], &["get", "gateway-0/level"])?;
     let has_conflict = String::from_utf8_lossy(&read.stderr).contains("conflicting");
     Ok((String::from_utf8_lossy(&read.stdout).into_owned(), has_conflict))
 }
@@ -312,7 +312,7 @@ fn a_replacement_with_a_name_of_its_own_is_listed_and_distrusted_under_its_stati
     let theft = humantime::format_rfc3339_nanos(SystemTime::now()).to_string();
     spare.put_replicated("level", b"forged")?;
     mesh["analyst-0"].remove("spare", &["--trust-before", &theft])?;
-    assert_eq!(mesh["analyst-0"].get("gateway-0/level")?, b"honest");
+    assert_eq!(mesh["analyst-0"].get_doubted("gateway-0/level")?, b"honest");
     Ok(())
 }
 
@@ -328,7 +328,7 @@ fn a_name_does_not_silently_fall_back_to_an_older_version_after_an_offline_remov
     admin.start()?;
     wait_until("the later version", || Ok(admin.status()?.objects.suspect == 1))?;
 
-    let read = attempt(admin, &["get", "gateway-0/level"])?;
+    let read = doubted(admin, &["get", "gateway-0/level"])?;
     assert_eq!(read.stdout, b"monday");
     assert!(String::from_utf8_lossy(&read.stderr).contains("blindmesh vouch"), "{read:?}");
     admin.json::<Value>(&["vouch", "gateway-0"])?;
@@ -352,7 +352,7 @@ fn what_a_thiefs_own_gateway_wrote_under_an_honest_station_goes_with_it() -> Res
         "{plan}"
     );
     admin.json::<Value>(&["remove", "--admitted-by", "analyst-1", "--yes"])?;
-    assert_eq!(admin.get("gateway-0/level")?, b"honest");
+    assert_eq!(admin.get_doubted("gateway-0/level")?, b"honest");
     Ok(())
 }
 

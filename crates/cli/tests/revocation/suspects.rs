@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use blindmesh_lab::harness::{Node, Result, Role, State, copy_folder, wait_until};
 use blindmesh_store::{FsDisk, files};
 
-use crate::field::attempt;
+use crate::field::{attempt, insisting};
 use crate::mesh::*;
 
 fn suspects(analyst: &Node) -> Result<BTreeSet<String>> {
@@ -70,7 +70,7 @@ fn a_suspect_version_that_cannot_be_opened_yet_is_warned_of() -> Result<()> {
     laptop.output(laptop.command(["join", ticket]))?;
     attempt(&laptop, &["sync"])?;
     let warning = || -> Result<String> {
-        let read = attempt(&laptop, &["get", "gateway-0/level"])?;
+        let read = insisting(&laptop, &["get", "gateway-0/level"])?;
         assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
         Ok(String::from_utf8_lossy(&read.stderr).into_owned())
     };
@@ -115,7 +115,7 @@ fn a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of() -> Result<(
     files::save(&FsDisk::new(laptop.data_dir()), "suspect", &taken).unwrap();
 
     let warning = || -> Result<String> {
-        let read = attempt(laptop, &["get", "gateway-0/level"])?;
+        let read = insisting(laptop, &["get", "gateway-0/level"])?;
         assert!(read.status.success() && read.stdout == first.plaintext, "{read:?}");
         Ok(String::from_utf8_lossy(&read.stderr).into_owned())
     };
@@ -157,12 +157,12 @@ fn trust_can_be_pulled_back_to_before_the_theft() -> Result<()> {
     assert_eq!(admin.get("gateway-0/level")?, b"forged");
 
     admin.remove("gateway-0", &["--trust-before", &theft])?;
-    assert_eq!(admin.get("gateway-0/level")?, honest.plaintext);
+    assert_eq!(admin.get_doubted("gateway-0/level")?, honest.plaintext);
     admin.remove("gateway-0", &["--trust-through", &first.saved.id.to_string()])?;
     assert_eq!(admin.status()?.objects.suspect, 2);
     assert_eq!(admin.get("gateway-0/first")?, first.plaintext);
     admin.output(admin.command(["vouch", "gateway-0", "--trust-through", &honest.saved.id.to_string()]))?;
-    assert_eq!(admin.get("gateway-0/level")?, honest.plaintext);
+    assert_eq!(admin.get_doubted("gateway-0/level")?, honest.plaintext);
     Ok(())
 }
 

@@ -101,6 +101,18 @@ impl Node {
         self.output(self.plain_command(["get", &object.to_string()]))
     }
 
+    /// The same, with `--stale`.
+    pub fn get_stale(&self, object: impl Display) -> Result<Vec<u8>> {
+        self.output(self.plain_command(["get", "--stale", &object.to_string()]))
+    }
+
+    /// The same, for a name that a real doubt must stop without `--stale`.
+    pub fn get_doubted(&self, name: &str) -> Result<Vec<u8>> {
+        let refused = self.get(name);
+        assert!(matches!(refused, Err(Error::Failed { code: Some(3), .. })), "`get {name}` gave {refused:?}");
+        self.get_stale(name)
+    }
+
     /// The ciphertext that this node holds.
     pub fn get_raw(&self, id: impl Display) -> Result<Vec<u8>> {
         self.output(self.plain_command(["get", "--raw", &id.to_string()]))
