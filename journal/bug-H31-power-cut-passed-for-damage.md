@@ -17,3 +17,6 @@ damage. Neither needs a further fsync.
 To tell the two apart, each erasure would first have to be noted durably. That has not been tried.
 
 **Attacked.** A wiped archive had its power cut six times in a row, each just after it had signed for an object. `verify` passed each time.
+
+**Ended.** A commit now notes the places that it is about to overwrite, in `files/erasing`, and a start overwrites again any of them that fails its check. That costs one small durable file for each
+commit that erases. The old script made its torn folder from the bytes before and after, which have no such note, so `an_erasure_that_a_power_cut_tears_is_not_damage` halts a disk in the act instead.

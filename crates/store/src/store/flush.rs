@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::BatchId;
 
+use super::erasing::{self, Blanks};
 use super::files;
 use super::rotten::RottenFiles;
 use crate::disk::NonBlocking;
@@ -30,7 +31,7 @@ pub(super) struct Flush {
     /// Until it is saved. A full disk must not fail a commit for this: the next one tries again.
     pub rotten_files: Option<RottenFiles>,
     pub held: Option<HeldNote>,
-    pub blanks: BTreeMap<LogName, Vec<(u64, usize)>>,
+    pub blanks: Blanks,
     /// Those of them that lie where the disk cannot be read.
     pub unerased: Vec<(Place, usize)>,
     pub remnants: Vec<(LogName, Range<u64>)>,
@@ -65,7 +66,11 @@ impl Flush {
         self.held.iter_mut().for_each(|note| note.write(&*self.disk));
         // If erasing fails halfway, the rewraps that take the place of what is gone must not be taken back.
         self.logs.clear();
-        take(&mut self.blanks).into_iter().try_for_each(|(name, records)| self.erase(name, &records))?;
+        if !self.blanks.is_empty() {
+            erasing::begin(&*self.disk, &self.blanks);
+            take(&mut self.blanks).into_iter().try_for_each(|(name, records)| self.erase(name, &records))?;
+            erasing::end(&*self.disk);
+        }
         self.tidy();
         if let Some((broken, location)) = self.index.take() {
             self.index = Some((broken.replace(&location)?, location));

@@ -3,6 +3,7 @@
 mod arrivals;
 mod commit;
 mod erase;
+mod erasing;
 pub mod files;
 mod flush;
 #[cfg(feature = "testing")]

@@ -11,7 +11,7 @@ use blindmesh_seal::{BatchId, BatchRef, MeshId};
 use super::arrivals::Epoch;
 use super::rotten::RottenFiles;
 use super::spared::Spared;
-use super::{Options, Progress, Store, spool};
+use super::{Options, Progress, Store, erasing, spool};
 use crate::disk::NonBlocking;
 use crate::held::EverHeld;
 use crate::index::rows::{Condition, Head, Tag};
@@ -49,6 +49,9 @@ impl Store {
             if !has_bad_inode(&*store.disk, &format!("{LARGE}/{name}")) {
                 remove_unless_bad(&*store.disk, &format!("{UNCOMMITTED}/{name}"))?;
             }
+        }
+        if let Err(error) = erasing::finish_torn(&*store.disk) {
+            tracing::warn!(%error, "an erasure that was cut short could not be finished; the scrub will meet it");
         }
         match store.resume().and_then(|()| store.check_large_files()) {
             Err(Error::Index) => {

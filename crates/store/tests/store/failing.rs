@@ -258,6 +258,38 @@ fn an_erasure_that_a_power_cut_kept_from_the_index_is_not_damage() {
 }
 
 #[test]
+fn an_erasure_that_a_power_cut_tears_is_not_damage() {
+    let mut torn = 0;
+    for point in 0.. {
+        let (producer, disk, dir) = (Producer::new(0), MemDisk::new(), tempfile::tempdir().unwrap());
+        let options = options_with_index(dir.path());
+        producer.fill(&mut open(&disk, &options), &producer.small_log(1));
+        let mut store = open(&disk, &options);
+        let path = format!("keys/{}", disk.list("keys").unwrap().iter().min().unwrap());
+        let read = || disk.open(&path).unwrap().read_at(0, 1 << 20).unwrap();
+        store.put_note(&producer.rewrap(0)).unwrap();
+        store.commit().unwrap();
+        let before = read();
+        assert_eq!(store.erase(&[producer.capsule.id()], &[]).unwrap(), 1);
+        disk.halt_after(point);
+        let is_done = store.commit().is_ok();
+        drop(store);
+        disk.revive();
+
+        // If the overwriting had begun, and its note has not been taken back, only its first sector reached the disk.
+        let changed = (0..before.len()).find(|&at| read()[at] != before[at]);
+        if let Some(at) = changed.filter(|_| !is_done) {
+            disk.open(&path).unwrap().write_at(at as u64 + 512, &[&before[at + 512..]]).unwrap();
+            torn += 1;
+            assert_eq!(scrub(&mut open(&disk, &options)).1, 0, "at {point}");
+        }
+        if changed.is_some() {
+            return assert!(torn > 0);
+        }
+    }
+}
+
+#[test]
 fn a_write_that_the_disk_dropped_before_a_kill_stops_no_start() {
     let (disk, producer) = (MemDisk::new(), Producer::new(0));
     let (mut store, log) = (open(&disk, &options()), producer.small_log(2));
