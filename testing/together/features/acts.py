@@ -88,3 +88,12 @@ def write_something(mesh, gateway, dice):
 def file_times(gateway, written_s):
     """The logger's clock is right. Where the gateway's is not, either time will do."""
     return [written_s, gateway.clock_s()] if gateway.clock_offset_s else [written_s]
+
+
+def deny_thefts(mesh, removal):
+    """Answers the question that a plain `remove` has left open, which must be an alert until then."""
+    names = removal["theft_unanswered"]
+    if bool(names) != ("theft_unanswered" in mesh.admin.alerts()):
+        raise Failure("alert differs from the removal", f"{removal}: {mesh.admin.alerts()}")
+    if names:
+        mesh.administer("remove", *names, "--not-stolen", "--yes")

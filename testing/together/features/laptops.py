@@ -2,6 +2,7 @@
 
 from ..model import Known
 from ..story import only_if
+from .acts import deny_thefts
 from .feature import Feature, step
 from .rot import has_yet_to_accept_losses
 
@@ -20,7 +21,7 @@ class Laptops(Feature):
         mesh, thief = self.mesh, self.mesh.analysts[1]
         only_if(mesh.has_all_archives and thief.troubles.keys() <= {"stopped"})
         mesh.tell(f"{thief.name} is stolen", depth=2)
-        mesh.alerts |= {"unaccounted_members", "removed"}
+        mesh.alerts |= {"unaccounted_members", "removed", "theft_unanswered"}
         hidden = [write for write in mesh.stations[0].all_writes() if write.id and write.must_show][-1:]
         for write in hidden:
             mesh.administer("retract", write.id, by=thief)
@@ -30,7 +31,7 @@ class Laptops(Feature):
         if dice.random() < 0.3:
             mesh.administer("recover", "restate", "--without", thief.name, *keep, "--yes", "--phrase-file", mesh.phrase)
         else:
-            mesh.administer("remove", thief.name, *keep, "--yes")
+            deny_thefts(mesh, *mesh.administer("remove", thief.name, *keep, "--yes"))
         for write in hidden:
             write.retracted, write.is_undecided = (Known.YES, False) if keep else (Known.NO, True)
         self._enrol_another(dice)

@@ -7,7 +7,7 @@ from ..machine import copy_folder
 from ..model import Disk, Known, Producer, Write, now
 from ..settle import catch_up
 from ..story import Failure, only_if
-from .acts import put_one, write_something
+from .acts import deny_thefts, put_one, write_something
 from .feature import Feature, step
 
 
@@ -24,7 +24,7 @@ class Theft(NamedTuple):
 
 class Thefts(Feature):
     draws = [
-        "remove --yes --dry-run --sync-timeout --trust-before --trust-through --trust-nothing",
+        "remove --yes --dry-run --sync-timeout --trust-before --trust-through --trust-nothing --not-stolen",
         "admit --replaces",
         "vouch",
         "members",
@@ -82,7 +82,7 @@ class Thefts(Feature):
             flags, judge = ["--trust-nothing"], _all_suspect
         if _is_removed(mesh, id):
             raise Failure("dry run changed the roster", id)
-        mesh.alerts.add("removed")
+        mesh.alerts |= {"removed", "theft_unanswered"}
         if not flags and dice.random() < 0.7:
             self._remove_from_behind(gateway)
         else:
@@ -97,7 +97,7 @@ class Thefts(Feature):
     def _remove(self, producer, flags):
         """Gives whether these flags did it. A backlog that has come since the dry run can leave them unclear."""
         try:
-            self.mesh.administer("remove", producer.name, *flags, "--yes")
+            deny_thefts(self.mesh, *self.mesh.administer("remove", producer.name, *flags, "--yes"))
             return True
         except Failure as refusal:
             if "--trust-batch" not in str(refusal) or not producer.station.is_sending:
@@ -114,10 +114,11 @@ class Thefts(Feature):
         gateway.cure("link")
         if mesh.can_replicate(gateway):
             mesh.sync(gateway)
-        mesh.admin.must("remove", producer.name, "--yes", "--sync-timeout", "0s")
+        (removal,) = mesh.admin.must("remove", producer.name, "--yes", "--sync-timeout", "0s")
         mesh.set_link(mesh.admin, "up")
         mesh.spread_roster(mesh.admin)
         mesh.await_all_archives(mesh.admin)
+        deny_thefts(mesh, removal)
         for write in producer.writes():
             write.suspect = Known.NO if write in seen else Known.PERHAPS
 
