@@ -29,6 +29,7 @@ if [ $# = 0 ]; then
     python3 -m unittest discover --start-directory testing/drivers
     python3 -m unittest discover --start-directory tools/reader
     python3 -m unittest discover --start-directory python/tests
+    python3 -m unittest testing.fleet.test_fleet
     python3 -m unittest testing.promises.test_promises
     python3 -m unittest testing.recorded.test_{judge,rows}
     first_release="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"

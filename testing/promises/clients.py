@@ -5,7 +5,7 @@ import time
 
 from blake3 import blake3
 
-from ..nodes.samples import rows, tar
+from ..fleet.samples import rows, tar
 from .record import has_alert
 
 MARK = "for-analysts-only"

@@ -2,7 +2,7 @@
 
 import threading
 
-from ..nodes.samples import rows
+from ..fleet.samples import rows
 from .clients import MARK
 
 STEADY, ROTATED, REWRITTEN = (f"{MARK}/{name}.csv" for name in ("steady", "rotated", "rewritten"))

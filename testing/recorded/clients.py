@@ -314,9 +314,9 @@ class Clients:
             if dice.random() < 0.6:  # The laptop is shut, or its battery dies, before it is opened on the train.
                 with m.switched_off():
                     if m.disk:
-                        m.cut_power()
+                        m.disk.cut_power()
             self.mirror(m, dice, prefix, True, ["--stale"], pinned=pin.t0)
-            del self.fleet.links.cuts["train"]
+            self.fleet.links.mend("train")
 
     def s3_read(self, m, dice):
         (station, name), s3, t0, luck = self.pick(dice), self.s3(m), self.record.now(), dice.random()

@@ -18,10 +18,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
+from ..fleet.disks import sh, spoil
+from ..fleet.streams import StreamLinks
 from . import REPOSITORY
 from .clients import Clients
 from .content import MARK
-from .fleet import Fleet, Machine, Record, sh, spawn
+from .fleet import Fleet, Machine, Record, spawn
 from .liar import Liar
 
 FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollow catalog bucket hook outage slow full
@@ -55,7 +57,7 @@ class Run:
         self.on -= {"outage"} if "ambush" in self.on else set()
 
     def build(self):
-        fleet, dice, power, host = self.fleet, self.dice, "power" in self.on, self.fleet.host
+        fleet, dice, power = self.fleet, self.dice, "power" in self.on
         self.archives = []
         for i in range(7):  # a0 sends messages, a4 keeps old seals for ever, a5 has a cold store, and a6 only dials.
             config = {
@@ -64,13 +66,12 @@ class Run:
                 "audit_interval": "3s",
                 "uplink": "100mbit",
             }
-            config |= {"listen": f"{host}:{7410 + i}"} if i < 6 else {}
+            config |= {"listen": True} if i < 6 else {}
             config |= {
                 0: {"notify": f"{fleet.outside.url}/hook", "notify_after": "3s"},
                 5: {"cold_store": "s3://cold/archives", "hot_bytes": "0B"},
             }.get(i, {})
             self.archives.append(Machine(fleet, f"a{i}", "archive", own_disk=power, **config))
-            fleet.links.owners[7410 + i] = f"a{i}"
         self.m["a5"].env |= {
             "AWS_ACCESS_KEY_ID": "a",
             "AWS_SECRET_ACCESS_KEY": "b",
@@ -80,9 +81,9 @@ class Run:
         }
         self.losers = dice.sample(self.archives, 2)
         ada, ben, cara, dan = (
-            Machine(fleet, "ada", "analyst", own_disk=power, s3=f"{host}:7430"),
+            Machine(fleet, "ada", "analyst", own_disk=power, s3=True),
             Machine(fleet, "ben", "analyst", runs=False),
-            Machine(fleet, "cara", "analyst", own_disk=power, s3=f"{host}:7431"),
+            Machine(fleet, "cara", "analyst", own_disk=power, s3=True),
             Machine(fleet, "dan", "analyst", runs=False),
         )
         watch = lambda name, **more: {
@@ -94,7 +95,7 @@ class Run:
         kinds = {
             "plain": {},
             "large": {"disk_budget": "2MB"},
-            "bucket": {"s3": f"{host}:7432"},
+            "bucket": {"s3": True},
             "courier": {},
             "twin": {},
             "elder": {},
@@ -230,36 +231,35 @@ class Run:
                 facts |= {"how": dice.choice(["reset", "hang"]), "others": others and sorted(others)}
                 self.fleet.links.cut((m.name, kind), {m.name}, others, facts["how"])
                 time.sleep(seconds)
-                self.fleet.links.cuts.pop((m.name, kind))
+                self.fleet.links.mend((m.name, kind))
             elif kind == "clock":
                 facts["by"] = dice.choice(
                     [300, -300, 2 * 86400, -2 * 86400, 40 * 86400, 3650 * 86400, 3600 - int(time.time())]
                 )
-                with m.shimmed(facts, clock_offset_s=facts["by"]):
+                with m.shim.set(facts, clock_offset_s=facts["by"]):
                     time.sleep(2 * seconds)
             elif kind == "glitch":  # No read of its data works, and then all do again. Nothing is damaged.
-                with m.shimmed(facts, is_glitching=1):
+                with m.shim.set(facts, is_glitching=1):
                     time.sleep(0.2 + seconds / 3)
             elif kind == "bad-sector":
                 self.bad_sector(m, 2 + 2 * seconds, dice, facts)
             elif kind == "nearly-full":
                 facts["room"] = dice.choice([64 << 10, 2 << 20, 17 << 20, 20 << 20])
-                with m.full(facts["room"]):
+                with m.disk.full(facts["room"]):
                     time.sleep(5 + seconds)
             elif kind == "thin":
                 with self.slowed(m, dice.choice([32e3, 64e3]), dice.choice([0.05, 0.3])):
                     time.sleep(8 + 2 * seconds)
             elif kind == "full":
-                with m.full():
+                with m.disk.full():
                     time.sleep(seconds / 2)
                     if dice.random() < 0.4:
                         m.stop()
                         m.start()
                     time.sleep(seconds / 2)
             elif kind == "stall":
-                sh("fsfreeze", "-f", m.home)
-                time.sleep(seconds)
-                sh("fsfreeze", "-u", m.home)
+                with m.disk.stalled():
+                    time.sleep(seconds)
             elif kind == "card-rot":
                 for path in sorted((m.dir / "data/outbox").glob("0*"))[-2:]:
                     spoil(path, dice, dice.random() < 0.2)
@@ -295,22 +295,20 @@ class Run:
                 at = dice.choice([0, dice.randrange(about.st_size + 1) // 4096 * 4096])
                 facts |= {"file": str(path.relative_to(m.dir)), "where": at}
                 os.pwrite(file.fileno(), bytes(min(4096, about.st_size - at)), at)
-                with m.shimmed(facts, bad_inode=about.st_ino, bad_offset=at):
+                with m.shim.set(facts, bad_inode=about.st_ino, bad_offset=at):
                     time.sleep(seconds)
 
     @contextmanager
     def slowed(self, m, rate, delay):
-        slow = self.fleet.links.slow
-        before, slow[m.name] = slow.get(m.name), (rate, delay)
+        before = self.fleet.slow.get(m.name)
+        self.fleet.set_slow(m.name, (rate, delay))
         yield
-        slow.pop(m.name, None)
-        if before:
-            slow[m.name] = before
+        self.fleet.set_slow(m.name, before)
 
     def change_disk(self, m, kind, dice, facts):
         image, logger = self.fleet.root / f"{m.name}.image", m.home / "logger"
         if kind == "power":
-            m.cut_power()
+            m.disk.cut_power()
         elif kind == "wipe":
             shutil.rmtree(m.dir / "data", ignore_errors=True)
             m.image, facts["back_to"] = None, 0
@@ -470,9 +468,8 @@ class Run:
                 own_disk=bool(old.disk),
                 retire_after="4s",
                 uplink="100mbit",
-                listen=f"{self.fleet.host}:7417",
+                listen=True,
             )
-            self.fleet.links.owners[7417] = "a7"
             self.record.add("mesh", roles={"a7": "archive"})
             with self.fault(ben, "busy"):
                 self.fleet.enrol(ben, [new])
@@ -536,7 +533,7 @@ class Run:
                 each(act, admins)
                 time.sleep(dice.uniform(2, 12))
             finally:
-                self.fleet.links.cuts.pop("rivals")
+                self.fleet.links.mend("rivals")
             each(lambda admin: self.do.sync(admin, seconds=20), admins)
 
     def clone(self, dice):
@@ -587,12 +584,12 @@ class Run:
             if dice.random() < 0.6:  # The gateways go out of reach too, so they cannot send anything again.
                 self.fleet.links.cut("ambushed", side - {m.name for m in trio}, None, "reset")
             time.sleep(0.5)
-            self.fleet.links.cuts.pop("ambush")
+            self.fleet.links.mend("ambush")
             self.record.add("fault", who="mesh", kind="split", side=sorted(side), t0=t0)
             for thread in striking:
                 thread.join()
             self.is_split = False
-            self.fleet.links.cuts.pop("ambushed", None)
+            self.fleet.links.mend("ambushed")
 
     def outside_down(self, what):
         def down(dice):
@@ -609,10 +606,8 @@ class Run:
         for m in self.m.values() if "slow" in self.on else []:
             if self.dice.random() < (0.7 if m.role == "gateway" else 0.3):
                 rates = [30e3, 100e3] if m.role == "gateway" and m.name not in ("large", "bucket") else [1e6, 3e6]
-                self.fleet.links.slow[m.name] = (
-                    self.dice.choice(rates),
-                    self.dice.choice([0, 0.02, 0.06] + [0.15] * (m.role == "gateway")),
-                )
+                delays = [0, 0.02, 0.06] + [0.15] * (m.role == "gateway")
+                self.fleet.set_slow(m.name, (self.dice.choice(rates), self.dice.choice(delays)))
         self.load()
         luck = self.dice.uniform
         self.later(luck(0.1, 0.4), self.theft, "theft")
@@ -649,7 +644,7 @@ class Run:
                 t0 = self.record.now()
                 with m.switched_off():
                     if m.disk:
-                        m.cut_power()
+                        m.disk.cut_power()
                     self.examine(m, "blackout", t0)
                     together.wait()
 
@@ -723,14 +718,15 @@ class Run:
     def heal(self):
         do, m, dice = self.do, self.m, self.dice
         self.record.add("phase", phase="healing")
-        self.fleet.links.slow.clear()
+        for name in list(self.fleet.slow):
+            self.fleet.set_slow(name, None)
         self.admin("ada", "allow", "allow", "100GB", "allowed")
         with self.fault(m["budget"], "budget raised"), m["budget"].switched_off(signal.SIGTERM):
             m["budget"].configure(monthly_budget=None)
         each(lambda a: do.sync(a, seconds=60), [m["ben"], m["ada"], *self.archives])
         each(do.status, self.archives)
         self.record.add("links")
-        self.fleet.links.cuts.clear()
+        self.fleet.links.mend_all()
         time.sleep(5)
         for loser in self.losers:  # Rot that no scrub has met yet.
             self.record.add("verify", who=loser.name, **loser.call("verify", limit=180).facts)
@@ -886,24 +882,6 @@ def miscount_rows(path, dice):
     return at // step
 
 
-def spoil(path, dice, with_zeros, is_sector=False):
-    """Flips a few bits, or zeroes a sector or a long stretch."""
-    with suppress(OSError, ValueError, IndexError), open(path, "r+b", buffering=0) as file:
-        size = os.fstat(file.fileno()).st_size
-        places = [dice.randrange(size) for _ in range(1 if with_zeros else 3)]
-        if with_zeros and is_sector:
-            return [at := places[0] // 4096 * 4096, os.pwrite(file.fileno(), bytes(min(4096, size - at)), at)]
-        for at in places:
-            os.pwrite(
-                file.fileno(),
-                bytes(dice.randrange(size - at) + 1)
-                if with_zeros
-                else bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << dice.randrange(8)]),
-                at,
-            )
-        return places
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
@@ -921,7 +899,7 @@ if __name__ == "__main__":
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     program = options.program.resolve(strict=True)
     os.environ["PATH"] = f"{program.parent}:{os.environ['PATH']}"  # That is where the Python package looks.
-    fleet, code = Fleet(Path(tempfile.mkdtemp()), Record(options.out), program), 1
+    fleet, code = Fleet(Path(tempfile.mkdtemp()), Record(options.out), program, StreamLinks()), 1
     try:
         run = Run(options, fleet)
         run.build()

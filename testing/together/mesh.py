@@ -1,20 +1,22 @@
 """A small mesh of real processes on loopback, enrolled as docs/OPERATIONS.md says, and the model that goes with it."""
 
-import os
 import subprocess
 import time
 from contextlib import contextmanager
 from itertools import count
 
-from ..nodes.proxy import Proxy
-from ..nodes.samples import rows
+from ..fleet.disks import mount_memory
+from ..fleet.links import UNHINDERED, Pace
+from ..fleet.machine import enrol
+from ..fleet.samples import rows
+from ..fleet.streams import StreamLinks
 from .machine import Gateway, Machine
 from .model import Disk, Producer, Station
 from .oracle import Name
 from .story import PATIENCE_S, Failure, only_if, wait_until
 
 ARCHIVE_PORT = 7433
-ADDRESSES = 40
+SLOW_LINK = Pace(256 << 10)
 # A gateway with any other trouble may be unable to get what it saves to three archives.
 HARMLESS = {"stopped", "stolen", "cloned"}
 
@@ -22,11 +24,9 @@ HARMLESS = {"stopped", "stolen", "cloned"}
 class Mesh:
     def __init__(self, options, root, story):
         self.options, self.root, self.story, self.tell = options, root, story, story.tell
-        # Addresses of its own keep each machine's ports free, beside other histories and across restarts.
-        addresses = [f"127.{1 + os.getpid() // 256 % 250}.{os.getpid() % 256}.{n + 1}" for n in range(ADDRESSES)]
-        self._proxy, self._addresses, self._serial = Proxy(addresses), iter(addresses), count()
-        self._everyone, self._mounts, self._links = [], [], {}
-        self._lines, self._apart = {}, []
+        self._links, self._serial, self._everyone, self._mounts = StreamLinks(), count(), [], []
+        # By machine: the pace of what it sends, and of what it is sent.
+        self._up, self._down = {}, {}
         # The machines that a partition has cut off from the analysts.
         self.far_side = set()
         self.archives = [self.new_machine(f"archive-{n}") for n in range(4)]
@@ -47,16 +47,12 @@ class Mesh:
         return [machine for machine in self._everyone if isinstance(machine, Gateway)]
 
     def new_machine(self, name):
-        self._everyone.append(
-            Machine(name, self.scratch(name), next(self._addresses), self.options.program, self.story)
-        )
+        self._everyone.append(Machine(name, self.scratch(name), self._links, self.options.program, self.story))
         return self._everyone[-1]
 
     def new_gateway(self, disk, name=None):
         name = name or disk.producer.name
-        self._everyone.append(
-            Gateway(name, self.scratch(name), next(self._addresses), self.options.program, self.story, disk)
-        )
+        self._everyone.append(Gateway(name, self.scratch(name), self._links, self.options.program, self.story, disk))
         return self._everyone[-1]
 
     def scratch(self, name):
@@ -70,7 +66,6 @@ class Mesh:
         self.admit("gateway", self.gateways)
         for analyst in self.analysts:
             analyst.use_proxy_and_serve_s3()
-        self._arrange_links()
         for machine in self.machines:
             machine.start()
         for machine in self.analysts + self.gateways:
@@ -93,19 +88,11 @@ class Mesh:
         self.admit("archive", archives)
 
     def admit(self, role, machines, *flags, by=None):
-        ticket, requests = self.scratch("ticket"), b""
-        for machine in machines:
-            where = machine.request if role == "archive" else []
-            request = machine.must("request", "--role", role, "--name", machine.name, *where, quietly=True)[0][
-                "request"
-            ]
-            requests += f"{request}\n".encode()
+        requests = {machine: machine.request if role == "archive" else [] for machine in machines}
         admin = by or self.admin
         # Only the first release's `admit` never syncs, and before the archives run there is nobody to sync with.
         offline = [] if admin.is_running or admin.program != self.options.program else ["--sync-timeout", "0s"]
-        admin.must("admit", "--role", role, *flags, *offline, "--out", ticket, "-", send=requests)
-        for machine in machines:
-            machine.must("join", ticket, quietly=True)
+        enrol(admin, role, requests, self.scratch("ticket"), *flags, *offline)
 
     def pick_gateway(self, dice, without=()):
         """Most things happen to one station, so that they meet."""
@@ -185,33 +172,35 @@ class Mesh:
     def set_link(self, machine, state):
         """`state` is "up", "slow", "silent" or "down"."""
         self.tell(f"the link of {machine.name} is {state}", depth=2)
-        self._links[machine.address] = state
-        self._arrange_links()
+        if state in ("silent", "down"):
+            self._links.cut(machine, [machine.label], None, "hang" if state == "silent" else "reset")
+        else:
+            self._links.mend(machine)
+        self._up[machine] = SLOW_LINK if state == "slow" else UNHINDERED
+        self._set_pace(machine)
 
     def set_far_side(self, machines):
         self.tell(f"beyond a partition are {sorted(machine.name for machine in machines)}", depth=2)
         self.far_side = machines
-        self._arrange_links()
+        self._links.cut("partition", _labels(machines), None, "reset")
 
     @contextmanager
     def line_to(self, machine, delay_s=0, bytes_per_s=None):
         """Meanwhile all that it is sent is so late, or so slow."""
         self.tell(f"the line to {machine.name} takes {delay_s} s, at {bytes_per_s or 'any'} bytes a second", depth=2)
-        self._lines[machine.address] = delay_s, bytes_per_s
-        self._arrange_links()
+        self._down[machine] = Pace(bytes_per_s, delay_s)
+        self._set_pace(machine)
         yield
-        del self._lines[machine.address]
-        self._arrange_links()
+        del self._down[machine]
+        self._set_pace(machine)
 
     @contextmanager
     def kept_apart(self, some, others):
         """Meanwhile they cannot reach each other, though all other machines can reach both."""
         self.tell(f"{[it.name for it in some]} cannot reach {[it.name for it in others]}", depth=2)
-        self._apart = [(one.address, other.address) for one in some for other in others]
-        self._arrange_links()
+        self._links.cut("apart", _labels(some), _labels(others), "reset")
         yield
-        self._apart = []
-        self._arrange_links()
+        self._links.mend("apart")
 
     def impair_link(self, gateway, state):
         self.set_link(gateway, state)
@@ -240,7 +229,7 @@ class Mesh:
 
     def mount(self, path):
         """Gives the empty folder a file system of its own. That needs root, so it says whether it could."""
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "together", path], capture_output=True).returncode:
+        if not mount_memory(path, 2 << 30):
             self.tell("nothing can be mounted here, so the steps that need it are left out")
             return False
         self._mounts.append(path)
@@ -253,8 +242,8 @@ class Mesh:
 
     def close(self):
         for machine in self._everyone:
-            machine.discard()
-        self._proxy.close()
+            machine.halt()
+        self._links.close()
         while self._mounts:
             self._unmount(self._mounts[-1])
 
@@ -262,10 +251,9 @@ class Mesh:
         subprocess.run(["umount", "--lazy", path], check=True)
         self._mounts.remove(path)
 
-    def _arrange_links(self):
-        def those(state):
-            return [address for address, it in self._links.items() if it == state]
+    def _set_pace(self, machine):
+        self._links.slow(machine.label, self._up.get(machine, UNHINDERED), self._down.get(machine, UNHINDERED))
 
-        far = [machine.address for machine in self.far_side]
-        sides = {address: address for address in those("silent")}
-        self._proxy.arrange(sides, those("slow"), those("down"), far, self._apart, self._lines)
+
+def _labels(machines):
+    return [machine.label for machine in machines]

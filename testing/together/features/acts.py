@@ -3,7 +3,7 @@
 import os
 import time
 
-from ...nodes.samples import tar
+from ...fleet.samples import tar
 from ..model import now
 from ..story import Failure
 

@@ -16,7 +16,7 @@ class Clocks(Feature):
             self.mesh.tell(f"the clock of {gateway.name} is out by {offset_s / DAY_S:.0f} days", depth=2)
             gateway.clock_offset_s, gateway.disk.producer.had_wrong_clock = offset_s, True
             fake = {"FAKETIME": f"{offset_s:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-            gateway.environment.update(LD_PRELOAD=str(_library()), **fake)
+            gateway.env.update(LD_PRELOAD=str(_library()), **fake)
         if dice.random() < 0.5:
             write_something(self.mesh, gateway, dice)
 

@@ -1,6 +1,6 @@
 """A gateway's card is copied, and both copies run until the operator deletes one."""
 
-from ..machine import copy_folder
+from ...fleet.disks import copy_folder
 from ..settle import await_agreement
 from ..story import only_if
 from .acts import write_something

@@ -5,7 +5,7 @@ import signal
 import time
 from contextlib import ExitStack
 
-from ..machine import copy_folder
+from ...fleet.disks import copy_folder
 from ..settle import settle
 from ..story import Failure, only_if
 from .acts import PUT_NAMES, put_many, put_one

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from ..machine import copy_folder
+from ...fleet.disks import copy_folder
 from ..model import Disk
 from .acts import write_something
 from .feature import Feature, step

@@ -3,7 +3,7 @@
 import datetime
 from typing import NamedTuple
 
-from ..machine import copy_folder
+from ...fleet.disks import copy_folder
 from ..model import Disk, Known, Producer, Write, now
 from ..settle import catch_up
 from ..story import Failure, only_if

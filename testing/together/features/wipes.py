@@ -3,7 +3,7 @@
 import shutil
 from contextlib import nullcontext
 
-from ..machine import empty_folder
+from ...fleet.disks import empty_folder
 from ..model import Disk
 from ..story import only_if, wait_until
 from .acts import write_something

@@ -1,15 +1,17 @@
 """Things to save."""
 
 import io
+import random
 import tarfile
 import time
 
 _ODD_VALUES = ["", "NAN", "-0.000", "-9999", "+1.50", "1e-07", ".5", "007", "9" * 25]
 
 
-def rows(dice, count, heading):
+def rows(dice: random.Random, count: int, heading: str) -> str:
     """A logger's text, which is packed as columns, with the odd values that real ones write."""
-    lines, second, level = [f"# {heading} {dice.getrandbits(64):016x}\n"], dice.randrange(1 << 31), dice.uniform(-2, 9)
+    lines = [f"# {heading} {dice.getrandbits(64):016x}\n"]
+    second, level = dice.randrange(1 << 31), dice.uniform(-2, 9)
     for _ in range(count):
         second, level = second + 60, level + dice.gauss(0, 0.02)
         flow = dice.choice(_ODD_VALUES) if dice.random() < 0.03 else f"{level * level:.4g}"
@@ -18,7 +20,7 @@ def rows(dice, count, heading):
     return "".join(lines)
 
 
-def tar(files, modified_s=0):
+def tar(files: dict[str, bytes], modified_s: float = 0) -> bytes:
     stream = io.BytesIO()
     with tarfile.open(fileobj=stream, mode="w") as archive:
         for name, data in files.items():
