@@ -201,6 +201,71 @@ fn frozen_and_lost_archives_are_reported_and_routed_around() {
 }
 
 #[test]
+fn the_roster_changes_beside_a_dark_archive_and_a_destroyed_laptop_is_removed() {
+    // With no live writes, `revoked` is tested only if the lab sees the removal spread before it connects gateway-2.
+    holds(
+        &[Revoked],
+        r#"
+        name = "roster-in-the-dark"
+        seed = 6
+        fleet = { gateways = 3, archives = 5, analysts = 3 }
+        objects.size.median = "1KiB"
+        history = { objects = 60, per_sync = 20 }
+        backlog = { objects = 60, gateways = 3 }
+        events = [
+          { at = "0s", do = "connect", nodes = "gateway-0..1" },
+          { at = "1s", do = "destroy", nodes = "analyst-2" },
+          { at = "1s", do = "pause", nodes = "archive-0" },
+          { at = "2s", do = "remove", nodes = "analyst-2", by = "analyst-0" },
+          { at = "7s", do = "resume", nodes = "archive-0" },
+        ]"#,
+    );
+}
+
+#[test]
+fn reads_by_name_are_certain_and_the_archives_lines_raise_the_floor() {
+    let report = holds(
+        &[],
+        r#"
+        name = "thin-archives"
+        seed = 7
+        fleet = { gateways = 3, archives = 4, analysts = 1 }
+        objects.size.median = "64KiB"
+        history = { objects = 20, per_sync = 10, size.median = "100B" }
+        backlog = { objects = 60, gateways = 3 }
+        links = [
+          { nodes = "gateway-0..2", rtt = "20ms", rate = "100mbit" },
+          { nodes = "archive-0..3", rtt = "10ms", rate = "100mbit", rate_up = "8mbit" },
+          { nodes = "archive-0..1", site = "north" },
+        ]
+        live = { reads_per_s = 10, read_skew = 1.0, by_name = true, for = "5s" }
+        events = [{ at = "0s", do = "connect", nodes = "gateway-0..2" }]"#,
+    );
+    let counts = report.counts;
+    assert_eq!(counts.reads_by_name, counts.reads, "{report}");
+    assert_eq!(report.reads_certain, Some(counts.reads_certain as f64 / counts.reads as f64));
+    assert!(counts.reads_certain > 0, "{report}");
+    // 60 objects of 64 KiB go up twice, over four lines of a megabyte a second.
+    assert!((1.9..2.2).contains(&report.lines_floor_p99_s.unwrap()), "{report}");
+    assert!(report.p99_over_lines_floor < report.p99_over_floor, "{report}");
+    assert!(report.stored_per_byte.unwrap() > 4.0, "{report}");
+}
+
+#[test]
+fn shares_are_refused_by_name_where_the_program_has_none() {
+    let workload = |fleet: &str, links: &str| {
+        let fleet = format!("fleet = {{ gateways = 1, archives = 4, analysts = 1{fleet} }}");
+        format!("name = 'x'\nobjects.size.median = '1KiB'\n{fleet}\nlinks = [{links}]").parse().unwrap()
+    };
+    let with_room = workload("", "{ nodes = 'archive-0', room = '1GB' }");
+    for (workload, key) in [(workload(", copies = 3", ""), "`copies`"), (with_room, "`room`")] {
+        // It has no command at all.
+        let error = play(workload, Options::new("/bin/false")).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("this workload gives {key}, and /bin/false has no")), "{error}");
+    }
+}
+
+#[test]
 fn an_interrupted_run_leaves_no_process_and_no_file() {
     let workload = r#"
         name = "interrupted"

@@ -9,7 +9,7 @@ use rand_distr::{Distribution, Exp1, StandardNormal, Zipf};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::sensor::Set;
-use crate::workload::{Size, Workload};
+use crate::workload::{Name, Size, Workload};
 
 const WORD_BYTES: usize = 8;
 const FOLDER_LETTERS: usize = 8;
@@ -135,6 +135,11 @@ impl Dataset {
     /// An object's name under its producer.
     pub fn name(&self, object: usize) -> String {
         format!("{}/{object}", self.folder)
+    }
+
+    /// The same with its producer in front.
+    pub fn full_name(&self, gateway: usize, object: usize) -> String {
+        format!("{}/{}", Name::gateway(gateway), self.name(object))
     }
 
     /// Undoes [`name`](Self::name), with or without the producer in front.

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use super::{Case, Findings, Promise, Witness};
 use crate::dataset::{Draw, Phase};
 use crate::harness::{Id, Listed, Role, side_by_side};
-use crate::record::{Answer, Read, Record, Save};
+use crate::record::{Answer, Read, Record, Save, Wanted};
 use crate::workload::Name;
 
 /// Each read is a process. Every other object is opened straight from an archive's disk.
@@ -26,10 +26,6 @@ impl Case<'_> {
         judge_live_load(self.record, self.findings);
     }
 
-    fn full_name(&self, gateway: usize, save: &Save) -> String {
-        format!("{}/{}", Name::gateway(gateway), self.dataset.name(save.object))
-    }
-
     fn check_listing(&self, analyst: &Witness, survivors: &[(usize, Save)], by_id: &HashMap<Id, usize>) {
         let broken =
             |how: String| self.findings.broken(Promise::Converges, format!("{} {how}", analyst.name));
@@ -37,8 +33,8 @@ impl Case<'_> {
         let each = |line: Listed| {
             let Some(&index) = by_id.get(&line.id) else { return others.push(line) };
             let (gateway, save) = &survivors[index];
-            if line.name != Some(self.full_name(*gateway, save)) {
-                broken(format!("lists {} as {:?}", self.full_name(*gateway, save), line.name));
+            if line.name != Some(self.dataset.full_name(*gateway, save.object)) {
+                broken(format!("lists {} as {:?}", self.dataset.full_name(*gateway, save.object), line.name));
             } else if std::mem::replace(&mut listed[index], true) {
                 broken(format!("lists {} twice", line.id));
             }
@@ -77,7 +73,8 @@ impl Case<'_> {
             // The objects of a gateway that is out may be suspect, and so hidden from reads by name.
             let by_name =
                 turn % 2 == 1 && self.witness(Name::gateway(*gateway)).is_some_and(|it| it.is_member);
-            let which = if by_name { self.full_name(*gateway, save) } else { save.id.to_string() };
+            let which =
+                if by_name { self.dataset.full_name(*gateway, save.object) } else { save.id.to_string() };
             match Answer::to(analyst.node.get(&which), &self.dataset.bytes(save.object)) {
                 Answer::Right => {
                     self.findings.count(Promise::Saved, "objects, a sample, read back by analysts", 1)
@@ -85,27 +82,40 @@ impl Case<'_> {
                 Answer::Wrong => self
                     .findings
                     .broken(Promise::Authentic, format!("{} read other bytes for {which}", analyst.name)),
-                Answer::Refused(error) => self.findings.broken(Promise::Saved, error),
+                Answer::Absent(error) | Answer::Refused(error) => self.findings.broken(Promise::Saved, error),
             }
         });
     }
 }
 
 /// Only a fault may cost a live save or read its answer, and not even that may give it a wrong one.
+/// To say that a name is not there, once its write is confirmed, is a wrong answer.
 fn judge_live_load(record: &Record, findings: &Findings) {
     let is_calm = record.marks().first_fault.is_none();
     for object in record.refused_saves.lock().iter().filter(|_| is_calm) {
         findings.broken(Promise::Saved, format!("with no fault, the save of object {object} failed"));
     }
-    for Read { object, answer, .. } in record.reads.lock().iter() {
-        match answer {
+    let (casualties, removals) = (record.casualties(), record.removals.lock().clone());
+    // A removal may hide a gateway's objects, and the lab may have destroyed all that knew of one.
+    let is_owed = |Read { wanted: Wanted { gateway, save }, began, .. }: &Read| {
+        let is_removed = removals.iter().any(|(name, _)| *name == Name::gateway(*gateway));
+        let was_confirmed = record.readable.confirmed_at(save).is_some_and(|at| at < *began);
+        was_confirmed && !is_removed && !casualties.contains_key(&save.id)
+    };
+    for read in record.reads.lock().iter() {
+        let object = read.wanted.save.object;
+        match &read.answer {
             Answer::Right => findings.count(Promise::Saved, "live reads of the bytes that were written", 1),
             Answer::Wrong => findings
                 .broken(Promise::Authentic, format!("a live read of object {object} gave other bytes")),
-            Answer::Refused(error) if is_calm => {
+            Answer::Absent(error) if read.is_by_name && is_owed(read) => {
+                findings.broken(Promise::Saved, format!("object {object} was confirmed, and then {error}"))
+            }
+            Answer::Absent(_) if read.is_by_name => {}
+            Answer::Absent(error) | Answer::Refused(error) if is_calm => {
                 findings.broken(Promise::Saved, format!("with no fault, {error}"))
             }
-            Answer::Refused(_) => {}
+            Answer::Absent(_) | Answer::Refused(_) => {}
         }
     }
 }
@@ -131,25 +141,49 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+    use crate::record::{Claim, Fate};
     use crate::workload::Action;
+
+    fn violations(record: &Record) -> usize {
+        let findings = Findings::default();
+        judge_live_load(record, &findings);
+        findings.evidence().values().map(|evidence| evidence.violations).sum()
+    }
+
+    fn read(save: Save, began: Instant, is_by_name: bool, answer: Answer) -> Read {
+        let wanted = Wanted { gateway: 0, save };
+        Read { wanted, is_by_name, began, took: Duration::ZERO, answer, has_warning: false }
+    }
 
     #[test]
     fn only_a_fault_excuses_a_live_save_or_read_that_failed() {
-        let record = Record::default();
+        let (record, at) = (Record::default(), Instant::now());
         record.refused_saves.lock().insert(0);
-        record.reads.lock().push(Read {
-            object: 1,
-            took: Duration::ZERO,
-            answer: Answer::Refused("no".into()),
+        let save = Save { object: 1, id: Id([1; 32]), phase: Phase::Live, at, fate: Fate::Waiting };
+        record.reads.lock().push(read(save, at, false, Answer::Refused("no".into())));
+        assert_eq!(violations(&record), 2);
+        record.mark(&Action::Partition { sides: Vec::new() }, at);
+        assert_eq!(violations(&record), 0);
+    }
+
+    #[test]
+    fn no_fault_excuses_a_name_that_is_not_found_once_its_write_is_confirmed() {
+        let (record, start, id) = (Record::new(1, 3, true), Instant::now(), Id([1; 32]));
+        let at = |seconds| start + Duration::from_secs(seconds);
+        record.mark(&Action::Partition { sides: Vec::new() }, at(0));
+        record.update(0, |book| {
+            book.saved(1, id, Phase::Live, at(0));
+            book.claimed(Claim { at: at(2), ids: vec![id], holders: Vec::new() });
         });
-        let violations = || {
-            let findings = Findings::default();
-            judge_live_load(&record, &findings);
-            findings.evidence().values().map(|evidence| evidence.violations).sum::<usize>()
-        };
-        assert_eq!(violations(), 2);
-        record.mark(&Action::Partition { sides: Vec::new() }, Instant::now());
-        assert_eq!(violations(), 0);
+        let save = record.readable.newest_confirmed().unwrap().save;
+        let absent = |second| read(save, at(second), true, Answer::Absent("no".into()));
+        record.reads.lock().extend([1, 3, 5].map(absent));
+        assert_eq!(violations(&record), 2, "with no announcements, what is replicated is confirmed");
+
+        record.readable.announced(&[Id([2; 32])], at(0));
+        assert_eq!((violations(&record), record.readable.newest_confirmed().is_some()), (0, false));
+        record.readable.announced(&[id], at(4));
+        assert_eq!(violations(&record), 1);
     }
 
     #[test]

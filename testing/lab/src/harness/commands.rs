@@ -101,6 +101,14 @@ impl Node {
         self.output(self.plain_command(["get", &object.to_string()]))
     }
 
+    /// The same, and whatever it warned of.
+    pub fn get_with_warnings(&self, object: impl Display) -> Result<(Vec<u8>, String)> {
+        let mut command = self.plain_command(["get", &object.to_string()]);
+        let output = command.output()?;
+        self.succeeded(&command, output.status, &output.stderr)?;
+        Ok((output.stdout, String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+    }
+
     /// The ciphertext that this node holds.
     pub fn get_raw(&self, id: impl Display) -> Result<Vec<u8>> {
         self.output(self.plain_command(["get", "--raw", &id.to_string()]))

@@ -111,6 +111,11 @@ impl Fleet {
 
     /// `request`, one `admit` and `join`, for machines of one role that were just added.
     pub fn admit(&self, admin: &Node, newcomers: &[Arc<Node>], as_admins: bool) -> Result<()> {
+        self.admit_with(admin, newcomers, if as_admins { &["--admin"] } else { &[] })
+    }
+
+    /// The same, with any flags for `admit`.
+    pub fn admit_with(&self, admin: &Node, newcomers: &[Arc<Node>], flags: &[&str]) -> Result<()> {
         let Some(role) = newcomers.first().map(|node| node.role()) else { return Ok(()) };
         let lines: Result<String> = side_by_side(newcomers, |node| request(node)).into_iter().collect();
         let requests = NamedTempFile::new_in(self.root())?;
@@ -118,7 +123,7 @@ impl Fleet {
 
         let ticket = requests.path().with_extension("ticket");
         let mut admit = admin.command(["admit", "--role", role.as_str()]);
-        admit.args(as_admins.then_some("--admin")).arg("--out").arg(&ticket).arg(requests.path());
+        admit.args(flags).arg("--out").arg(&ticket).arg(requests.path());
         admin.output(admit)?;
 
         let join = |node: &Arc<Node>| node.output(node.command(["join".as_ref(), ticket.as_os_str()]));
@@ -197,10 +202,11 @@ impl Drop for Fleet {
 
 fn request(node: &Node) -> Result<String> {
     let address = node.address().map(|address| address.to_string());
-    let site = node.site();
+    let (site, room) = (node.site(), node.room_bytes().map(|bytes| format!("{bytes}B")));
     let mut args = vec!["request", "--role", node.role().as_str(), "--name", node.name()];
     args.extend(address.iter().flat_map(|address| ["--address", address]));
     args.extend(site.iter().flat_map(|site| ["--site", site]));
+    args.extend(room.iter().flat_map(|room| ["--room", room]));
     Ok(node.json::<Requested>(&args)?.request + "\n")
 }
 

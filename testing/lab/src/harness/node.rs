@@ -25,6 +25,7 @@ pub struct Node {
     address: Option<SocketAddr>,
     launcher: Arc<Launcher>,
     site: Mutex<Option<String>>,
+    room_bytes: Mutex<Option<u64>>,
     flags: Mutex<Vec<String>>,
     env: Mutex<Vec<(String, String)>>,
     process: Mutex<Option<Child>>,
@@ -39,8 +40,8 @@ impl Node {
         address: Option<SocketAddr>,
     ) -> Self {
         let (dir, log) = (root.join(&name), root.join(format!("{name}.log")));
-        let (site, flags, env, process) = Default::default();
-        Self { name, role, dir, log, address, launcher, site, flags, env, process }
+        let (site, room_bytes, flags, env, process) = Default::default();
+        Self { name, role, dir, log, address, launcher, site, room_bytes, flags, env, process }
     }
 
     /// Its name in the roster.
@@ -76,6 +77,16 @@ impl Node {
     /// Gives it a site, before it is admitted.
     pub fn set_site(&self, site: &str) {
         *self.site.lock() = Some(site.to_owned());
+    }
+
+    /// The room that it declares when it asks to join.
+    pub fn room_bytes(&self) -> Option<u64> {
+        *self.room_bytes.lock()
+    }
+
+    /// Gives it room to declare, before it is admitted.
+    pub fn set_room(&self, bytes: u64) {
+        *self.room_bytes.lock() = Some(bytes);
     }
 
     /// Adds flags to every later `run`.

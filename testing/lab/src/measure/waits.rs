@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use blindmesh_links::Link;
 
-use super::Spread;
+use super::{Lines, Spread};
 use crate::dataset::{Dataset, Phase};
 use crate::record::{Book, Fate, Record, Save};
 use crate::workload::{Name, Workload};
@@ -24,6 +24,9 @@ pub struct Wait {
     pub fresh_wait_s: Option<f64>,
     /// When it was saved, if it was a live write on a gateway that had connected.
     pub live_at: Option<Instant>,
+    start: Instant,
+    bytes: u64,
+    round_trips: Duration,
 }
 
 /// The waits of each gateway, in the order in which its objects were replicated.
@@ -46,6 +49,22 @@ impl Waits {
     /// Every wait.
     pub fn iter(&self) -> impl Iterator<Item = &Wait> {
         self.0.iter().flatten()
+    }
+
+    /// Each object's floor, or what the archives' lines need for it if that is more.
+    ///
+    /// The lines take the objects of all gateways in the order in which their waits began.
+    pub fn floors_with(&self, lines: &Lines) -> Vec<f64> {
+        let mut waits: Vec<_> = self.iter().collect();
+        waits.sort_by(|a, b| a.start.cmp(&b.start).then(a.wait_s.total_cmp(&b.wait_s)));
+        let mut free = waits.first().map(|first| first.start);
+        let floor_s = |wait: &Wait| {
+            free = free.and_then(|free| lines.done(free.max(wait.start), wait.bytes));
+            let needed_s = free.map(|done| (done - wait.start + wait.round_trips).as_secs_f64());
+            // What the lines can never carry is excused by no floor.
+            needed_s.map_or(wait.floor_s, |needed_s| needed_s.max(wait.floor_s))
+        };
+        waits.into_iter().map(floor_s).collect()
     }
 
     /// The gateway whose last wait is the largest multiple of its last floor, and that multiple.
@@ -95,6 +114,9 @@ fn waits_of(book: &Book, link: Link, disk: Duration, size: impl Fn(usize) -> u64
             fresh_wait_s: is_fresh(save)
                 .then(|| (wait_s - (own.unwrap_or_default() + down).as_secs_f64()).max(0.0)),
             live_at: (save.phase == Phase::Live && save.at >= connected).then_some(save.at),
+            start,
+            bytes: size(save.object),
+            round_trips: link.rtt * ROUND_TRIPS,
         }
     };
     replicated.chain(stuck).map(wait).collect()
@@ -125,6 +147,23 @@ mod tests {
         let waits = waits_of(&book, link, Duration::ZERO, |object| 1_000 * (object as u64 + 1));
         let pairs: Vec<_> = waits.iter().map(|wait| (wait.wait_s, wait.floor_s)).collect();
         assert_eq!(pairs, [(5.0, 2.0 + 2.0), (20.0, 2.0 + 3.0 + 7.0), (f64::INFINITY, 2.0 + 6.0)]);
+    }
+
+    #[test]
+    fn gateways_share_the_archives_lines_and_a_late_write_owes_them_nothing() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let gateway = |saved, replicated| {
+            let mut book = Book::default();
+            book.link_changed(at(0), true);
+            book.saved(0, Id([0; 32]), Phase::Live, at(saved));
+            book.claimed(Claim { at: at(replicated), ids: vec![Id([0; 32])], holders: Vec::new() });
+            waits_of(&book, Link::new(Duration::from_millis(250), Some(8_000)), Duration::ZERO, |_| 3_000)
+        };
+        let waits = Waits(vec![gateway(0, 9), gateway(50, 60), gateway(0, 70), gateway(0, 5)]);
+        let mut lines = Lines::default();
+        lines.change(start, &[Link::new(Duration::ZERO, Some(12_000)); 3]);
+        assert_eq!(waits.floors_with(&lines), [1.0 + 3.0, 1.0 + 4.0, 1.0 + 6.0, 1.0 + 3.0]);
     }
 
     #[test]

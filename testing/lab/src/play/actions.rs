@@ -16,7 +16,11 @@ use crate::workload::{Action, Nodes};
 impl Stage {
     /// Does it, and returns once it is done. It returns the machines that are still to be nudged.
     pub(super) fn apply(&self, action: &Action) -> Result<Vec<&Machine>> {
-        let targets = self.present(action.targets());
+        let mut targets = self.admitted(action.targets());
+        // Nothing more can happen to a machine that is destroyed, but it is still in the roster.
+        if !matches!(action, Action::Remove { .. }) {
+            targets.retain(|machine| machine.condition().life != Life::Destroyed);
+        }
         match action {
             Action::Connect { .. } => self.set_links(&targets, true),
             Action::Disconnect { .. } => self.set_links(&targets, false),
@@ -49,17 +53,17 @@ impl Stage {
         Ok(targets.into_iter().filter(link_came_up).collect())
     }
 
-    /// The named machines that exist at this moment.
-    fn present(&self, groups: &[Nodes]) -> Vec<&Machine> {
-        let exists = |machine: &&Machine| match machine.condition().life {
+    /// The named machines that have been admitted by now.
+    fn admitted(&self, groups: &[Nodes]) -> Vec<&Machine> {
+        let is_admitted = |machine: &&Machine| match machine.condition().life {
             Life::Unadmitted => {
                 self.record
                     .could_not_apply(format!("an event on {}, which was not admitted yet", machine.name));
                 false
             }
-            life => life != Life::Destroyed,
+            _ => true,
         };
-        groups.iter().flat_map(Nodes::iter).map(|name| self.machine(name)).filter(exists).collect()
+        groups.iter().flat_map(Nodes::iter).map(|name| self.machine(name)).filter(is_admitted).collect()
     }
 
     pub(super) fn set_links(&self, machines: &[&Machine], up: bool) {
@@ -206,10 +210,11 @@ pub(super) fn resume(machine: &Machine) {
 
 fn follow(mut events: Events, record: Arc<Record>, gateway: usize) {
     while let Some((at, line)) = events.next_line() {
-        if let Ok(Event { event, ids, holders }) = serde_json::from_slice(&line)
-            && event == "replicated"
-        {
-            record.update(gateway, |book| book.claimed(Claim { at, ids, holders }));
+        let Ok(Event { event, ids, holders }) = serde_json::from_slice(&line) else { continue };
+        match event.as_str() {
+            "replicated" => record.update(gateway, |book| book.claimed(Claim { at, ids, holders })),
+            "announced" => record.readable.announced(&ids, at),
+            _ => {}
         }
     }
 }

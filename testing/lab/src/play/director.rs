@@ -64,7 +64,9 @@ impl Stage {
         self.record.note(action);
         let apply = move || {
             let at = Instant::now();
-            self.nudge(&self.apply(action)?);
+            let linked = self.apply(action)?;
+            self.note_lines();
+            self.nudge(&linked);
             self.record.mark(action, at);
             Ok(())
         };

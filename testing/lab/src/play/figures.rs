@@ -77,6 +77,7 @@ impl Stage {
         let waits = Waits::new(&self.workload, &self.dataset, &self.record, disk_floor.three_copies);
         let wait_s = Spread::of(waits.iter().map(|wait| wait.wait_s));
         let floor_s = Spread::of(waits.iter().map(|wait| wait.floor_s));
+        let lines_floor_s = Spread::of(waits.floors_with(&self.record.lines.lock()));
         let converged_s = played.converged_at.map(|at| played.since_clock_s(at));
         let converged_floor_s =
             disk_floor.every_copy.as_secs_f64().max(floor_s.map_or(0.0, |floor| floor.max));
@@ -93,6 +94,8 @@ impl Stage {
             wait_s,
             floor_p99_s: floor_s.map(|floor| floor.p99),
             p99_over_floor: wait_s.zip(floor_s).map(|(wait, floor)| wait.p99 / floor.p99),
+            lines_floor_p99_s: lines_floor_s.map(|floor| floor.p99),
+            p99_over_lines_floor: wait_s.zip(lines_floor_s).map(|(wait, floor)| wait.p99 / floor.p99),
             worst_gateway_over_floor: worst.map(|(_, ratio)| ratio),
             worst_gateway: worst.map(|(name, _)| name.to_string()),
             fresh_wait_s: Spread::of(waits.iter().filter_map(|wait| wait.fresh_wait_s)),
@@ -104,9 +107,11 @@ impl Stage {
             empty_sync_bytes: self.idle_gateways(&played.metered).chain(empty_syncs).max(),
             cpu_us_per_copy,
             disk_bytes_per_copy,
+            stored_per_byte: self.stored_per_byte(&played.cost),
             peak_rss_mib: peak_rss,
             save_ms,
             read_ms,
+            reads_certain: share(counts.reads_certain, counts.reads_by_name),
             live_wait_p99_ms: self.live_wait(&waits, &played.roster),
             idle_bytes_per_day: idle,
             roster_converged_s: played.roster.converged.map(|time| time.as_secs_f64()),
@@ -148,18 +153,35 @@ impl Stage {
         let reads = self.record.reads.lock();
         counts.reads = reads.len() as u64;
         counts.reads_refused =
-            reads.iter().filter(|read| matches!(read.answer, Answer::Refused(_))).count() as u64;
+            reads.iter().filter(|read| matches!(read.answer, Answer::Absent(_) | Answer::Refused(_))).count()
+                as u64;
+        counts.reads_by_name = reads.iter().filter(|read| read.is_by_name).count() as u64;
+        counts.reads_certain =
+            reads.iter().filter(|read| read.is_by_name && read.is_certain()).count() as u64;
         counts
     }
 
-    /// CPU microseconds, and disk bytes beyond the payload. An object that the lab took makes no copies.
-    fn per_copy(&self, cost: &Cost) -> Option<(f64, f64)> {
+    /// The sizes of the new objects. One that the lab took makes no copies, and is left out.
+    fn new_sizes(&self) -> Vec<u64> {
         let new = self.record.survivors().into_iter().filter(|(_, save)| save.phase != Phase::History);
-        let sizes: Vec<_> = new.map(|(_, save)| self.dataset.size(save.object)).collect();
-        let payload = sizes.iter().sum::<u64>() as f64;
+        new.map(|(_, save)| self.dataset.size(save.object)).collect()
+    }
+
+    /// By how much the disk of each archive has grown, of those that are members at the end.
+    fn growths<'a>(&'a self, cost: &'a Cost) -> impl Iterator<Item = u64> {
         let archives = self.of(Role::Archive).zip(&cost.disk_bytes);
-        let members = archives.filter(|(archive, _)| archive.condition().is_member());
-        let beyond_payload: Vec<_> = members.map(|(_, bytes)| *bytes as f64 - payload).collect();
+        archives.filter(|(archive, _)| archive.condition().is_member()).map(|(_, bytes)| *bytes)
+    }
+
+    fn stored_per_byte(&self, cost: &Cost) -> Option<f64> {
+        share(self.growths(cost).sum(), self.new_sizes().iter().sum())
+    }
+
+    /// CPU microseconds, and disk bytes beyond the payload.
+    fn per_copy(&self, cost: &Cost) -> Option<(f64, f64)> {
+        let sizes = self.new_sizes();
+        let payload = sizes.iter().sum::<u64>() as f64;
+        let beyond_payload: Vec<_> = self.growths(cost).map(|bytes| bytes as f64 - payload).collect();
         let copies = (sizes.len() * beyond_payload.len()) as f64;
         (copies > 0.0)
             .then(|| (cost.cpu.as_secs_f64() * 1e6 / copies, beyond_payload.iter().sum::<f64>() / copies))
@@ -204,6 +226,10 @@ impl Stage {
         parts.dedup();
         parts
     }
+}
+
+fn share(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| part as f64 / whole as f64)
 }
 
 fn lab_cost(setup: Duration, nudge: Duration, played: &Played) -> LabCost {

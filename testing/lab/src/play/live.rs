@@ -10,12 +10,14 @@ use rand::seq::IndexedRandom;
 use super::machine::{Life, Machine};
 use super::stage::Stage;
 use crate::dataset::{Draw, LiveWrite, Phase, arrivals, zipf};
-use crate::harness::{Id, Role};
-use crate::record::{Answer, Read};
+use crate::harness::{Node, Role};
+use crate::record::{Answer, Read, Wanted};
 use crate::workload::Name;
 
 /// Each operation is a process. Beyond this many the lab would measure itself.
 const MOST_IN_FLIGHT: usize = 2_000;
+/// One read by name in so many asks for the newest confirmed write, which a stale reader would miss first.
+const NEWEST_EVERY: usize = 10;
 
 /// The operations that have started and not ended.
 #[derive(Default)]
@@ -58,13 +60,21 @@ impl Stage {
     ) -> Result<()> {
         let Some(live) = &self.workload.live else { return Ok(()) };
         let mut rng = self.dataset.rng(Draw::Reads, 0);
-        for at in arrivals(&mut rng, live.reads_per_s, live.lasts.0) {
+        for (at, turn) in arrivals(&mut rng, live.reads_per_s, live.lasts.0).into_iter().zip(1..) {
             self.rest(at.saturating_sub(clock.elapsed()))?;
             let mut analysts = self.members(Role::Analyst);
             analysts.retain(|analyst| analyst.condition().life == Life::Up);
-            let wanted = self.record.readable(|count| zipf(&mut rng, count, live.read_skew));
-            if let Some((&analyst, (object, id))) = analysts.choose(&mut rng).zip(wanted) {
-                self.launch(scope, &in_flight.reads, move || self.read(analyst, object, id, clock + at));
+            let mut wanted = self.record.readable.pick(|count| zipf(&mut rng, count, live.read_skew));
+            if live.by_name && turn % NEWEST_EVERY == 0 {
+                wanted = self.record.readable.newest_confirmed();
+            }
+            if let Some((&analyst, wanted)) = analysts.choose(&mut rng).zip(wanted) {
+                // The objects of a removed gateway may be suspect, and so hidden from reads by name.
+                let is_by_name =
+                    live.by_name && !self.machine(Name::gateway(wanted.gateway)).condition().removed;
+                self.launch(scope, &in_flight.reads, move || {
+                    self.read(analyst, wanted, is_by_name, clock + at)
+                });
             }
         }
         self.rest(live.lasts.0.saturating_sub(clock.elapsed()))
@@ -102,9 +112,18 @@ impl Stage {
         });
     }
 
-    fn read(&self, analyst: &Machine, object: usize, id: Id, due: Instant) {
-        if let Some(answer) = analyst.visit(|node| Answer::to(node.get(id), &self.dataset.bytes(object))) {
-            self.record.reads.lock().push(Read { object, took: due.elapsed(), answer });
+    fn read(&self, analyst: &Machine, wanted: Wanted, is_by_name: bool, due: Instant) {
+        let Wanted { gateway, save } = wanted;
+        let which =
+            if is_by_name { self.dataset.full_name(gateway, save.object) } else { save.id.to_string() };
+        let read = |node: &Node| {
+            let (began, got) = (Instant::now(), node.get_with_warnings(&which));
+            let has_warning = got.as_ref().is_ok_and(|(_, warnings)| !warnings.is_empty());
+            let answer = Answer::to(got.map(|(bytes, _)| bytes), &self.dataset.bytes(save.object));
+            Read { wanted, is_by_name, began, took: due.elapsed(), answer, has_warning }
+        };
+        if let Some(read) = analyst.visit(read) {
+            self.record.reads.lock().push(read);
         }
     }
 }

@@ -13,7 +13,8 @@ impl Stage {
     pub(super) fn remove(&self, targets: &[&Machine], admin: &Machine) {
         for target in targets {
             let flags = self.sparing(target.name);
-            let flags: Vec<_> = flags.iter().map(String::as_str).chain(["--force"]).collect();
+            let flags: Vec<_> =
+                flags.iter().map(String::as_str).chain(["--force"]).chain(self.haste()).collect();
             match self.as_admin(admin, |node| Ok(node.remove(target.node.name(), &flags)?)) {
                 Ok(()) => {
                     target.change(|it| it.removed = true);
@@ -25,6 +26,15 @@ impl Stage {
                 }
             }
         }
+    }
+
+    /// The flags that keep an admin's command from waiting for a dark archive, since every later event waits for it.
+    fn haste(&self) -> impl Iterator<Item = &str> {
+        let is_dark = |archive: &Machine| {
+            let condition = archive.condition();
+            condition.life != Life::Unadmitted && !condition.removed && !condition.is_live()
+        };
+        self.of(Role::Archive).any(is_dark).then_some(["--sync-timeout", "1s"]).into_iter().flatten()
     }
 
     /// The flags that keep `remove` from taking along the analysts that `target` admitted.
@@ -44,7 +54,9 @@ impl Stage {
         let admitted =
             self.next_newcomer(role, admin.name).context("no machine is left").and_then(|newcomer| {
                 let nodes = [newcomer.node.clone()];
-                self.as_admin(admin, |node| Ok(self.fleet.admit(node, &nodes, role == Role::Analyst)?))?;
+                let flags: Vec<_> =
+                    self.haste().chain((role == Role::Analyst).then_some("--admin")).collect();
+                self.as_admin(admin, |node| Ok(self.fleet.admit_with(node, &nodes, &flags)?))?;
                 Ok(newcomer)
             });
         let newcomer =

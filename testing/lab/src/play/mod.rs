@@ -155,6 +155,7 @@ impl Stage {
         let repairs = scope.spawn(|| self.watch_repairs(&calls.faults_over));
         let roster = scope.spawn(|| self.watch_roster(&calls.converged));
 
+        self.note_lines();
         let clock = Instant::now();
         let writes = scope.spawn(move || self.write_live(scope, clock, &calls.in_flight));
         let reads = scope.spawn(move || self.read_live(scope, clock, &calls.in_flight));

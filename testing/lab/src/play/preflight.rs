@@ -1,6 +1,7 @@
 //! Refusing a run that this machine cannot hold, before it fills the disk.
 
 use std::fs;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -24,13 +25,19 @@ pub fn check(workload: &Workload, dataset: &Dataset, options: &Options) -> Resul
         "there is no {}; run `cargo build --release`, or pass --binary",
         options.binary.display()
     );
+    knows_shares(workload, options)?;
     let [gateways, archives, analysts] = Role::ALL.map(|role| workload.headcount(role) as u64);
     let objects = dataset.new_objects().end;
 
     let copy = dataset.payload(0..objects) + objects as u64 * STORED_BYTES_PER_OBJECT;
     let catalog = objects as u64 * STORED_BYTES_PER_OBJECT;
     let disk = rustix::fs::statvfs(&options.work_dir)?;
-    enough("disk", copy * (archives + 1) + catalog * analysts, disk.f_bavail * disk.f_frsize)?;
+    enough(
+        "disk",
+        copy * (workload.fleet.copies.map_or(archives, |copies| archives.min(copies as u64)) + 1)
+            + catalog * analysts,
+        disk.f_bavail * disk.f_frsize,
+    )?;
 
     let processes = (gateways * 8 + (archives + analysts) * 32) * MIB;
     if let Some(available) = available_memory() {
@@ -47,6 +54,24 @@ pub fn check(workload: &Workload, dataset: &Dataset, options: &Options) -> Resul
         needed <= allowed,
         "this run needs {needed} open files, and {allowed} are allowed; raise `ulimit -Hn`"
     );
+    Ok(())
+}
+
+/// A program from before archives kept shares can play any workload that gives neither `copies` nor `room`.
+fn knows_shares(workload: &Workload, options: &Options) -> Result<()> {
+    let asks = [
+        (workload.fleet.copies.is_some(), "`copies`", ["copies", "3"].as_slice()),
+        (workload.links.iter().any(|link| link.room.is_some()), "`room`", &["request", "--room", "1TB"]),
+    ];
+    for (_, key, words) in asks.into_iter().filter(|(is_given, ..)| *is_given) {
+        let is_known = Command::new(&options.binary).args(words).arg("--help").output()?.status.success();
+        ensure!(
+            is_known,
+            "this workload gives {key}, and {} has no `{}`: it keeps everything on every archive",
+            options.binary.display(),
+            words[..words.len() - 1].join(" ")
+        );
+    }
     Ok(())
 }
 

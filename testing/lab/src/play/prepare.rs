@@ -19,7 +19,13 @@ impl Stage {
     /// Leaves the archives and analysts running and agreed, and the gateways running offline.
     pub(super) fn prepare(&self) -> Result<()> {
         self.say("enrolling the fleet");
-        [Role::Archive, Role::Analyst, Role::Gateway].into_iter().try_for_each(|role| self.enrol(role))?;
+        self.enrol(Role::Archive)?;
+        if let Some(copies) = self.workload.fleet.copies {
+            let founder = &self.machine(Name::FOUNDER).node;
+            founder.output(founder.command(["copies", &copies.to_string(), "--yes"]))?;
+        }
+        self.enrol(Role::Analyst)?;
+        self.enrol(Role::Gateway)?;
         let core = [self.members(Role::Archive), self.members(Role::Analyst)].concat();
         let gateways = self.members(Role::Gateway);
 

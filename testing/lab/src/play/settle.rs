@@ -90,6 +90,7 @@ impl Stage {
             ailing.iter().for_each(|machine| resume(machine));
             self.set_links(&ailing, true);
             self.restart(&ailing);
+            self.note_lines();
         }
         // After a fault, a gateway may hold the only copy of what it has long called replicated.
         let after_faults = self.record.marks().first_fault.is_some();

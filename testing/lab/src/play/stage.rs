@@ -134,6 +134,13 @@ impl Stage {
         self.machines().filter(|it| it.name.role != Role::Gateway && it.condition().is_live()).collect()
     }
 
+    /// Notes which archives' lines can carry copies from now on.
+    pub fn note_lines(&self) {
+        let mut lines = self.record.lines.lock();
+        let live = self.of(Role::Archive).filter(|it| it.condition().is_live());
+        lines.change(Instant::now(), &live.map(|it| self.workload.link_of(it.name)).collect::<Vec<_>>());
+    }
+
     /// Tells whoever waits how far the run is.
     pub fn say(&self, what: impl Display) {
         if self.options.verbose {
@@ -204,6 +211,12 @@ fn machine(
     }
     if let Some(rate) = workload.declared_uplink(name) {
         node.add_flags(["--uplink", &format!("{}bit", rate.bits_per_s)]);
+    }
+    if let Some(site) = workload.site_of(name) {
+        node.set_site(site);
+    }
+    if let Some(room) = workload.room_of(name) {
+        node.set_room(room.0);
     }
     let loses_power = done_to_it().any(|action| matches!(action, Action::Kill { lose_unsynced: true, .. }));
     let mount = || Disk::check_available().and_then(|()| Disk::create(node.dir(), POWER_CUT_DISK_BYTES));

@@ -4,6 +4,7 @@
 
 mod book;
 mod custody;
+mod reads;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -13,42 +14,11 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use book::{Book, Claim, Fate, Save};
 pub use custody::{Custody, Look};
+pub use reads::{Answer, Read, Readable, Wanted};
 
-use crate::harness::{self, Id, Role};
+use crate::harness::{Id, Role};
+use crate::measure::Lines;
 use crate::workload::{Action, Name, Nodes};
-
-/// One read by an analyst.
-#[derive(Clone, Debug)]
-pub struct Read {
-    /// The object's number.
-    pub object: usize,
-    /// From when it was due until it ended.
-    pub took: Duration,
-    /// What came back.
-    pub answer: Answer,
-}
-
-/// What a read gave.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
-    /// The bytes that were written.
-    Right,
-    /// Other bytes.
-    Wrong,
-    /// An error.
-    Refused(String),
-}
-
-impl Answer {
-    /// Compares what `get` gave with what was written.
-    pub fn to(got: harness::Result<Vec<u8>>, written: &[u8]) -> Self {
-        match got {
-            Ok(bytes) if bytes == written => Self::Right,
-            Ok(_) => Self::Wrong,
-            Err(error) => Self::Refused(error.to_string()),
-        }
-    }
-}
 
 /// When certain kinds of event last happened.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,8 +43,10 @@ pub struct Record {
     waiting: AtomicUsize,
     backlog_waiting: AtomicUsize,
     receipts: AtomicUsize,
-    /// Objects that a live read may ask for, oldest first. `None` if there are no such reads.
-    readable: Option<Mutex<Vec<(usize, Id)>>>,
+    /// What a live read may ask for.
+    pub readable: Readable,
+    /// What the live archives' lines could carry.
+    pub lines: Mutex<Lines>,
     /// Reads of the live load.
     pub reads: Mutex<Vec<Read>>,
     /// How long each acknowledged save of the live load took.
@@ -102,7 +74,7 @@ impl Record {
         Self {
             books: (0..gateways).map(|_| Mutex::default()).collect(),
             custodies: (0..archives).map(|_| Mutex::default()).collect(),
-            readable: has_reads.then(Mutex::default),
+            readable: Readable::new(has_reads),
             ..Self::default()
         }
     }
@@ -137,11 +109,7 @@ impl Record {
         self.waiting.fetch_add(after.waiting.wrapping_sub(before.waiting), SeqCst);
         self.backlog_waiting.fetch_add(after.backlog_waiting.wrapping_sub(before.backlog_waiting), SeqCst);
         self.receipts.fetch_add(after.replicated - before.replicated, SeqCst);
-        if let Some(readable) = &self.readable {
-            readable
-                .lock()
-                .extend(book.replicated().skip(before.replicated).map(|save| (save.object, save.id)));
-        }
+        self.readable.extend(gateway, book.replicated().skip(before.replicated));
     }
 
     /// How many saved objects are neither replicated nor excused.
@@ -157,12 +125,6 @@ impl Record {
     /// How many objects are replicated. It only grows, so it also tells whether anything is moving.
     pub fn replicated(&self) -> usize {
         self.receipts.load(SeqCst)
-    }
-
-    /// One replicated object, if there is any. `pick` is told how many there are.
-    pub fn readable(&self, pick: impl FnOnce(usize) -> usize) -> Option<(usize, Id)> {
-        let readable = self.readable.as_ref()?.lock();
-        readable.get(pick(readable.len())).copied()
     }
 
     /// Whether an object had a copy that the lab did not take away.

@@ -25,6 +25,8 @@ pub struct Report {
     pub wait_s: Option<Spread>,
     pub floor_p99_s: Option<f64>,
     pub p99_over_floor: Option<f64>,
+    pub lines_floor_p99_s: Option<f64>,
+    pub p99_over_lines_floor: Option<f64>,
     pub worst_gateway_over_floor: Option<f64>,
     pub worst_gateway: Option<String>,
     pub fresh_wait_s: Option<Spread>,
@@ -36,9 +38,11 @@ pub struct Report {
     pub empty_sync_bytes: Option<u64>,
     pub cpu_us_per_copy: Option<f64>,
     pub disk_bytes_per_copy: Option<f64>,
+    pub stored_per_byte: Option<f64>,
     pub peak_rss_mib: ByRole,
     pub save_ms: Option<Spread>,
     pub read_ms: Option<Spread>,
+    pub reads_certain: Option<f64>,
     pub live_wait_p99_ms: LiveWait,
     pub idle_bytes_per_day: IdleBytes,
     pub roster_converged_s: Option<f64>,
@@ -125,6 +129,10 @@ pub struct Counts {
     pub reads: u64,
     /// Those that got an error.
     pub reads_refused: u64,
+    /// Live reads by name.
+    pub reads_by_name: u64,
+    /// Those of them that gave the right bytes, with no warning.
+    pub reads_certain: u64,
 }
 
 /// What the lab itself took.

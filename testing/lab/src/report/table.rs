@@ -12,7 +12,7 @@ type Row = (&'static str, Option<String>);
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FleetSize { gateways, archives, analysts } = self.fleet;
+        let FleetSize { gateways, archives, analysts, .. } = self.fleet;
         let Counts { history, new, new_payload_bytes, .. } = self.counts;
         writeln!(f, "{}, at scale {} on {} links", self.name, self.scale, self.links)?;
         writeln!(f, "{gateways} gateways, {archives} archives, {analysts} analysts")?;
@@ -39,6 +39,7 @@ impl Report {
         vec![
             ("wait", self.wait_s.map(|it| spread(it, "s"))),
             ("p99 over floor", over(self.p99_over_floor, self.floor_p99_s)),
+            ("p99 over the lines' floor", over(self.p99_over_lines_floor, self.lines_floor_p99_s)),
             ("worst gateway over floor", worst.map(|(ratio, name)| format!("{ratio:.3} ({name})"))),
             ("fresh wait", self.fresh_wait_s.map(|it| spread(it, "s"))),
             ("never replicated", some(self.counts.never_replicated)),
@@ -60,6 +61,7 @@ impl Report {
                 "archive disk a copy",
                 self.disk_bytes_per_copy.map(|it| format!("{it:.0} B beyond the payload")),
             ),
+            ("stored for each new byte", self.stored_per_byte.map(|it| format!("{it:.2} B"))),
             (
                 "peak memory",
                 Some(format!("gateway {gateway:.1}, archive {archive:.1}, analyst {analyst:.1} MiB")),
@@ -84,6 +86,7 @@ impl Report {
         vec![
             ("save", self.save_ms.map(|it| spread(it, "ms"))),
             ("read", self.read_ms.map(|it| spread(it, "ms"))),
+            ("reads by name, certain", self.reads_certain.map(|it| format!("{:.2}%", 100.0 * it))),
             ("saves refused", some(self.counts.saves_refused)),
             (
                 "reads refused",

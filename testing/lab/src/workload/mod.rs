@@ -58,6 +58,8 @@ pub struct FleetSize {
     pub gateways: usize,
     pub archives: usize,
     pub analysts: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copies: Option<usize>,
 }
 
 /// What objects are like, unless their section says otherwise.
@@ -143,6 +145,8 @@ pub struct Link {
     pub burst: Option<f64>,
     pub dial_only: Option<bool>,
     pub declared: Option<Rate>,
+    pub site: Option<String>,
+    pub room: Option<Bytes>,
 }
 
 /// Open-loop load from the clock's start.
@@ -156,6 +160,8 @@ pub struct Live {
     pub reads_per_s: f64,
     #[serde(default)]
     pub read_skew: f64,
+    #[serde(default)]
+    pub by_name: bool,
     #[serde(rename = "for")]
     pub lasts: Span,
 }
@@ -214,6 +220,16 @@ impl Workload {
         self.entries_of(name).find_map(|link| link.declared).filter(|_| name.role == Role::Archive)
     }
 
+    /// The site that an archive names when it asks to join.
+    pub fn site_of(&self, name: Name) -> Option<&str> {
+        self.entries_of(name).find_map(|link| link.site.as_deref()).filter(|_| name.role == Role::Archive)
+    }
+
+    /// The room that an archive declares when it asks to join.
+    pub fn room_of(&self, name: Name) -> Option<Bytes> {
+        self.entries_of(name).find_map(|link| link.room).filter(|_| name.role == Role::Archive)
+    }
+
     /// Whether others can dial a node.
     pub fn listens(&self, name: Name) -> bool {
         name.role == Role::Archive && self.entries_of(name).find_map(|link| link.dial_only) != Some(true)
@@ -240,7 +256,19 @@ impl Workload {
             Action::Partition { .. } => true,
             _ => false,
         };
-        self.links.iter().any(|link| in_core(&link.nodes)) || self.actions().any(cuts)
+        self.links.iter().any(|link| in_core(&link.nodes) && !link.only_describes())
+            || self.actions().any(cuts)
+    }
+}
+
+impl Link {
+    /// Whether it says where archives are or what room they have, and nothing of their links.
+    fn only_describes(&self) -> bool {
+        let Self { nodes: _, rtt, rate, rate_up, queue, loss, burst, dial_only, declared, site, room } = self;
+        let is_shaped = rtt.or(*queue).is_some() || rate.or(*rate_up).is_some();
+        let is_lossy = loss.is_some() || burst.is_some();
+        let describes = site.is_some() || room.is_some();
+        describes && !is_shaped && !is_lossy && dial_only.is_none() && declared.is_none()
     }
 }
 

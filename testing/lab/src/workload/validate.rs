@@ -19,6 +19,7 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), Error> {
 
 fn counts(Workload { fleet, history, backlog, .. }: &Workload) -> Result<(), Error> {
     require(fleet.archives >= 3, "nothing can be replicated with fewer than three archives")?;
+    require(fleet.copies.is_none_or(|copies| copies >= 3), "`copies` is at least 3")?;
     require(fleet.analysts >= 1, "a mesh needs an analyst to found it")?;
     require(fleet.gateways >= 1, "a workload needs a gateway to write")?;
     require(history.iter().all(|history| history.per_sync >= 1), "`per_sync` is at least 1")?;
@@ -117,6 +118,20 @@ mod tests {
         ] {
             assert!(parse(rest).unwrap_err().to_string().contains("colour"), "{rest}");
         }
+    }
+
+    #[test]
+    fn the_last_entry_to_give_an_archive_a_site_or_room_has_its_way() {
+        let links = "links = [{ nodes = ['archive-0..2', 'gateway-0'], site = 'north', room = '8TB' },
+            { nodes = 'archive-2', site = 'south' }]";
+        let workload = parse(links).unwrap();
+        let of = |name: &str| {
+            let name = name.to_owned().try_into().unwrap();
+            (workload.site_of(name), workload.room_of(name).map(|room| room.0))
+        };
+        assert_eq!(of("archive-2"), (Some("south"), Some(8_000_000_000_000)));
+        assert_eq!(of("gateway-0"), (None, None));
+        assert!(!workload.troubles_the_core(), "no link is shaped, so none needs a proxy");
     }
 
     #[test]

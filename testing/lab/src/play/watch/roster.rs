@@ -40,9 +40,7 @@ impl Stage {
             let partitioned = self.machines().any(|machine| machine.condition().side.is_some());
             if changed != handled && !partitioned && self.has_one_roster() {
                 handled = changed;
-                if self.members(Role::Archive).iter().all(|it| it.condition().is_live()) {
-                    self.record.roster_has_spread(changed);
-                }
+                self.note_if_spread();
                 news = self.follow_up(last_call)?;
             } else if closing {
                 return Ok(news);
@@ -62,9 +60,19 @@ impl Stage {
         };
         let is_spreading = |marks: Marks| marks.roster_changed.is_some() && marks.roster_spread.is_none();
         while is_spreading(self.record.marks()) && core_is_whole() && patience.lasts(0) {
+            // The watcher has done with a change that an archive missed, and does not see that archive return.
+            self.note_if_spread();
             self.rest(TICK)?;
         }
         Ok(())
+    }
+
+    fn note_if_spread(&self) {
+        let changed = self.record.marks().roster_changed;
+        let all_are_live = || self.members(Role::Archive).iter().all(|it| it.condition().is_live());
+        if all_are_live() && self.has_one_roster() && all_are_live() {
+            self.record.roster_has_spread(changed);
+        }
     }
 
     fn has_one_roster(&self) -> bool {
