@@ -198,7 +198,7 @@ impl Record {
     pub fn roster_has_spread(&self, changed: Option<Instant>) {
         let mut marks = self.marks.lock();
         if marks.roster_changed == changed {
-            marks.roster_spread = Some(Instant::now());
+            marks.roster_spread.get_or_insert_with(Instant::now);
         }
     }
 
