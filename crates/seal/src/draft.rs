@@ -1,15 +1,16 @@
 //! A batch before it is signed, which happens only at the moment that it leaves.
 
 use crate::{
-    AccessRecord, Batch, BatchId, CapsuleId, Chain, Domain, Era, Item, LabelVersion, MachineId, MeshId,
-    ObjectId, SUITE, Signature, Signer,
-    batch::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_PREV},
+    AccessRecord, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId, ObjectId,
+    SUITE, Signature, Signer,
+    batch::header::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OUTBOX_START, HAS_PREV},
+    batch::id_of,
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
 };
 
 /// The most that a batch has besides its items: the longest header, and the signature.
-pub const BATCH_OVERHEAD_BYTES: usize = 79 + 32 + 34 + MAX_ERA_BYTES + Signature::BYTES;
+pub const BATCH_OVERHEAD_BYTES: usize = 79 + 32 + 34 + MAX_ERA_BYTES + 9 + Signature::BYTES;
 
 /// An [`Item`] that is not in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,12 +55,15 @@ pub struct Draft {
     pub records: Vec<AccessRecord>,
     /// Their era, which the publisher settles just before it signs.
     pub era: Era,
+    /// See [`Batch::outbox_start`]. It is no greater than `first`.
+    pub outbox_start: Option<u64>,
 }
 
 impl Draft {
     /// A draft with no objects yet.
     pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
-        Self { first, capsule, first_link, items: Vec::new(), records: Vec::new(), era: Era::default() }
+        let (items, records, era, outbox_start) = Default::default();
+        Self { first, capsule, first_link, items, records, era, outbox_start }
     }
 
     /// Signs the batch. A `cover` seals the records a second time, under its next link, so that a
@@ -68,44 +72,73 @@ impl Draft {
     /// # Panics
     /// If the draft breaks a bound of the format. Whoever cuts a draft keeps within them.
     pub fn sign(&self, signer: &Signer, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Batch {
-        let mut out = self.unsigned(signer.id(), prev, cover);
-        let digest = Domain::Batch.digest(signer.mesh(), &out);
-        out.extend_from_slice(signer.sign_digest(&digest).as_bytes());
-        Batch::parse(BatchId::from_bytes(digest), out.into()).expect("a draft keeps within a batch's bounds")
+        let (mut out, id) = self.unsigned(signer.mesh(), signer.id(), prev, cover);
+        out.extend_from_slice(signer.sign_digest(id.as_bytes()).as_bytes());
+        Batch::parse_trusted(signer.mesh(), out.into()).expect("a draft keeps within a batch's bounds")
     }
 
     /// The id that the batch will have, if it is signed without a cover.
     pub fn id(&self, mesh: MeshId, producer: MachineId, prev: Option<BatchId>) -> BatchId {
-        BatchId::from_bytes(Domain::Batch.digest(mesh, &self.unsigned(producer, prev, None)))
+        self.unsigned(mesh, producer, prev, None).1
     }
 
-    fn unsigned(&self, producer: MachineId, prev: Option<BatchId>, cover: Option<&mut Chain>) -> Vec<u8> {
+    fn unsigned(
+        &self,
+        mesh: MeshId,
+        producer: MachineId,
+        prev: Option<BatchId>,
+        cover: Option<&mut Chain>,
+    ) -> (Vec<u8>, BatchId) {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
-        out.extend_from_slice(&[BATCH_VERSION, SUITE]);
+        self.put_head_fields(&mut out, producer, prev, cover.is_some());
+        let contents_at = out.len();
+        self.put_contents(&mut out, cover);
+        let (head_fields, contents) = out.split_at(contents_at);
+        let id = id_of(mesh, head_fields, blake3::hash(contents).as_bytes());
+        (out, id)
+    }
+
+    fn put_head_fields(
+        &self,
+        out: &mut Vec<u8>,
+        producer: MachineId,
+        prev: Option<BatchId>,
+        has_cover: bool,
+    ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
-        let flags = flag(HAS_PREV, prev.is_some()) | flag(HAS_COVER, cover.is_some());
-        put_varint(&mut out, flags | flag(HAS_OLD_LABELS, has_old_labels) | self.era.flags());
+        let flags = flag(HAS_PREV, prev.is_some())
+            | flag(HAS_COVER, has_cover)
+            | flag(HAS_OLD_LABELS, has_old_labels)
+            | flag(HAS_OUTBOX_START, self.outbox_start.is_some())
+            | self.era.flags();
+        out.extend_from_slice(&[BATCH_VERSION, SUITE]);
+        put_varint(out, flags);
         out.extend_from_slice(producer.as_bytes());
         out.extend_from_slice(&self.first.to_le_bytes());
-        put_u16(&mut out, self.items.len());
-        out.extend_from_slice(self.capsule.as_bytes());
-        put_u16(&mut out, self.first_link);
+        put_u16(out, self.items.len());
         out.extend(prev.iter().flat_map(BatchId::as_bytes));
+        self.era.put(out);
+        if let Some(start) = self.outbox_start {
+            put_varint(out, self.first.checked_sub(start).expect("an outbox begins before its objects"));
+        }
+    }
+
+    fn put_contents(&self, out: &mut Vec<u8>, cover: Option<&mut Chain>) {
+        out.extend_from_slice(self.capsule.as_bytes());
+        put_u16(out, self.first_link);
         let covered = cover.map(|chain| {
             let (number, covered) = chain.use_link(|link| {
                 let entries = self.items.iter().zip(&self.records);
                 Vec::from_iter(entries.map(|(item, record)| link.mask_record(&item.id, record)))
             });
             out.extend_from_slice(chain.capsule().id().as_bytes());
-            put_u16(&mut out, number);
+            put_u16(out, number);
             covered
         });
-        self.era.put(&mut out);
         for (item, record) in self.items.iter().zip(covered.as_ref().unwrap_or(&self.records)) {
-            put_entry(&mut out, item, record);
+            put_entry(out, item, record);
         }
-        out
     }
 }
 

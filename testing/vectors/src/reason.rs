@@ -12,6 +12,7 @@ impl From<Seal> for Reason {
             Seal::Truncated => "truncated",
             Seal::TrailingBytes => "trailing-bytes",
             Seal::UnknownVersion(_) | Seal::WithdrawnVersion(_) => "unknown-version",
+            Seal::UnknownField(_) => "unknown-field",
             Seal::UnknownSuite(_) => "unknown-suite",
             Seal::OutOfBounds(_) => "out-of-bounds",
             Seal::BadSignature => "bad-signature",

@@ -6,6 +6,7 @@ from .conventions import Fields, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
+FLAGS_BELOW = {1: 4, 3: 32, 4: 128}
 
 
 class Item(NamedTuple):
@@ -24,31 +25,68 @@ class Era(NamedTuple):
     predecessors: int | None
 
 
-class Batch:
+class Head:
+    """A batch's place in its producer's log. A batch of an earlier version is its own head: see `read_head`."""
+
+    def __init__(self, mesh: bytes, data: bytes) -> None:
+        fields = Fields(data)
+        self._read_place(fields, self._read_positions(fields))
+        fields.take(32)
+        body, signature = fields.taken(), fields.take(64)
+        fields.end()
+        self.id = signed_id("batch", mesh, self.producer, body, signature)
+
+    def _read_positions(self, fields: Fields) -> int:
+        """Reads what every version begins with, and gives the flags."""
+        self.version = fields.uint(8)
+        require(self.version in FLAGS_BELOW, "unknown-version")
+        require(fields.uint(8) == 1, "unknown-suite")
+        flags: int = fields.uint(8) if self.version == 1 else fields.varint()
+        require(flags < FLAGS_BELOW[self.version] and flags & 24 != 16, "malformed")
+        self.producer = fields.take(32)
+        self.first, self.count = fields.uint(64), fields.uint(16)
+        self.end = self.first + self.count
+        require(1 <= self.count <= 1024 and self.end <= 2**62, "out-of-bounds")
+        return flags
+
+    def _read_place(self, fields: Fields, flags: int) -> None:
+        """Reads the rest of a head's fields, in version 4."""
+        self.prev = fields.take(32) if flags & 1 else None
+        self.era = _era(fields, flags)
+        self.outbox_start = self.first - fields.varint() if flags & 32 else None
+        require((self.outbox_start or 0) >= 0, "out-of-bounds")
+        if flags & 64:
+            _skip_optional_fields(fields)
+
+
+def read_head(mesh: bytes, data: bytes) -> Head:
+    return Head(mesh, data) if data[:1] == b"\x04" else Batch(mesh, data)
+
+
+class Batch(Head):
     def __init__(self, mesh, data):
         require(len(data) <= MOST_BYTES, "out-of-bounds")
         fields = Fields(data)
-        version = fields.uint(8)
-        require(version in (1, 3), "unknown-version")
-        require(fields.uint(8) == 1, "unknown-suite")
-        flags = fields.uint(8) if version == 1 else fields.varint()
-        require(flags < (4 if version == 1 else 32) and flags & 24 != 16, "malformed")
-        self.has_old_labels = version == 1 or bool(flags & 4)
-        self.producer = fields.take(32)
-        self.first, count = fields.uint(64), fields.uint(16)
-        self.end = self.first + count
-        require(1 <= count <= 1024 and self.end <= 2**62, "out-of-bounds")
+        flags = self._read_positions(fields)
+        self.has_old_labels = self.version == 1 or bool(flags & 4)
+        if self.version == 4:
+            self._read_place(fields, flags)
+        head = fields.taken()
         self.capsule, self.first_link = fields.take(32), fields.uint(16)
-        require(self.first_link + count <= 65536, "out-of-bounds")
-        self.prev = fields.take(32) if flags & 1 else None
+        require(self.first_link + self.count <= 65536, "out-of-bounds")
+        if self.version < 4:
+            self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
-        self.era = _era(fields, flags) if version == 3 else None
+        if self.version < 4:
+            self.era, self.outbox_start = _era(fields, flags) if self.version == 3 else None, None
         self.era_id = self.era.id if self.era else ()
-        self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(count)]
+        self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(self.count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
-        require(count == 1 or not self.is_large, "out-of-bounds")
+        require(self.count == 1 or not self.is_large, "out-of-bounds")
         body, signature = fields.taken(), fields.take(64)
         fields.end()
+        if self.version == 4:
+            body = head + hashed(body[len(head) :])
         self.id = signed_id("batch", mesh, self.producer, body, signature)
 
     def split(self, bodies):
@@ -72,6 +110,18 @@ class Batch:
     def _chain(self, chains, capsule):
         require(capsule in chains and chains[capsule].producer == self.producer, "wrong-capsule")
         return chains[capsule]
+
+
+def _skip_optional_fields(fields: Fields) -> None:
+    length = fields.varint()
+    require(1 <= length <= 1024, "out-of-bounds")
+    optional, last = Fields(fields.take(length)), -1
+    while len(optional.taken()) < length:
+        number = optional.varint()
+        require(number > last, "malformed")
+        require(number % 2 == 0, "unknown-field")
+        optional.take(optional.varint())
+        last = number
 
 
 def _era(fields, flags):

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from blindmesh_reader import labels, lines, objects, packing
-from blindmesh_reader.batches import Batch
+from blindmesh_reader.batches import Batch, read_head
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
 from blindmesh_reader.phrase import RecoveryKey
@@ -74,7 +74,12 @@ def run_batch(mesh, batch):
     batch = Batch(mesh, batch)
     items = [pick(item, "id size") for item in batch.items]
     era = {"era": batch.era._asdict(), "has_old_labels": batch.has_old_labels} if batch.era else {}
-    return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items} | era
+    outbox = {} if batch.outbox_start is None else pick(batch, "outbox_start")
+    return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items} | era | outbox
+
+
+def run_head(mesh, head):
+    return pick(read_head(mesh, head), "end first id outbox_start prev producer")
 
 
 def run_read(phrase, capsules, batch, bodies):
@@ -145,6 +150,8 @@ RUNNERS = {
     "lines": run_line,
     "labels-2": run_label_2,
     "batches-2": run_batch,
+    "batches-3": run_batch,
+    "heads": run_head,
     "objects-2": run_object,
     "payloads": run_payload,
     "reads-2": run_read,

@@ -1,5 +1,5 @@
 use blindmesh_seal::{
-    BATCH_OVERHEAD_BYTES, Batch, BatchId, CHAIN_LINKS, Error as FormatError, ObjectKey, OwnedItem,
+    BATCH_OVERHEAD_BYTES, Batch, BatchId, CHAIN_LINKS, Error as FormatError, Head, ObjectKey, OwnedItem,
 };
 use blindmesh_unseal::{Error, decrypt, object_key, object_keys, open_label};
 
@@ -96,6 +96,27 @@ fn no_byte_of_a_batch_or_its_bodies_can_change() {
     assert!(batch.check_bodies(bodies.into()).is_ok());
     let items: usize = draft.items.iter().map(OwnedItem::batch_bytes).sum();
     assert!(batch.bytes().len() <= BATCH_OVERHEAD_BYTES + items);
+}
+
+#[test]
+fn a_head_proves_its_batchs_place_alone_and_no_byte_of_it_can_change() {
+    let mut mesh = Mesh::new();
+    let generation = mesh.generation(1);
+    let mut chain = mesh.chain(&generation);
+    let (mut draft, _) = mesh.save(&mut chain, &["a"; 100]);
+    draft.outbox_start = Some(900);
+    let batch = draft.sign(&mesh.gateway, Some(BatchId::from_bytes([5; 32])), None);
+    let head = Head::verify(mesh.id, batch.head().bytes().clone()).unwrap();
+    assert_eq!((head.reference(), head.prev(), head.era()), (batch.reference(), batch.prev(), batch.era()));
+    assert_eq!((head.outbox_start(), batch.outbox_start()), (Some(900), Some(900)));
+    assert_eq!(head.bytes().len(), 179);
+
+    for at in 0..head.bytes().len() {
+        assert!(Head::verify(mesh.id, flipped(head.bytes(), at)).is_err(), "byte {at}");
+        assert_eq!(Head::verify(mesh.id, head.bytes().slice(..at)), Err(FormatError::Truncated));
+    }
+    assert!(Batch::verify(mesh.id, head.bytes().clone()).is_err());
+    assert!(Head::verify(mesh.id, batch.bytes().clone()).is_err());
 }
 
 /// A signer can make many valid signatures of one message.

@@ -62,8 +62,12 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
     let generation = mesh.generation(1);
     let id = EraId { number: u32::MAX, tag: 0 };
     let heard = Heard { frontier: Point { era: id, end: MAX_POSITION }, eras: u32::MAX, is_return: true };
-    let draft =
-        Draft { era: Era { id, heard: Some(heard) }, ..draft(&[(127, 127), (128, 128), (20_000, 40)]) };
+    let draft = Draft {
+        first: MAX_POSITION - 3,
+        outbox_start: Some(0),
+        era: Era { id, heard: Some(heard) },
+        ..draft(&[(127, 127), (128, 128), (20_000, 40)])
+    };
     let mut cover = mesh.chain(&generation);
     let batch = draft.sign(&mesh.gateway, Some(BatchId::from_bytes([5; 32])), Some(&mut cover));
     let items: usize = draft.items.iter().map(OwnedItem::batch_bytes).sum();

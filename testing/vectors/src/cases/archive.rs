@@ -149,7 +149,7 @@ impl Archive {
             draft.items.push(sealed.item);
         }
         let prev = self.published.iter().find(|batch| batch.end() == first).map(Batch::id);
-        let batch = draft.sign(&self.mesh.gateway, prev, None);
+        let batch = first_version::sign_third(&draft, &self.mesh.gateway, prev, None);
         self.put(&batch, &bytes)?;
         Ok(Point { era: era.id, end: batch.end() })
     }

@@ -1,4 +1,4 @@
-//! Writing labels and batches of version 1, which the product only reads.
+//! Writing labels and batches of earlier versions, which the product only reads.
 
 use blindmesh_seal::{
     Batch, BatchId, Chain, Domain, Draft, Label, LabelVersion, ObjectId, ObjectKey, Sealed, Signer,
@@ -8,10 +8,8 @@ use ring::aead::Aad;
 
 use super::{Mesh, resigned};
 
-/// A batch's header, up to its `prev`.
-const FIXED_HEADER_BYTES: usize = 79;
-/// An era that is all zeros.
-const ERA_BYTES: usize = 5;
+/// Where a batch of the present version has its `prev`.
+const PREV_AT: usize = 45;
 
 impl Mesh {
     pub(super) fn relabel(&self, sealed: &mut Sealed, label: &Label) {
@@ -40,17 +38,35 @@ fn plaintext(label: &Label) -> Vec<u8> {
     out
 }
 
-/// As [`Draft::sign`], but with no era.
+/// As [`Draft::sign`], but in version 1, which has no era.
 pub(super) fn sign(
     draft: &Draft,
     signer: &Signer,
     prev: Option<BatchId>,
     cover: Option<&mut Chain>,
 ) -> Batch {
-    let (has_prev, has_cover) = (u8::from(prev.is_some()), u8::from(cover.is_some()));
-    let era_at = FIXED_HEADER_BYTES + usize::from(32 * has_prev + 34 * has_cover);
-    let signed = draft.sign(signer, prev, cover);
-    let (header, items) = (&signed.bytes()[3..era_at], &signed.bytes()[era_at + ERA_BYTES..]);
-    let bytes = [&[1, 1, has_prev | has_cover << 1], header, items].concat();
+    in_version(1, &draft.sign(signer, prev, cover), signer)
+}
+
+/// As [`Draft::sign`], but in version 3, which has no head.
+pub(super) fn sign_third(
+    draft: &Draft,
+    signer: &Signer,
+    prev: Option<BatchId>,
+    cover: Option<&mut Chain>,
+) -> Batch {
+    in_version(3, &draft.sign(signer, prev, cover), signer)
+}
+
+/// The same fields, in the order of an earlier version.
+fn in_version(version: u8, batch: &Batch, signer: &Signer) -> Batch {
+    let (start, rest) = batch.bytes().split_at(PREV_AT);
+    let (prev, rest) = rest.split_at(if batch.prev().is_some() { 32 } else { 0 });
+    let head_fields = batch.head().bytes().len() - 32 - 64;
+    let (era, rest) = rest.split_at(head_fields - PREV_AT - prev.len());
+    let (chain, rest) = rest.split_at(34);
+    let (cover, items) = rest.split_at(if batch.cover().is_some() { 34 } else { 0 });
+    let (flags, era) = if version == 1 { (start[2] & 3, &[][..]) } else { (start[2], era) };
+    let bytes = [&[version, 1, flags], &start[3..], chain, prev, cover, era, items].concat();
     Batch::verify(signer.mesh(), resigned(signer, Domain::Batch, &bytes).into()).expect("a valid batch")
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod batches;
 mod first_version;
+mod heads;
 mod keys;
 mod labels;
 mod lives;
@@ -24,7 +25,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 15] = [
+pub const MAKERS: [fn() -> Cases; 17] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -40,6 +41,8 @@ pub const MAKERS: [fn() -> Cases; 15] = [
     packing::payloads,
     packing::reads,
     rosters_2::rosters,
+    heads::batches,
+    heads::heads,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

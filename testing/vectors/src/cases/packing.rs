@@ -6,6 +6,7 @@ use blindmesh_seal::{Cipher, Draft, Encryptor, Entropy, Label, Sealed, SeededEnt
 use hex::encode as hex;
 use serde_json::{Value, json};
 
+use super::first_version::sign_third;
 use super::objects::ROW;
 use super::{Cases, Mesh, flipped, lengthened, patched, shortened};
 use crate::Case;
@@ -162,7 +163,7 @@ pub(super) fn reads() -> Cases {
         let mut draft = Draft::new(1 << 40, chain.capsule().id(), chain.next_link());
         draft.records.push(chain.wrap(&key, &item.id).1);
         draft.items.push(item);
-        json!({ "batch": hex(draft.sign(&gateway, None, None).bytes()), "bodies": hex(body) })
+        json!({ "batch": hex(sign_third(&draft, &gateway, None, None).bytes()), "bodies": hex(body) })
     };
     cases.accept("a row", alone(mesh.seal_small(ROW, None)));
     cases.accept("packed", alone(mesh.seal_small(&columns(&COUNTING), Some(COUNTING_SIZE))));

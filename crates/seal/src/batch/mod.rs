@@ -1,13 +1,19 @@
 //! A run of objects under one signature, read in place from the bytes that were signed.
 
+mod head;
+pub(crate) mod header;
+mod optional;
+
 use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
+pub use head::Head;
+pub(crate) use head::id_of;
+use header::{Header, Keying, Place};
 
 use crate::{
-    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MAX_LINKS,
-    MachineId, MeshId, ObjectId, OwnedItem, Point, SUITE, Signature, era, layout::Fields, object,
-    saturating_usize, small,
+    AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MachineId,
+    MeshId, ObjectId, OwnedItem, Point, Signature, layout::Fields, object, saturating_usize, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -24,16 +30,7 @@ pub const OUTBOX_START_BITS: u32 = 52;
 /// times, and a backlog of an object each second takes eight years to grow so long.
 pub const ONE_OUTBOX: u64 = 1 << 28;
 
-/// The version that is written. Version 1 has no era, and is still read.
-pub(crate) const BATCH_VERSION: u8 = 3;
-/// It was never released, and is not read.
-const WITHDRAWN_VERSION: u8 = 2;
-
 const ID_BYTES: usize = 32;
-
-pub(crate) const HAS_PREV: u64 = 1;
-pub(crate) const HAS_COVER: u64 = 2;
-pub(crate) const HAS_OLD_LABELS: u64 = 4;
 
 /// What a batch says of one object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,21 +79,12 @@ pub struct Batch(Arc<Parsed>);
 struct Parsed {
     bytes: Bytes,
     id: BatchId,
-    header: Header,
+    place: Place,
+    keying: Keying,
+    /// Where its contents begin, and their hash, unless it is of an earlier version.
+    contents: Option<(usize, [u8; 32])>,
     items_at: usize,
     body_bytes: u64,
-}
-
-struct Header {
-    producer: MachineId,
-    first: u64,
-    count: u16,
-    capsule: CapsuleId,
-    first_link: u16,
-    prev: Option<BatchId>,
-    cover: Option<(CapsuleId, u16)>,
-    era: Option<Era>,
-    label_version: LabelVersion,
 }
 
 /// The joined ciphertexts of a batch of small objects, each of which has matched its id.
@@ -122,8 +110,7 @@ impl Batch {
     /// Reads a batch from a peer: checks its structure, its bounds and its producer's signature.
     pub fn verify(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
         let batch = Self::parse_trusted(mesh, bytes)?;
-        let signature = batch.bytes().last_chunk().ok_or(Error::Truncated)?;
-        Signature::from_bytes(*signature).verify_digest(batch.producer(), batch.id().as_bytes())?;
+        head::check_signature(batch.bytes(), batch.producer(), batch.id())?;
         Ok(batch)
     }
 
@@ -135,11 +122,11 @@ impl Batch {
     ) -> Result<(Self, VerifiedBodies), Error> {
         let (mut fields, mut unread) = (Fields(without_ids), Fields(&bodies));
         let header = Header::read(&mut fields)?;
-        let mut bytes = Vec::with_capacity(without_ids.len() + ID_BYTES * usize::from(header.count));
+        let mut bytes = Vec::with_capacity(without_ids.len() + ID_BYTES * usize::from(header.place.count));
         bytes.extend_from_slice(&without_ids[..without_ids.len() - fields.0.len()]);
-        for _ in 0..header.count {
+        for _ in 0..header.place.count {
             let entry = fields.0;
-            let (_, size, _) = read_after_id(&mut fields, header.label_version)?;
+            let (_, size, _) = read_after_id(&mut fields, header.keying.label_version)?;
             let body = unread.take(size.try_into().or(Err(Error::Truncated))?)?;
             bytes.extend_from_slice(ObjectId::of(body).as_bytes());
             bytes.extend_from_slice(&entry[..entry.len() - fields.0.len()]);
@@ -156,22 +143,34 @@ impl Batch {
 
     /// Reads a batch from this machine's own disk: checks all but the signature.
     pub fn parse_trusted(mesh: MeshId, bytes: Bytes) -> Result<Self, Error> {
-        let signed = &bytes[..bytes.len().saturating_sub(Signature::BYTES)];
-        let id = BatchId::from_bytes(Domain::Batch.digest(mesh, signed));
-        Self::parse(id, bytes)
-    }
-
-    pub(crate) fn parse(id: BatchId, bytes: Bytes) -> Result<Self, Error> {
         if bytes.len() > MAX_BATCH_BYTES {
             return Err(Error::OutOfBounds("batch length"));
         }
         let mut fields = Fields(&bytes);
-        let header = Header::read(&mut fields)?;
+        let Header { place, keying, contents_at } = Header::read(&mut fields)?;
         let items_at = bytes.len() - fields.0.len();
-        let body_bytes = check_items(&mut fields, &header)?;
+        let body_bytes = check_items(&mut fields, place.count, keying.label_version)?;
+        let unsigned = &bytes[..bytes.len() - fields.0.len()];
         fields.take(Signature::BYTES)?;
         fields.finish()?;
-        Ok(Self(Arc::new(Parsed { bytes, id, header, items_at, body_bytes })))
+        let contents = contents_at.map(|at| (at, blake3::hash(&unsigned[at..]).into()));
+        let id = match &contents {
+            Some((at, hash)) => id_of(mesh, &unsigned[..*at], hash),
+            None => BatchId::from_bytes(Domain::Batch.digest(mesh, unsigned)),
+        };
+        Ok(Self(Arc::new(Parsed { bytes, id, place, keying, contents, items_at, body_bytes })))
+    }
+
+    /// What proves its place in the log to a machine that does not have it.
+    pub fn head(&self) -> Head {
+        let Parsed { bytes, id, place, contents, .. } = &*self.0;
+        let bytes = match contents {
+            Some((at, hash)) => {
+                [&bytes[..*at], hash, &bytes[bytes.len() - Signature::BYTES..]].concat().into()
+            }
+            None => bytes.clone(),
+        };
+        Head { bytes, id: *id, place: *place }
     }
 
     /// The bytes to store or send, signature included.
@@ -185,14 +184,14 @@ impl Batch {
         let (mut bytes, mut fields) = (header.to_vec(), Fields(items));
         for _ in 0..self.count() {
             let entry = fields.0;
-            read_entry(&mut fields, self.0.header.label_version).expect("the batch was parsed");
+            read_entry(&mut fields, self.0.keying.label_version).expect("the batch was parsed");
             bytes.extend_from_slice(&entry[ID_BYTES..entry.len() - fields.0.len()]);
         }
         bytes.extend_from_slice(fields.0);
         bytes
     }
 
-    /// The hash of all but the signature.
+    /// The digest of its head, which covers all but the signature.
     pub fn id(&self) -> BatchId {
         self.0.id
     }
@@ -204,17 +203,17 @@ impl Batch {
 
     /// Who signed it.
     pub fn producer(&self) -> MachineId {
-        self.0.header.producer
+        self.0.place.producer
     }
 
     /// The position of its first object.
     pub fn first(&self) -> u64 {
-        self.0.header.first
+        self.0.place.first
     }
 
     /// How many objects it has: at least one.
     pub fn count(&self) -> u32 {
-        self.0.header.count.into()
+        self.0.place.count.into()
     }
 
     /// The position after its last object.
@@ -224,37 +223,43 @@ impl Batch {
 
     /// The batch that its producer signed before it.
     pub fn prev(&self) -> Option<BatchId> {
-        self.0.header.prev
+        self.0.place.prev
     }
 
     /// The capsule whose chain wrapped its keys.
     pub fn capsule(&self) -> CapsuleId {
-        self.0.header.capsule
+        self.0.keying.capsule
     }
 
     /// The link that wrapped its first key. The others follow in order.
     pub fn first_link(&self) -> u32 {
-        self.0.header.first_link.into()
+        self.0.keying.first_link.into()
     }
 
     /// The capsule that its records were sealed again under, if the first was stale when it left.
     pub fn cover(&self) -> Option<CapsuleId> {
-        self.0.header.cover.map(|(capsule, _)| capsule)
+        self.0.keying.cover.map(|(capsule, _)| capsule)
     }
 
     /// The one link of the cover's chain that covers all its records.
     pub fn cover_link(&self) -> Option<u32> {
-        self.0.header.cover.map(|(_, link)| link.into())
+        self.0.keying.cover.map(|(_, link)| link.into())
     }
 
     /// The era in which it was signed. A batch of version 1 has none.
     pub fn era(&self) -> Option<Era> {
-        self.0.header.era
+        self.0.place.era
     }
 
     /// Where it ends in its era, if it has one.
     pub fn point(&self) -> Option<Point> {
         self.era().map(|era| Point { era: era.id, end: self.end() })
+    }
+
+    /// The position at which its outbox began, which is that outbox's id. Every position from there to this batch
+    /// is that outbox's. A batch before version 4 does not say.
+    pub fn outbox_start(&self) -> Option<u64> {
+        self.0.place.outbox_start
     }
 
     /// Its life, up to its last object.
@@ -275,7 +280,7 @@ impl Batch {
     /// Its objects, each with its access record.
     pub fn entries(&self) -> impl Iterator<Item = (Item<'_>, AccessRecord)> {
         let mut fields = Fields(&self.0.bytes[self.0.items_at..]);
-        (0..self.count()).map_while(move |_| read_entry(&mut fields, self.0.header.label_version).ok())
+        (0..self.count()).map_while(move |_| read_entry(&mut fields, self.0.keying.label_version).ok())
     }
 
     /// The total length of its objects' ciphertexts.
@@ -304,59 +309,8 @@ impl Batch {
     }
 }
 
-impl Header {
-    fn read(fields: &mut Fields) -> Result<Self, Error> {
-        let (has_era, flags) = read_flags(fields)?;
-        let header = Self {
-            producer: MachineId::from_bytes(fields.array()?),
-            first: fields.u64()?,
-            count: fields.u16()?,
-            capsule: CapsuleId::from_bytes(fields.array()?),
-            first_link: fields.u16()?,
-            prev: fields.optional(flags & HAS_PREV != 0, |fields| fields.array().map(BatchId::from_bytes))?,
-            cover: fields.optional(flags & HAS_COVER != 0, |fields| {
-                Ok((CapsuleId::from_bytes(fields.array()?), fields.u16()?))
-            })?,
-            era: fields.optional(has_era, |fields| Era::read(fields, flags))?,
-            label_version: if flags & HAS_OLD_LABELS != 0 { LabelVersion::One } else { LabelVersion::Two },
-        };
-        header.check_bounds()?;
-        Ok(header)
-    }
-
-    fn check_bounds(&self) -> Result<(), Error> {
-        if !(1..=MAX_BATCH_OBJECTS).contains(&self.count.into()) {
-            return Err(Error::OutOfBounds("object count"));
-        }
-        if self.first > MAX_POSITION - u64::from(self.count) {
-            return Err(Error::OutOfBounds("position"));
-        }
-        if u32::from(self.first_link) + u32::from(self.count) > MAX_LINKS {
-            return Err(Error::OutOfBounds("link"));
-        }
-        Ok(())
-    }
-}
-
-/// Whether the batch is of the present version, and its flags as that version has them.
-fn read_flags(fields: &mut Fields) -> Result<(bool, u64), Error> {
-    let (flags, known, implied) = match fields.array()? {
-        [1, SUITE] => (fields.u8()?.into(), HAS_PREV | HAS_COVER, HAS_OLD_LABELS),
-        [BATCH_VERSION, SUITE] => {
-            (fields.varint()?, HAS_PREV | HAS_COVER | HAS_OLD_LABELS | era::ERA_FLAGS, 0)
-        }
-        [1 | BATCH_VERSION, suite] => return Err(Error::UnknownSuite(suite)),
-        [WITHDRAWN_VERSION, _] => return Err(Error::WithdrawnVersion(WITHDRAWN_VERSION)),
-        [version, _] => return Err(Error::UnknownVersion(version)),
-    };
-    if flags & !known != 0 || !era::are_possible(flags) {
-        return Err(Error::Malformed("batch flags"));
-    }
-    Ok((implied == 0, flags | implied))
-}
-
 /// Checks every item, and returns their total size.
-fn check_items(fields: &mut Fields, &Header { count, label_version, .. }: &Header) -> Result<u64, Error> {
+fn check_items(fields: &mut Fields, count: u16, label_version: LabelVersion) -> Result<u64, Error> {
     let mut body_bytes = 0;
     for _ in 0..count {
         let (item, _) = read_entry(fields, label_version)?;

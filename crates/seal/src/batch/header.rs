@@ -1,0 +1,142 @@
+//! The fields before a batch's items, in each version of the format.
+
+use super::MAX_BATCH_OBJECTS;
+use super::optional;
+use crate::layout::Fields;
+use crate::{BatchId, CapsuleId, Era, Error, LabelVersion, MAX_LINKS, MAX_POSITION, MachineId, SUITE, era};
+
+/// The version that is written. It is the first whose head can be checked alone.
+pub(crate) const BATCH_VERSION: u8 = 4;
+/// It was never released, and is not read.
+const WITHDRAWN_VERSION: u8 = 2;
+
+pub(crate) const HAS_PREV: u64 = 1;
+pub(crate) const HAS_COVER: u64 = 2;
+pub(crate) const HAS_OLD_LABELS: u64 = 4;
+pub(crate) const HAS_OUTBOX_START: u64 = 32;
+const HAS_OPTIONAL_FIELDS: u64 = 64;
+
+/// Where a batch is in its producer's log. This is what its head says.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub producer: MachineId,
+    pub first: u64,
+    pub count: u16,
+    pub prev: Option<BatchId>,
+    pub era: Option<Era>,
+    pub outbox_start: Option<u64>,
+}
+
+/// What opens a batch's items.
+pub(super) struct Keying {
+    pub capsule: CapsuleId,
+    pub first_link: u16,
+    pub cover: Option<(CapsuleId, u16)>,
+    pub label_version: LabelVersion,
+}
+
+pub(super) struct Header {
+    pub place: Place,
+    pub keying: Keying,
+    /// Where the head's fields end and the contents begin, unless the batch is of an earlier version.
+    pub contents_at: Option<usize>,
+}
+
+impl Header {
+    pub fn read(fields: &mut Fields) -> Result<Self, Error> {
+        let unread = fields.0.len();
+        let (version, flags) = read_flags(fields)?;
+        if version != BATCH_VERSION {
+            return Self::read_earlier(fields, version, flags);
+        }
+        let place = Place::read(fields, flags)?;
+        let contents_at = Some(unread - fields.0.len());
+        let (capsule, first_link) = read_chain(fields, place.count)?;
+        let cover = read_cover(fields, flags)?;
+        let keying = Keying { capsule, first_link, cover, label_version: label_version(flags) };
+        Ok(Self { place, keying, contents_at })
+    }
+
+    /// Earlier versions have the same fields, but not the head's first.
+    fn read_earlier(fields: &mut Fields, version: u8, flags: u64) -> Result<Self, Error> {
+        let (producer, first, count) = read_positions(fields)?;
+        let (capsule, first_link) = read_chain(fields, count)?;
+        let prev = read_prev(fields, flags)?;
+        let cover = read_cover(fields, flags)?;
+        let era = fields.optional(version > 1, |fields| Era::read(fields, flags))?;
+        Ok(Self {
+            place: Place { producer, first, count, prev, era, outbox_start: None },
+            keying: Keying { capsule, first_link, cover, label_version: label_version(flags) },
+            contents_at: None,
+        })
+    }
+}
+
+impl Place {
+    /// Reads a head of the present version, from after its flags to before its hash.
+    pub fn read(fields: &mut Fields, flags: u64) -> Result<Self, Error> {
+        let (producer, first, count) = read_positions(fields)?;
+        let prev = read_prev(fields, flags)?;
+        let era = Some(Era::read(fields, flags)?);
+        let outbox_start = fields.optional(flags & HAS_OUTBOX_START != 0, |fields| {
+            first.checked_sub(fields.varint()?).ok_or(Error::OutOfBounds("position"))
+        })?;
+        fields.optional(flags & HAS_OPTIONAL_FIELDS != 0, optional::skip)?;
+        Ok(Self { producer, first, count, prev, era, outbox_start })
+    }
+}
+
+/// The batch's version, and its flags as the present version has them.
+pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
+    const OF_VERSION_1: u64 = HAS_PREV | HAS_COVER;
+    const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
+    let [version, suite] = fields.array()?;
+    let (known, implied) = match version {
+        1 => (OF_VERSION_1, HAS_OLD_LABELS),
+        3 => (OF_VERSION_3, 0),
+        BATCH_VERSION => (OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS, 0),
+        WITHDRAWN_VERSION => return Err(Error::WithdrawnVersion(version)),
+        _ => return Err(Error::UnknownVersion(version)),
+    };
+    if suite != SUITE {
+        return Err(Error::UnknownSuite(suite));
+    }
+    let flags = if version == 1 { fields.u8()?.into() } else { fields.varint()? };
+    if flags & !known != 0 || !era::are_possible(flags) {
+        return Err(Error::Malformed("batch flags"));
+    }
+    Ok((version, flags | implied))
+}
+
+fn read_positions(fields: &mut Fields) -> Result<(MachineId, u64, u16), Error> {
+    let (producer, first, count) = (MachineId::from_bytes(fields.array()?), fields.u64()?, fields.u16()?);
+    if !(1..=MAX_BATCH_OBJECTS).contains(&count.into()) {
+        return Err(Error::OutOfBounds("object count"));
+    }
+    if first > MAX_POSITION - u64::from(count) {
+        return Err(Error::OutOfBounds("position"));
+    }
+    Ok((producer, first, count))
+}
+
+fn read_chain(fields: &mut Fields, count: u16) -> Result<(CapsuleId, u16), Error> {
+    let (capsule, first_link) = (CapsuleId::from_bytes(fields.array()?), fields.u16()?);
+    if u32::from(first_link) + u32::from(count) > MAX_LINKS {
+        return Err(Error::OutOfBounds("link"));
+    }
+    Ok((capsule, first_link))
+}
+
+fn read_prev(fields: &mut Fields, flags: u64) -> Result<Option<BatchId>, Error> {
+    fields.optional(flags & HAS_PREV != 0, |fields| fields.array().map(BatchId::from_bytes))
+}
+
+fn read_cover(fields: &mut Fields, flags: u64) -> Result<Option<(CapsuleId, u16)>, Error> {
+    fields.optional(flags & HAS_COVER != 0, |fields| {
+        Ok((CapsuleId::from_bytes(fields.array()?), fields.u16()?))
+    })
+}
+
+fn label_version(flags: u64) -> LabelVersion {
+    if flags & HAS_OLD_LABELS != 0 { LabelVersion::One } else { LabelVersion::Two }
+}
