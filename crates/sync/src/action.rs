@@ -2,6 +2,7 @@
 
 use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 
+use crate::{CallId, Roll};
 use crate::{Job, Refusal, Reply};
 
 /// Names a connection. Never reused.
@@ -50,6 +51,13 @@ pub enum Action {
     Run(Job),
     /// Tell whoever is listening.
     Event(Event),
+    /// The outcome of `call_roll`.
+    Roll {
+        /// The call.
+        call: CallId,
+        /// What it found.
+        roll: Roll,
+    },
     /// The outcome of `ask`.
     Reply {
         /// The query.
@@ -99,6 +107,13 @@ pub enum Event {
     },
     /// This call to `sync`, and every earlier one, is complete.
     Synced(SyncId),
+    /// This call to `await_announced`, and every earlier one, is over. All that they waited for is replicated.
+    Announced {
+        /// The call.
+        wait: SyncId,
+        /// Whether three archives have signed that a quorum has it. If not, readers may not see it yet.
+        is_announced: bool,
+    },
     /// A gateway has heard from each witness of its latest sync, or has dialled it.
     WitnessesAsked,
     /// The scrub found damage on this node's disk.

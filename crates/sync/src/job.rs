@@ -45,6 +45,7 @@ pub(crate) enum Outcome {
     /// The bodies, if they match the batch.
     Salvaged(Batch, Option<Bodies>),
     Publisher(publisher::Finished),
+    Quorum(crate::quorum::Finished),
 }
 
 impl Job {

@@ -208,6 +208,27 @@ pub const REPLY_BYTES: usize = 512 * KIB;
 /// The most capsules in one page of those that await a rewrap, or a check.
 pub const QUERY_DUE_CAPSULES: usize = 1_024;
 
+// Announcements.
+
+/// One producer's announcements in a book. That is room for [`RUNS_PER_PRODUCER`], or for a few heads of the older kind.
+pub const ANNOUNCED_BYTES_PER_PRODUCER: usize = 2 * MIB;
+/// Earlier tips that an announcement names.
+pub const PASSED_TIPS: usize = 4;
+/// The most parts into which a roll call cuts a book.
+pub const PARTS_PER_CALL: usize = 1_024;
+/// So many producers are always named one by one, however small the mesh.
+pub const NAMED_PRODUCERS: usize = 32;
+/// The announcements that one answer to a roll call brings, or one gift, unless a single part has more.
+pub const ANNOUNCEMENT_PAGE_BYTES: usize = 384 * KIB;
+/// The most that one answer brings in any case.
+pub const ANSWER_BYTES: usize = 8 * MIB;
+/// Calls from one connection that wait for the disk, and again that have been passed on.
+pub const CALLS_PER_CONN: usize = 256;
+/// The most runs that a publisher asks about at once.
+pub const AWAITED_RUNS: usize = 16;
+/// How long an archive waits for the announcement of a run that it is asked about.
+pub const ANNOUNCING: Duration = millis(8_000);
+
 // Notes.
 
 /// Notes in one message. Their signatures take about 6 ms to check.
@@ -247,8 +268,6 @@ pub const STAMPS_PER_PRODUCER: usize = 64;
 pub const UNKEYED_EACH: usize = 4;
 /// See [`UNKEYED_EACH`].
 pub const UNKEYED_RUNS: usize = 1024;
-/// How many stretches that it lacks an archive tells the others of, and about how many of theirs it tells a reader of.
-pub const PASSED_ON_LACKS: usize = 256;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
 pub const RELAYED_ENVELOPES: usize = 64;

@@ -8,6 +8,7 @@ use blindmesh_store::Run;
 
 use crate::membership::Share;
 use crate::query::Asker;
+use crate::quorum::{CallId, Caller, Roll};
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
 use crate::wire::{Query, Reply};
@@ -73,6 +74,8 @@ pub(crate) enum News {
         to: ConnId,
         nonce: Nonce,
     },
+    /// A batch that we relayed has the receipts of these archives.
+    Replicated(BatchRef, Vec<MachineId>),
     /// The relay or the upload of a courier's batch has ended, with these receipts.
     Relayed(BatchId, Vec<VerifiedReceipt>),
     /// A commit has ended, and these producers' durable runs have changed.
@@ -121,6 +124,10 @@ pub(crate) enum News {
     KnowsOfTheLost,
     /// A scrub found damage.
     Damaged,
+    // From roll calls.
+    Called(Caller, CallId, Roll),
+    /// This archive has made a certain read since its start, and has stored the result.
+    Sure,
     // From queries.
     AuditReply(MachineId, Option<Reply>),
     PreviewReply(MachineId, Option<Reply>),

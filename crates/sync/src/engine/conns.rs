@@ -34,6 +34,9 @@ impl Engine {
         self.begin_activity(now);
         let archive = self.dialler.on_failed(cx!(self), dial);
         archive.into_iter().for_each(|archive| self.follower.on_dial_failed(cx!(self), archive));
+        if self.roll_calls.is_calling() {
+            self.out.wake_by(now);
+        }
         self.side.with_publisher(|publisher| match archive {
             Some(archive) => publisher.on_dial_failed(cx!(self), archive),
             None => publisher.on_witness_failed(cx!(self), dial),
@@ -77,6 +80,7 @@ impl Engine {
         }
         if role == Some(Role::Archive) {
             self.follower.on_opened(cx!(self), id, peer);
+            self.roll_calls.on_new_archive(cx!(self), peer);
             match &mut self.side {
                 Side::Archive { .. } => self.transfer.hint_spools(cx!(self), id, None),
                 side => side.with_publisher(|it| it.begin_session(cx!(self))),
@@ -228,6 +232,7 @@ impl Engine {
         self.side.with_holder(|it| it.on_closed(cx!(self), holder_view!(self), id));
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);
+        self.roll_calls.on_closed(cx!(self), id);
         if let Side::Archive { responder, challenges, .. } = &mut self.side {
             responder.on_closed(id);
             challenges.on_closed(id);

@@ -74,11 +74,14 @@ impl Engine {
 
     /// What must be done before anything more is sent.
     pub(super) fn on_roster_grew(&mut self, roster: Roster) {
+        let has_lost_archives = self.roster.archives().any(|archive| roster.member(archive.id).is_none());
         self.roster = roster;
         self.conns.tabs.on_roster_changed(&self.roster);
         self.follower.on_roster_changed(cx!(self));
         self.dialler.on_roster_changed(cx!(self));
-        self.side.with_holder(|it| it.newcomers.on_roster_changed(cx!(self)));
+        if has_lost_archives {
+            self.roll_calls.on_archives_changed(cx!(self), quorum_view!(self));
+        }
         // First, so that if it hangs up on a page that must not leave, nothing flushes that connection.
         self.side.with_publisher(|it| it.on_roster_changed(cx!(self)));
         self.membership.on_roster_grew(cx!(self));
@@ -108,16 +111,12 @@ impl Engine {
         let Some(open) = self.conns.get_mut(conn) else { return };
         open.their_heads = Some(heads.clone());
         let peer = open.peer;
-        if open.is_archive() {
-            self.side.with_holder(|it| it.newcomers.review(cx!(self)));
-        }
         self.sightings.sight(cx!(self), peer, heads);
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }
 
-    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool, is_plain: bool) {
-        let is_plain = is_plain || self.conns.get(conn).is_some_and(|open| open.revision == 0);
-        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn, is_plain));
+    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) {
+        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
         let answer = Answer::sign(&self.signer, nonce, self.roster.heads(), list);
         cx!(self).send(conn, &Message::Answer(answer));
     }

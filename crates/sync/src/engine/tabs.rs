@@ -104,6 +104,7 @@ impl Engine {
             {
                 None
             }
+            Message::Announced { .. } if bytes < VISIT_BYTES && publisher.awaits_announced(conn) => None,
             // One that we did not ask for ends the connection.
             Message::Welcome { .. } if bytes < VISIT_BYTES => {
                 let earned = VISIT_BYTES + ANSWER_BYTES * self.roster.archives().len().min(WITNESSES);

@@ -18,7 +18,7 @@ use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
 use crate::peers::Conn;
-use crate::wire::{Footing, ProducerRuns};
+use crate::wire::ProducerRuns;
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub(crate) struct Claims {
     holders: BTreeMap<MachineId, Claimant>,
     /// Our own list, while we are an archive that is out. The disk is still there when we return.
     set_aside: Option<(MachineId, HaveList)>,
-    /// Whether we are an archive that is not whole, and so may ourselves be a signer that has lost its copy, or answer for one.
+    /// Whether we are an archive that has yet to refill, and so may ourselves be a signer that has lost its copy.
     pub is_ours_missing: bool,
     /// Goes up whenever a census could come out differently.
     version: u64,
@@ -49,8 +49,8 @@ pub(crate) struct Claimant {
     known_since: Now,
     /// It is not dark before this, since we have only just started, or its list is still arriving.
     awaited_until: Now,
-    /// What that heartbeat said of its list. An archive of an earlier build says nothing.
-    pub footing: Option<Footing>,
+    /// Whether its last heartbeat said that it has yet to make a certain read.
+    pub is_unsure: bool,
     /// It failed our audits. This is our verdict alone, and is never passed on.
     pub is_discounted: bool,
     /// The room on its disk. This is for operators: no rule uses it.
@@ -145,7 +145,7 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
-                footing: None,
+                is_unsure: false,
                 known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
                 is_discounted: false,
@@ -367,12 +367,8 @@ impl Claims {
         }
     }
 
-    /// Says whether the archive has only now said that it may lack what it has signed for.
-    pub fn note_footing(&mut self, archive: MachineId, footing: Option<Footing>) -> bool {
-        let may_lack = |footing: Option<Footing>| footing.is_some_and(|it| it < Footing::Doubting);
-        let holder = self.holders.get_mut(&archive);
-        holder.is_some_and(|holder| !may_lack(std::mem::replace(&mut holder.footing, footing)))
-            && may_lack(footing)
+    pub fn note_unsure(&mut self, archive: MachineId, is_unsure: bool) {
+        self.holders.entry(archive).and_modify(|holder| holder.is_unsure = is_unsure);
     }
 
     /// Its next heartbeat is on its way. Until one has come behind its list, that is not counted.

@@ -4,12 +4,10 @@
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
-//! - `newcomers` says whether we may sign yet.
 //! - `stamps` remembers when.
 
 mod frontier;
 mod gathering;
-mod newcomers;
 mod partners;
 mod receipts;
 mod relay;
@@ -26,7 +24,6 @@ use blindmesh_seal::BatchId;
 pub(crate) use frontier::Known;
 pub use frontier::last_batches;
 pub(crate) use gathering::Challenge;
-use newcomers::Newcomers;
 pub(crate) use partners::PartnerReceipt;
 pub(crate) use receipts::Signed;
 use receipts::Unsigned;
@@ -59,7 +56,6 @@ pub(crate) struct Holder {
     is_consulted: bool,
     /// What our receipts give as their [life](crate::Receipt::life).
     life: Option<u32>,
-    pub newcomers: Newcomers,
 }
 
 /// What the holder reads of the other parts.
@@ -95,7 +91,6 @@ impl Holder {
 
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
-        self.newcomers.on_closed(conn);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));
         for id in self.relays.keys().copied().collect::<Vec<_>>() {
             let partner = self.relays.get_mut(&id).and_then(|relay| relay.partners.remove(&conn));

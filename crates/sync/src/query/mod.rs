@@ -173,19 +173,13 @@ impl Queries {
         self.open.get(&number).is_some_and(|open| open.conn == conn)
     }
 
-    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, mut reply: Reply) {
+    pub fn on_reply(&mut self, cx: &mut Cx, conn: ConnId, number: u64, reply: Reply) {
         let Some(open) = self.open.get(&number).filter(|open| open.conn == conn) else { return };
         *self.replies.entry(conn).or_default() += 1;
         if open.challenge.is_some_and(|(archive, nonce)| !is_signed_by(cx, &reply, archive, nonce)) {
             // The next attempt goes through another archive.
             cx.penalise(conn);
             return self.end(cx, number, None);
-        }
-        if let (Asker::Driver, Reply::Runs { is_whole, signed, .. }) = (open.asker, &mut reply) {
-            let declared = cx.conns.get(conn).and_then(|it| it.their_heads.as_ref());
-            let heads = signed.as_ref().filter(|_| open.challenge.is_some()).map(|it| &it.heads).or(declared);
-            // It does not answer for a removed archive until it has heard of the removal.
-            *is_whole &= heads.is_some_and(|heads| !cx.roster.has_lost_archives_since(heads));
         }
         self.end(cx, number, Some(reply).filter(|reply| !matches!(reply, Reply::Unreached)));
     }
@@ -231,26 +225,11 @@ impl Queries {
     }
 }
 
-/// What an archive signs of a reply about runs. One that tells of no lack is signed as earlier builds sign it.
+/// What an archive signs of a reply about runs.
 fn digest_of(reply: &Reply) -> Option<[u8; 32]> {
-    let Reply::Runs { runs, is_whole, is_indexing, signed: _, unkeyed, lacking, others_lack } = reply else {
-        return None;
-    };
-    let mut bytes = vec![u8::from(*is_whole), u8::from(*is_indexing)];
-    for entry in runs {
-        bytes.extend(entry.producer.as_bytes());
-        bytes.extend((entry.runs.len() as u64).to_le_bytes());
-        for run in &entry.runs {
-            bytes.extend(run.start.to_le_bytes().into_iter().chain(run.end.to_le_bytes()));
-            bytes.extend(run.tip.as_bytes());
-        }
-    }
-    let digest = blake3::derive_key("blindmesh 1 runs", &bytes);
-    if unkeyed.is_none() && lacking.is_none() && others_lack.is_none() {
-        return Some(digest);
-    }
-    let lacks = minicbor::to_vec((unkeyed, lacking, others_lack)).expect("a Vec takes any write");
-    Some(blake3::derive_key("blindmesh 1 runs, and lacks", &[&digest[..], &lacks].concat()))
+    let Reply::Runs { runs, is_indexing, signed: _, unkeyed } = reply else { return None };
+    let bytes = minicbor::to_vec((runs, is_indexing, unkeyed)).expect("a Vec takes any write");
+    Some(blake3::derive_key("blindmesh 2 runs", &bytes))
 }
 
 /// Whether a reply about runs is this archive's own answer to this nonce. Unless we know its roster too, it may
@@ -268,9 +247,9 @@ mod tests {
     use crate::kit::{ADMIN, ARCHIVES, Kit, id};
 
     #[test]
-    fn a_go_between_can_neither_add_a_lack_to_an_answer_nor_take_one_out() {
+    fn a_go_between_can_change_nothing_in_a_reply_about_runs() {
         let (mut kit, mut archive) = (Kit::new(ADMIN), Kit::new(ARCHIVES[0]));
-        let (nonce, lack) = (kit.cx().nonce(), (id(ADMIN), (0..1).into()));
+        let nonce = kit.cx().nonce();
         let run = blindmesh_store::Run {
             start: 0,
             end: 1,
@@ -278,13 +257,10 @@ mod tests {
             tip: blindmesh_seal::BatchId::from_bytes([0; 32]),
         };
         let reply = |kind, signed| Reply::Runs {
-            runs: Vec::new(),
-            is_whole: true,
-            is_indexing: false,
+            runs: Vec::from_iter((kind == 2).then(|| crate::wire::ProducerRuns { producer: id(ADMIN), runs: vec![run] })),
+            is_indexing: kind == 3,
             signed,
             unkeyed: (kind == 1).then(|| vec![(id(ADMIN), run)]),
-            lacking: (kind == 2).then(|| vec![lack]),
-            others_lack: (kind == 3).then(|| vec![(id(ARCHIVES[1]), lack)]),
         };
         for sent in 0..4 {
             let cx = archive.cx();
@@ -316,32 +292,6 @@ mod tests {
             _ => unreachable!(),
         });
         assert!(replies.eq(asked.into_iter().zip([true, false, false])));
-    }
-
-    #[test]
-    fn an_archive_that_has_not_heard_of_anothers_removal_is_not_taken_for_whole() {
-        let (mut kit, mut queries) = (Kit::new(ADMIN), Queries::default());
-        let behind = kit.connect(ARCHIVES[0]);
-        let trust = blindmesh_roster::Trust { machine: id(ARCHIVES[4]), tips: [].into() };
-        kit.roster.remove(&crate::kit::signer(ADMIN), vec![trust]).unwrap();
-        for (conn, is_believed) in [(behind, false), (kit.connect(ARCHIVES[1]), true)] {
-            let QueryId(number) =
-                queries.put(&mut kit.cx(), conn, Asker::Driver, Query::Runs(Vec::new(), None));
-            let reply = Reply::Runs {
-                runs: Vec::new(),
-                is_whole: true,
-                is_indexing: false,
-                signed: None,
-                unkeyed: None,
-                lacking: None,
-                others_lack: None,
-            };
-            queries.on_reply(&mut kit.cx(), conn, number, reply);
-            let whole = kit.take_actions(|it| {
-                matches!(it, Action::Reply { reply: Some(Reply::Runs { is_whole: true, .. }), .. })
-            });
-            assert_eq!(whole.len(), usize::from(is_believed));
-        }
     }
 
     #[test]

@@ -1,5 +1,312 @@
 //! Quorums that overlap: what makes a write announced, and a read certain.
+//!
+//! - `rule` is the arithmetic, and `facts` says which lists of archives it applies to.
+//! - An `announcement` says that three archives hold a run. `vouch` makes them, and `sweep` finds what was left out.
+//! - The `book` keeps them, and `book_file` stores that. With the facts, they are a node's `knowledge`.
+//! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
+//!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
+//! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
 
+mod announcement;
+mod book;
+mod book_file;
+mod call;
+mod catch_up;
+mod confirm;
+mod facts;
+mod knowledge;
+mod line;
+mod respond;
+mod roll;
+mod rounds;
 mod rule;
+mod sweep;
+mod vouch;
 
-pub use rule::{Heard, Lists, Tally, quorum_of};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{BatchRef, MachineId, Signature};
+use blindmesh_store::Run;
+
+use self::announcement::{Announcement, Verified};
+pub(crate) use self::book::Book;
+use self::book_file::Saved;
+use self::call::{Call, verify_all};
+use self::catch_up::CatchUp;
+pub(crate) use self::confirm::Awaited;
+use self::confirm::Confirmations;
+pub(crate) use self::facts::ListFacts;
+pub(crate) use self::knowledge::Knowledge;
+use self::respond::Responses;
+pub(crate) use self::roll::Caller;
+pub use self::roll::{Announced, CallId, Certainty, Purpose, Roll, Scope};
+pub use self::rule::{Heard, Lists, Tally, quorum_of};
+use self::sweep::Sweep;
+use self::vouch::{Vouching, Wish};
+use crate::cx::Cx;
+use crate::follower::Follower;
+use crate::job::{Effort, Outcome};
+use crate::limits::QUERY_TIMEOUT;
+use crate::news::News;
+use crate::peers::{Dialler, Peer};
+use crate::refusal::Handled;
+use crate::wire::{self, Passes, Piece, Voucher};
+use crate::{ConnId, Nonce, Refusal};
+
+/// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
+#[derive(Default)]
+pub(crate) struct RollCalls {
+    pub knowledge: Knowledge,
+    calls: BTreeMap<CallId, Call>,
+    // The rest is only an archive's.
+    responses: Responses,
+    vouching: Vouching,
+    sweep: Sweep,
+    catch_up: CatchUp,
+    confirmations: Confirmations,
+}
+
+/// What this part reads of the others.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub follower: &'a Follower,
+    pub dialler: &'a Dialler,
+    /// Whether the disk has the whole roster.
+    pub is_roster_stored: bool,
+}
+
+/// The outcome of a job. Announcements are `None` if any signature was false.
+pub(crate) enum Finished {
+    Saved(Saved),
+    /// Those that an archive has made.
+    Made(Option<Vec<Verified>>),
+    /// Those that came with the answer to a nonce.
+    Answer(CallId, Nonce, Option<Vec<Verified>>),
+    /// Those that came with the call of this number.
+    Gift(u64, Option<Vec<Verified>>),
+}
+
+fn effort_to_check(announcements: &[Announcement]) -> Effort {
+    // Each takes about a fifth of a millisecond.
+    if announcements.len() <= 64 { Effort::Brief } else { Effort::Disk }
+}
+
+/// Starting, stopping and time.
+impl RollCalls {
+    pub fn start(&mut self, cx: &mut Cx, view: View) {
+        if cx.role != Role::Gateway {
+            self.knowledge.start(cx);
+        }
+        self.on_archives_changed(cx, view);
+    }
+
+    pub fn flush(&mut self, cx: &mut Cx) {
+        if cx.role != Role::Gateway {
+            self.knowledge.flush(cx);
+        }
+    }
+
+    /// This archive may have forgotten something: its disk has rotted, or it may have been put back from a snapshot.
+    pub fn doubt_ourselves(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive {
+            self.knowledge.doubt_disk(cx);
+            self.catch_up.begin_again();
+            cx.wake_by(cx.now);
+        }
+    }
+
+    pub fn on_archives_changed(&mut self, cx: &mut Cx, view: View) {
+        if cx.role == Role::Archive {
+            self.sweep.look_at_all(cx, view);
+        }
+    }
+
+    pub fn on_new_archive(&mut self, cx: &mut Cx, archive: MachineId) {
+        if cx.role == Role::Archive {
+            self.catch_up.on_new_archive(archive);
+            self.sweep.on_new_archive(cx);
+        }
+    }
+
+    pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.calls.values_mut().for_each(|call| call.on_closed(conn));
+        self.responses.on_closed(cx, conn);
+        self.vouching.on_closed(conn);
+        self.confirmations.on_closed(conn);
+    }
+
+    pub fn keep_house(&mut self, cx: &mut Cx, view: View) {
+        self.calls.values_mut().for_each(|call| call.expire(cx));
+        if cx.role != Role::Gateway {
+            self.knowledge.note_facts(cx);
+        }
+        if cx.role == Role::Archive {
+            self.responses.expire(cx);
+            self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.vouching);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, view: View) {
+        if cx.role == Role::Archive {
+            self.vouching.advance(cx, view, &mut self.knowledge);
+            self.confirmations.advance(cx, view, &self.knowledge);
+            self.begin_own_calls(cx);
+            if self.catch_up.finish(cx, view, &mut self.knowledge) {
+                cx.tell(News::Sure);
+            }
+            self.responses.advance(cx, view, &mut self.knowledge);
+        }
+        Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|id| self.advance(cx, view, id));
+        if cx.role == Role::Archive {
+            self.knowledge.save_if_due(cx);
+        }
+    }
+
+    pub fn on_finished(&mut self, cx: &mut Cx, view: View, finished: Finished) -> Handled {
+        match finished {
+            Finished::Saved(saved) => self.knowledge.on_saved(cx, saved),
+            Finished::Made(made) => {
+                self.knowledge.add(cx, made.ok_or(Refusal::BadStatement)?);
+                if self.confirmations.is_checking() {
+                    cx.wake_by(cx.now);
+                }
+            }
+            Finished::Answer(id, nonce, news) => {
+                let is_genuine = news.map(|news| self.knowledge.add(cx, news)).is_some();
+                if let Some(call) = self.calls.get_mut(&id) {
+                    call.on_checked(&mut self.knowledge, nonce, is_genuine);
+                }
+                self.advance(cx, view, id);
+            }
+            Finished::Gift(number, gift) => {
+                self.responses.on_checked(cx, &mut self.knowledge, number, gift);
+                cx.wake_by(cx.now);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Calling the roll.
+impl RollCalls {
+    /// Whether this archive has caught up since it last drew a start number.
+    pub fn is_sure(&self) -> bool {
+        self.knowledge.is_sure
+    }
+
+    /// The archives that did not answer, if this archive has tried to catch up and could not.
+    pub fn unheard(&self) -> Option<&BTreeSet<MachineId>> {
+        self.catch_up.unheard()
+    }
+
+    pub fn is_calling(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    /// [`News::Called`] follows, once. It says that the call is not certain if nobody is left to wait for.
+    pub fn begin(
+        &mut self,
+        cx: &mut Cx,
+        caller: Caller,
+        purpose: Purpose,
+        scope: Scope,
+        give_up_after: Option<Duration>,
+    ) -> CallId {
+        let id = CallId(cx.next_number());
+        self.begin_as(cx, (id, caller), (purpose, scope), give_up_after);
+        cx.wake_by(cx.now);
+        id
+    }
+
+    fn begin_as(&mut self, cx: &mut Cx, who: (CallId, Caller), what: (Purpose, Scope), give_up_after: Option<Duration>) {
+        self.calls.insert(who.0, Call::new(cx, &mut self.knowledge, who, what, give_up_after));
+    }
+
+    fn begin_own_calls(&mut self, cx: &mut Cx) {
+        if let Some(id) = self.catch_up.next_read(cx) {
+            self.begin_as(cx, (id, Caller::CatchUp), (Purpose::Read, Scope::All), None);
+        }
+        if let Some(archive) = self.catch_up.next_comparison(cx) {
+            let id = CallId(cx.next_number());
+            self.begin_as(cx, (id, Caller::Comparison), (Purpose::Compare(archive), Scope::All), Some(QUERY_TIMEOUT / 6));
+        }
+        while let Some((id, producers)) = self.confirmations.next_call(cx, &self.knowledge) {
+            self.begin_as(cx, (id, Caller::Check), (Purpose::Announce, Scope::Producers(producers)), None);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, view: View, id: CallId) {
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let (caller, Some(roll)) = (call.caller, call.advance(cx, view, &mut self.knowledge)) else { return };
+        self.calls.remove(&id);
+        match caller {
+            Caller::CatchUp => self.catch_up.on_read(cx, &mut self.knowledge, id, roll),
+            Caller::Comparison => self.catch_up.on_compared(cx),
+            Caller::Check => self.confirmations.on_called(cx, view, &mut self.vouching, id, &roll),
+            _ => cx.tell(News::Called(caller, id, roll)),
+        }
+    }
+
+    pub fn on_called(&mut self, cx: &mut Cx, view: View, conn: ConnId, nonce: Nonce, piece: Piece) {
+        let asked = self.calls.iter_mut().find_map(|(&id, call)| Some((id, call.asked_with(nonce)?, call)));
+        let Some((id, archive, call)) = asked else { return self.responses.pass_back(cx, conn, nonce, piece) };
+        call.on_piece(cx, archive, conn, piece);
+        self.advance(cx, view, id);
+    }
+}
+
+/// What an archive is asked and told.
+impl RollCalls {
+    pub fn on_call(&mut self, cx: &mut Cx, view: View, conn: ConnId, call: wire::Call, is_passed_on: bool) -> Handled {
+        self.responses.on_call(cx, &mut self.knowledge, conn, call, is_passed_on)?;
+        self.responses.advance(cx, view, &mut self.knowledge);
+        Ok(())
+    }
+
+    pub fn on_pass_call(&mut self, cx: &mut Cx, conn: ConnId, archive: MachineId, call: Box<wire::Call>) -> Handled {
+        self.responses.pass_on(cx, conn, archive, call)
+    }
+
+    pub fn on_announcements(&mut self, cx: &mut Cx, conn: ConnId, sent: Vec<wire::Announcement>) {
+        let (news, mesh) = (self.knowledge.news_among(cx, sent), cx.roster.mesh());
+        if !news.is_empty() {
+            cx.check(conn, move || Outcome::Quorum(Finished::Made(verify_all(mesh, news))));
+        }
+    }
+
+    /// A batch that we relayed has these three receipts.
+    pub fn on_replicated(&mut self, cx: &mut Cx, batch: BatchRef, holders: Vec<MachineId>) {
+        let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        self.vouching.wish(cx, batch.producer, Wish { run, holders });
+    }
+
+    /// A commit has ended, and these producers' durable runs have changed.
+    pub fn on_committed(&mut self, cx: &mut Cx, view: View, producers: &[MachineId]) {
+        if cx.role == Role::Archive {
+            self.vouching.sign_what_is_durable(cx);
+            producers.iter().for_each(|&producer| self.sweep.on_changed(cx, view, producer));
+        }
+    }
+
+    pub fn on_vouch(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
+        self.vouching.on_vouch(cx, view, conn, batch, passes);
+    }
+
+    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
+        self.vouching.on_vouched(cx, conn, batch, voucher)
+    }
+
+    pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {
+        self.confirmations.on_await(cx, view, &mut self.vouching, publisher, runs)
+    }
+
+    pub fn on_check(&mut self, cx: &mut Cx, archive: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+        self.confirmations.add_check(cx, archive, producer, runs)
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Cx, archive: Peer, awaited: u64, signature: Option<Signature>) -> Handled {
+        self.confirmations.on_checked(cx, archive, awaited, signature)
+    }
+}

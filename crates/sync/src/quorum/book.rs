@@ -1,0 +1,201 @@
+//! The book: all the announcements that a node knows, less those that later ones cover.
+//!
+//! Two books are compared in *parts*, each of which has a digest. A part is one producer's page, or the pages of all
+//! the producers whose keys begin alike.
+
+use std::collections::BTreeMap;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Run, Store};
+
+use super::announcement::Verified;
+use crate::limits::{ANNOUNCED_BYTES_PER_PRODUCER, PARTS_PER_CALL};
+use crate::statement::prefix;
+use crate::wire::PartDigest;
+
+#[derive(Default)]
+pub(crate) struct Book {
+    pages: BTreeMap<MachineId, Page>,
+    bytes: usize,
+}
+
+/// One producer's announcements, in the order of their runs.
+struct Page {
+    announcements: Vec<Verified>,
+    digest: PartDigest,
+}
+
+/// What became of an announcement that was to be added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Added {
+    New,
+    Known,
+    /// Its producer has more runs than any honest one.
+    NoRoom,
+}
+
+/// How a call cuts a book into parts.
+#[derive(Clone, Debug)]
+pub(super) enum Parts {
+    /// One for each of these producers, which are in order.
+    Named(Vec<MachineId>),
+    /// So many equal ranges of all keys.
+    Ranges(usize),
+}
+
+impl Parts {
+    /// `None` if a call's fields do not go together.
+    pub fn of_call(producers: Option<Vec<MachineId>>, count: usize) -> Option<Self> {
+        match producers {
+            Some(named) => (named.len() == count && named.is_sorted_by(|a, b| a < b)).then_some(Self::Named(named)),
+            None => (1..=PARTS_PER_CALL).contains(&count).then_some(Self::Ranges(count)),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Named(producers) => producers.len(),
+            Self::Ranges(count) => *count,
+        }
+    }
+
+    pub fn named(&self) -> Option<Vec<MachineId>> {
+        if let Self::Named(producers) = self { Some(producers.clone()) } else { None }
+    }
+
+    fn part_of(&self, producer: MachineId) -> Option<usize> {
+        match self {
+            Self::Named(producers) => producers.binary_search(&producer).ok(),
+            Self::Ranges(count) => {
+                usize::try_from((u128::from(prefix(producer.as_bytes())) * *count as u128) >> u64::BITS).ok()
+            }
+        }
+    }
+
+    /// Each part's digest, given the pages' digests in the order of their producers.
+    fn digests(&self, pages: impl Iterator<Item = (MachineId, PartDigest)>) -> Vec<PartDigest> {
+        let mut joined = vec![Vec::new(); self.count()];
+        for (producer, PartDigest(digest)) in pages {
+            if let Some(part) = self.part_of(producer) {
+                joined[part].extend(digest);
+            }
+        }
+        joined.iter().map(|bytes| digest("blindmesh 1 part of a book", bytes)).collect()
+    }
+
+    /// The digests that a book would have if it had just these runs, and replaced none by another.
+    pub fn digests_of(&self, runs: impl Iterator<Item = (MachineId, Run)>) -> Vec<PartDigest> {
+        let mut pages = BTreeMap::<_, Vec<_>>::new();
+        runs.for_each(|(producer, run)| pages.entry(producer).or_default().push(run));
+        self.digests(pages.into_iter().map(|(producer, runs)| (producer, page_digest(producer, runs.into_iter()))))
+    }
+}
+
+impl Book {
+    pub fn of(&self, producer: MachineId) -> &[Verified] {
+        self.pages.get(&producer).map_or(&[], |page| &page.announcements)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Verified> {
+        self.pages.values().flat_map(|page| &page.announcements)
+    }
+
+    /// About what all of it takes on the wire, or in a file.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn covers(&self, producer: MachineId, run: &Run, roster: &Roster, store: &Store) -> bool {
+        let announcements = self.of(producer);
+        // That needs no look at the store.
+        announcements.iter().any(|it| it.spans(run) && it.run().tip == run.tip && it.run().end == run.end)
+            || announcements.iter().any(|it| it.covers(run, roster, store))
+    }
+
+    /// Whether to add this one would change nothing. A run that members vouch for afresh is worth having, since a
+    /// newcomer may not know the keys of archives that left long ago.
+    pub(super) fn has(&self, new: &super::Announcement, roster: &Roster, store: &Store) -> bool {
+        let is_renewal = |old: &Verified| old.run() == new.run() && !old.is_current(roster) && new.is_current(roster);
+        !self.of(new.producer()).iter().any(is_renewal) && self.covers(new.producer(), &new.run(), roster, store)
+    }
+
+    pub(super) fn add(&mut self, new: Verified, roster: &Roster, store: &Store) -> Added {
+        if self.has(&new, roster, store) {
+            return Added::Known;
+        }
+        let producer = new.producer();
+        let kept = self.of(producer).iter().filter(|old| !new.covers(&old.run(), roster, store));
+        let mut announcements = Vec::from_iter(kept.cloned());
+        announcements.insert(announcements.partition_point(|old| old.run() < new.run()), new);
+        if bytes_of(&announcements) > ANNOUNCED_BYTES_PER_PRODUCER {
+            return Added::NoRoom;
+        }
+        self.set(producer, announcements);
+        Added::New
+    }
+
+    /// Drops those that the store's batches have since shown to be covered.
+    pub(super) fn tidy(&mut self, producer: MachineId, roster: &Roster, store: &Store) {
+        let all = self.of(producer);
+        let is_covered = |old: &&Verified| {
+            all.iter().any(|new| new.run() != old.run() && new.covers(&old.run(), roster, store))
+        };
+        let kept = Vec::from_iter(all.iter().filter(|old| !is_covered(old)).cloned());
+        if kept.len() < all.len() {
+            self.set(producer, kept);
+        }
+    }
+
+    fn set(&mut self, producer: MachineId, announcements: Vec<Verified>) {
+        self.bytes = self.bytes - bytes_of(self.of(producer)) + bytes_of(&announcements);
+        let digest = page_digest(producer, announcements.iter().map(|it| it.run()));
+        self.pages.insert(producer, Page { announcements, digest });
+    }
+
+    pub(super) fn digests(&self, parts: &Parts) -> Vec<PartDigest> {
+        parts.digests(self.pages_in(parts).map(|(producer, page)| (producer, page.digest)))
+    }
+
+    /// The announcements of each part.
+    pub(super) fn contents(&self, parts: &Parts) -> Vec<Vec<&Verified>> {
+        let mut contents = vec![Vec::new(); parts.count()];
+        for (producer, page) in self.pages_in(parts) {
+            if let Some(part) = parts.part_of(producer) {
+                contents[part].extend(&page.announcements);
+            }
+        }
+        contents
+    }
+
+    fn pages_in<'a>(&'a self, parts: &Parts) -> impl Iterator<Item = (MachineId, &'a Page)> {
+        let pages: Vec<_> = match parts {
+            Parts::Named(producers) => producers.iter().filter_map(|id| self.pages.get_key_value(id)).collect(),
+            Parts::Ranges(_) => self.pages.iter().collect(),
+        };
+        pages.into_iter().map(|(&producer, page)| (producer, page))
+    }
+}
+
+fn bytes_of(announcements: &[Verified]) -> usize {
+    announcements.iter().map(|it| it.wire_bytes()).sum()
+}
+
+/// Who vouched is left out, so two archives agree even if each has announced the same run.
+fn page_digest(producer: MachineId, runs: impl Iterator<Item = Run>) -> PartDigest {
+    digest("blindmesh 1 page of a book", &runs_as_bytes(producer, runs))
+}
+
+pub(super) fn runs_as_bytes(producer: MachineId, runs: impl Iterator<Item = Run>) -> Vec<u8> {
+    let mut bytes = producer.as_bytes().to_vec();
+    for run in runs {
+        bytes.extend(run.start.to_le_bytes());
+        bytes.extend(run.end.to_le_bytes());
+        bytes.extend(run.tip.as_bytes());
+    }
+    bytes
+}
+
+pub(super) fn digest(context: &str, bytes: &[u8]) -> PartDigest {
+    PartDigest(*blake3::derive_key(context, bytes).first_chunk().expect("a hash is longer"))
+}

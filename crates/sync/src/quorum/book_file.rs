@@ -1,0 +1,202 @@
+//! An archive's book on its disk, with its facts about lists.
+//!
+//! Changes are appended to a log, which is written afresh after each start, after any error, and once it is mostly history.
+//! The log has an fsync of its own, so that no receipt waits for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_store::{Disk, Log, LogName, Result};
+use bytes::Bytes;
+
+use super::announcement::{Announcement, Verified};
+use super::{Book, Finished};
+use crate::Now;
+use crate::cx::Cx;
+use crate::job::{Effort, Outcome};
+use crate::wire::Blobs;
+
+const FOLDER: &str = "announced";
+const ANNOUNCEMENT: u8 = 1;
+const FACTS: u8 = 2;
+
+/// How long changes that nobody waits for stay in memory.
+const LAZY_SAVE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(1);
+/// How much history a log may have, beyond as much again as the book.
+const SLACK_BYTES: u64 = 256 << 10;
+
+/// A point in the order of changes since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Mark(u64);
+
+#[derive(Default)]
+pub(super) struct BookFile {
+    /// `None` if the next save is to write everything afresh, and while a save is under way.
+    open: Option<OpenLog>,
+    unsaved: Vec<Verified>,
+    has_unsaved_facts: bool,
+    written: Mark,
+    durable: Mark,
+    due: Option<Now>,
+    /// Set while a save is under way: whether the log that it ends with may be used further.
+    saving: Option<bool>,
+    /// If the last save failed, when to try again.
+    retry_at: Option<Now>,
+}
+
+struct OpenLog {
+    log: Log,
+    end: u64,
+}
+
+pub(crate) struct Saved {
+    through: Mark,
+    log: Result<OpenLog>,
+}
+
+impl BookFile {
+    /// All that can still be read. The archive is unsure after a start, so what cannot costs nothing more than an empty disk.
+    pub fn load(cx: &Cx) -> (Vec<Verified>, Vec<Bytes>) {
+        let (disk, mut announcements, mut facts) = (&**cx.store.disk(), Vec::new(), Vec::new());
+        for name in LogName::list(disk, FOLDER).unwrap_or_default() {
+            let Ok(log) = Log::open(disk, FOLDER, name) else { continue };
+            for record in log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok) {
+                match record.kind {
+                    ANNOUNCEMENT => {
+                        let sent = minicbor::decode(&record.payload).ok();
+                        let parsed = sent.and_then(|sent| Announcement::parse(cx.roster.mesh(), sent));
+                        announcements.extend(parsed.map(Announcement::trust));
+                    }
+                    FACTS => facts = minicbor::decode(&record.payload).map_or(facts, |Blobs(facts)| facts),
+                    _ => {}
+                }
+            }
+        }
+        (announcements, facts)
+    }
+
+    pub fn note_announcement(&mut self, cx: &mut Cx, announcement: Verified) {
+        // A log that is written afresh takes everything from the book.
+        if self.open.is_some() || self.saving.is_some() {
+            self.unsaved.push(announcement);
+        }
+        self.note_change(cx);
+    }
+
+    pub fn note_facts(&mut self, cx: &mut Cx) {
+        self.has_unsaved_facts = true;
+        self.note_change(cx);
+    }
+
+    /// The disk may no longer have what was written, so nothing counts as durable until it is written afresh.
+    pub fn distrust(&mut self, cx: &mut Cx) {
+        self.open = None;
+        self.saving = self.saving.map(|_| false);
+        self.note_change(cx);
+    }
+
+    fn note_change(&mut self, cx: &mut Cx) {
+        self.written.0 += 1;
+        self.save_by(cx, cx.now + LAZY_SAVE);
+    }
+
+    fn save_by(&mut self, cx: &mut Cx, at: Now) {
+        self.due = Some(self.due.map_or(at, |earlier| earlier.min(at)));
+        cx.wake_by(at);
+    }
+
+    pub fn written(&self) -> Mark {
+        self.written
+    }
+
+    /// Whether the disk has everything up to a mark. If not, it is saved at once.
+    pub fn is_durable(&mut self, cx: &mut Cx, mark: Mark) -> bool {
+        if self.durable < mark && self.due.is_some_and(|at| at > cx.now) {
+            self.save_by(cx, cx.now);
+        }
+        self.durable >= mark
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn tick(&mut self, cx: &mut Cx, book: &Book, facts: &[Bytes]) {
+        if self.saving.is_none() && self.due.is_some_and(|at| cx.is_due(at.max(self.retry_at.unwrap_or(at)))) {
+            let save = self.begin_save(cx, book, facts);
+            cx.run(Effort::Disk, || Outcome::Quorum(Finished::Saved(save())));
+        }
+    }
+
+    /// For a clean stop. It blocks.
+    pub fn flush(&mut self, cx: &mut Cx, book: &Book, facts: &[Bytes]) {
+        if self.saving.is_none() && self.due.is_some() {
+            let saved = self.begin_save(cx, book, facts)();
+            self.on_saved(cx, saved);
+        }
+    }
+
+    fn begin_save(&mut self, cx: &Cx, book: &Book, facts: &[Bytes]) -> impl FnOnce() -> Saved + use<> {
+        let open = self.open.take().filter(|open| open.end < 2 * book.bytes() as u64 + SLACK_BYTES);
+        let (unsaved, has_new_facts) = (std::mem::take(&mut self.unsaved), std::mem::take(&mut self.has_unsaved_facts));
+        let announcements = if open.is_some() { unsaved } else { book.iter().cloned().collect() };
+        let facts = (has_new_facts || open.is_none()).then(|| Blobs(facts.to_vec()));
+        let (disk, through) = (cx.store.disk().clone(), self.written);
+        (self.due, self.saving) = (None, Some(true));
+        move || Saved { through, log: save(&disk, open, &announcements, facts) }
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Cx, Saved { through, log }: Saved) {
+        let is_trusted = self.saving.take() == Some(true);
+        match log {
+            Ok(log) => (self.open, self.durable, self.retry_at) = (is_trusted.then_some(log), through, None),
+            Err(error) => {
+                if self.retry_at.is_none() {
+                    tracing::error!(%error, "announcements could not be saved; make room on this disk, or replace it");
+                }
+                self.retry_at = Some(cx.now + RETRY);
+                self.save_by(cx, cx.now + RETRY);
+            }
+        }
+        cx.wake_by(cx.now);
+    }
+}
+
+fn save(
+    disk: &Arc<dyn Disk>,
+    open: Option<OpenLog>,
+    announcements: &[Verified],
+    facts: Option<Blobs>,
+) -> Result<OpenLog> {
+    let announcements = announcements.iter().map(|it| (ANNOUNCEMENT, minicbor::to_vec(it.to_wire())));
+    let encoded = announcements.chain(facts.map(|facts| (FACTS, minicbor::to_vec(facts))));
+    let encoded = Vec::from_iter(encoded.map(|(kind, bytes)| (kind, bytes.expect("a Vec takes any write"))));
+    let records = Vec::from_iter(encoded.iter().map(|(kind, bytes)| (*kind, &bytes[..])));
+    match open {
+        Some(open) => append(open, &records),
+        None => write_afresh(&**disk, &records),
+    }
+}
+
+fn append(OpenLog { log, end }: OpenLog, records: &[(u8, &[u8])]) -> Result<OpenLog> {
+    let end = log.append(end, records)?;
+    log.sync_in_place()?;
+    Ok(OpenLog { log, end })
+}
+
+fn write_afresh(disk: &dyn Disk, records: &[(u8, &[u8])]) -> Result<OpenLog> {
+    disk.create_dir(FOLDER)?;
+    let earlier = LogName::list(disk, FOLDER)?;
+    let log = Log::create(disk, FOLDER, earlier.last().map_or(0, |name| name.number.saturating_add(1)))?;
+    let name = log.name();
+    let written = append(OpenLog { log, end: 0 }, records).and_then(|open| {
+        disk.sync_dir(FOLDER)?;
+        Ok(open)
+    });
+    // A log that stays behind is only read once more at the next start.
+    for spent in if written.is_ok() { earlier } else { vec![name] } {
+        disk.remove(&spent.path(FOLDER)).ok();
+    }
+    written
+}

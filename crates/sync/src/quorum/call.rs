@@ -1,0 +1,268 @@
+//! One roll call: asking every archive of the live lists until the rule is met, or nobody is left to wait for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+
+use super::announcement::{Announcement, Verified};
+use super::book::Parts;
+use super::book_file::Mark;
+use super::line::{Learnt, Line, Ours, Subject};
+use super::rounds::Rounds;
+use super::{CallId, Caller, Certainty, Finished, Knowledge, Purpose, Roll, Scope, View};
+use crate::cx::Cx;
+use crate::follower::can_meet;
+use crate::job::Outcome;
+use crate::limits::{DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE};
+use crate::wire::Piece;
+use crate::{ConnId, Nonce, Now};
+
+/// About how many producers share a part of the whole book.
+const PRODUCERS_PER_PART: usize = 8;
+/// How long the archives that we can dial have to themselves, before others are asked through go-betweens.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// The least that a round has, before late answers to the one before it are given a further one.
+const LEAST_ROUND: Duration = Duration::from_millis(50);
+/// How long archives that are being dialled are waited for, on top of so many round trips.
+const TO_CONNECT: Duration = Duration::from_secs(10);
+const ROUND_TRIPS: u32 = 4;
+
+pub(super) struct Call {
+    id: CallId,
+    pub caller: Caller,
+    purpose: Purpose,
+    scope: Scope,
+    subject: Subject,
+    began: Now,
+    give_up_at: Option<Now>,
+    /// What our own disk must have, for us to count in a call that gives.
+    our_mark: (u64, Mark),
+    lines: BTreeMap<MachineId, Line>,
+    learnt: Learnt,
+    rounds: Rounds,
+    cut_at: Option<Now>,
+    first_answer_took: Option<Duration>,
+    /// When to look again for go-betweens, which takes long in a large mesh.
+    next_detours: Now,
+}
+
+impl Call {
+    pub fn new(
+        cx: &mut Cx,
+        knowledge: &mut Knowledge,
+        (id, caller): (CallId, Caller),
+        (purpose, scope): (Purpose, Scope),
+        give_up_after: Option<Duration>,
+    ) -> Self {
+        let gift = purpose.gives().then(|| cx.roster.heads().clone());
+        Self {
+            id,
+            caller,
+            purpose,
+            subject: Subject { parts: parts_for(cx, &scope), gift },
+            scope,
+            began: cx.now,
+            give_up_at: give_up_after.map(|patience| cx.now.saturating_add(patience)),
+            our_mark: (knowledge.start_number, knowledge.mark(cx)),
+            lines: BTreeMap::new(),
+            learnt: Learnt::new(),
+            rounds: Rounds::default(),
+            cut_at: None,
+            first_answer_took: None,
+            next_detours: cx.now,
+        }
+    }
+
+    /// The archive that this nonce was put to.
+    pub fn asked_with(&self, nonce: Nonce) -> Option<MachineId> {
+        self.lines.iter().find(|(_, line)| line.has_nonce(nonce)).map(|(&archive, _)| archive)
+    }
+
+    pub fn on_piece(&mut self, cx: &mut Cx, archive: MachineId, conn: ConnId, piece: Piece) {
+        let Some(line) = self.lines.get_mut(&archive) else { return };
+        match piece {
+            Piece::Announcements(sent) => line.on_announcements(cx, conn, sent),
+            Piece::Response(response, signature) => line.on_response(cx, (archive, conn), *response, signature),
+            Piece::Unreached => line.on_lost(conn),
+        }
+    }
+
+    /// What came with the answer to a nonce has been checked, and is in the book.
+    pub fn on_checked(&mut self, knowledge: &mut Knowledge, nonce: Nonce, is_genuine: bool) {
+        if let Some(line) = self.lines.values_mut().find(|line| line.has_nonce(nonce)) {
+            line.on_checked(is_genuine, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
+        }
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.lines.values_mut().for_each(|line| line.on_lost(conn));
+    }
+
+    pub fn expire(&mut self, cx: &mut Cx) {
+        let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
+        for line in self.lines.values_mut() {
+            line.expire(cx, shared_rtt);
+            line.bound_questions();
+        }
+    }
+
+    /// Takes every step that can be taken now. Gives the outcome, if the call is over.
+    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> Option<Roll> {
+        self.take_answers(cx, knowledge);
+        // Only now, since an answer may have told of a further list.
+        let lists = knowledge.facts.live(cx.roster);
+        let mut archives = self.purpose.whom_to_ask(&lists);
+        let counts_us = cx.role == Role::Archive && archives.remove(&cx.me());
+        let is_storing = counts_us && !self.count_ourselves(cx, view, knowledge);
+        let mut certainty = self.rounds.judge(self.purpose, &lists);
+        let mut wants_cut = certainty != Certainty::Certain && self.rounds.is_worth_a_cut(self.purpose, &lists);
+        if wants_cut && self.is_round_over(cx) {
+            self.rounds.cut();
+            (self.cut_at, wants_cut) = (Some(cx.now), false);
+            if counts_us {
+                self.count_ourselves(cx, view, knowledge);
+            }
+            certainty = self.rounds.judge(self.purpose, &lists);
+        }
+        if certainty != Certainty::Certain && !self.give_up_at.is_some_and(|at| cx.is_due(at)) {
+            let is_waiting = self.ask_all(cx, view, knowledge, &archives);
+            if is_waiting || is_storing || wants_cut {
+                return None;
+            }
+        }
+        Some(self.roll(knowledge, certainty, archives))
+    }
+
+    fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge) {
+        for line in self.lines.values_mut() {
+            match line.take_news(cx, knowledge) {
+                Some((_, news)) if news.is_empty() => {
+                    line.on_checked(true, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
+                }
+                Some((nonce, news)) => {
+                    let (id, mesh) = (self.id, cx.roster.mesh());
+                    cx.run(super::effort_to_check(&news), move || {
+                        Outcome::Quorum(Finished::Answer(id, nonce, verify_all(mesh, news)))
+                    });
+                }
+                None => {}
+            }
+        }
+        let mut ours = Ours::new(&self.subject, knowledge);
+        let mut is_paging = self.lines.values().filter_map(Line::paging_since).any(|at| !cx.is_due(at + HEDGE));
+        for (&archive, line) in &mut self.lines {
+            match line.unlearnt(&mut ours, &mut self.learnt) {
+                Some(0) => {
+                    if let Some(it) = line.conclude(self.purpose.gives()) {
+                        self.rounds.count(archive, it.asked, it.start_number, it.is_sure);
+                        self.first_answer_took.get_or_insert(cx.now - self.began);
+                    }
+                }
+                // Most archives have the same, so one is asked for much, and the others wait to see if that will do.
+                Some(unlearnt) if !is_paging || unlearnt <= self.subject.parts.count() / 8 => {
+                    line.ask_for_page(cx, archive, self.rounds.next_moment(), &mut ours, &self.learnt);
+                    is_paging = true;
+                    cx.wake_by(cx.now + HEDGE);
+                }
+                Some(_) | None => {}
+            }
+        }
+    }
+
+    /// False while our own disk is worth waiting for.
+    fn count_ourselves(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> bool {
+        if self.our_mark.0 != knowledge.start_number {
+            self.our_mark = (knowledge.start_number, knowledge.mark(cx));
+        }
+        if self.purpose.gives() && !(knowledge.is_durable(cx, self.our_mark.1) && view.is_roster_stored) {
+            return knowledge.cannot_save() || cx.is_due(self.began + QUERY_SILENCE);
+        }
+        let asked = self.rounds.next_moment();
+        self.rounds.count(cx.me(), asked, knowledge.start_number, knowledge.is_sure);
+        true
+    }
+
+    /// A round that is under way gets as long as the call had taken before it.
+    fn is_round_over(&self, cx: &mut Cx) -> bool {
+        let Some(cut_at) = self.cut_at else { return true };
+        let is_awaited = self.lines.iter().any(|(&archive, line)| line.is_busy() && self.rounds.awaits_again(archive));
+        !is_awaited || cx.is_due(cut_at + (cut_at - self.began).max(LEAST_ROUND))
+    }
+
+    /// Asks each archive whose answer is due, and that can be asked. Says whether any is worth waiting for.
+    fn ask_all(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, archives: &BTreeSet<MachineId>) -> bool {
+        let (mut ours, mut unasked) = (Ours::new(&self.subject, knowledge), Vec::new());
+        for &archive in archives.iter().filter(|&&it| self.rounds.awaits(it)).collect::<Vec<_>>() {
+            let line = self.lines.entry(archive).or_default();
+            if line.is_idle() {
+                match line.direct_way(cx, archive) {
+                    Some(way) => line.ask(cx, (archive, way), self.rounds.next_moment(), &mut ours, false),
+                    None => unasked.push(archive),
+                }
+            }
+        }
+        let is_busy = |lines: &BTreeMap<_, Line>| archives.iter().any(|it| lines.get(it).is_some_and(Line::is_busy));
+        if unasked.is_empty() {
+            return is_busy(&self.lines);
+        }
+        let needs_detours = unasked.iter().any(|&it| self.rounds.awaits_again(it)) || !is_busy(&self.lines);
+        if needs_detours || cx.is_due(self.next_detours.max(self.began + HEAD_START)) {
+            self.next_detours = cx.now + HEAD_START;
+            for &archive in &unasked {
+                let line = self.lines.entry(archive).or_default();
+                if let Some(way) = line.way_round(cx, view, archive) {
+                    line.ask(cx, (archive, way), self.rounds.next_moment(), &mut ours, false);
+                }
+            }
+        }
+        is_busy(&self.lines) || unasked.iter().any(|&archive| self.is_expected(cx, view, archive))
+    }
+
+    /// Whether a connection to an archive may be about to open.
+    fn is_expected(&self, cx: &Cx, view: View, archive: MachineId) -> bool {
+        let is_dialled = can_meet(cx, archive)
+            && !view.dialler.has_failed(archive, Now::ZERO)
+            && cx.conns.to_archive(archive).is_none()
+            && self.lines.get(&archive).is_none_or(Line::may_dial);
+        let round_trip = self.first_answer_took.unwrap_or_default().max(cx.conns.line_delay.get(cx.now));
+        let deadline = self.began + TO_CONNECT + ROUND_TRIPS * round_trip;
+        if view.dialler.is_getting_through(cx.now) {
+            return is_dialled && cx.now < deadline + DIAL_TIMEOUT;
+        }
+        // Until somebody answers, it may be our own link that has only just come back.
+        let is_dark = view.follower.claims().get(archive).is_none_or(|it| it.is_dark(cx.now));
+        is_dialled && cx.now < deadline && (!is_dark || self.first_answer_took.is_none())
+    }
+
+    fn roll(&self, knowledge: &Knowledge, certainty: Certainty, mut dark: BTreeSet<MachineId>) -> Roll {
+        let answered = BTreeSet::from_iter(self.rounds.answered().map(|(archive, _)| archive));
+        let unsure = self.rounds.answered().filter(|(_, is_sure)| !is_sure).map(|(archive, _)| archive).collect();
+        dark.retain(|archive| !answered.contains(archive));
+        let found: Vec<&Verified> = match (&self.scope, self.caller) {
+            (Scope::All, Caller::Driver) => knowledge.book.iter().collect(),
+            (Scope::Producers(some), Caller::Driver) => some.iter().flat_map(|&it| knowledge.book.of(it)).collect(),
+            _ => Vec::new(),
+        };
+        let mut announced = BTreeMap::<_, Vec<_>>::new();
+        found.into_iter().for_each(|it| announced.entry(it.producer()).or_default().push(it.announced()));
+        Roll { certainty, answered, unsure, dark, announced }
+    }
+}
+
+/// To name many producers would cost more than to compare the whole book.
+fn parts_for(cx: &Cx, scope: &Scope) -> Parts {
+    let ranges = || (cx.roster.machines().count() / PRODUCERS_PER_PART).clamp(1, PARTS_PER_CALL);
+    match scope {
+        Scope::Producers(some) if some.len() <= NAMED_PRODUCERS || some.len() <= ranges() => {
+            Parts::Named(some.iter().copied().collect())
+        }
+        _ => Parts::Ranges(ranges()),
+    }
+}
+
+/// `None` if any signature is false.
+pub(super) fn verify_all(mesh: blindmesh_seal::MeshId, news: Vec<Announcement>) -> Option<Vec<Verified>> {
+    news.into_iter().map(|it| it.verify(mesh)).collect()
+}

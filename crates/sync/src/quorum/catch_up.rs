@@ -1,0 +1,109 @@
+//! When an archive calls the roll for its own sake.
+//!
+//! After a start it may have an old or an empty disk. So it is *unsure* until it has made a certain read, and has stored
+//! the result. It needs no bodies for that, and no archive that is dark.
+//!
+//! A sure archive may still have missed announcements while it was cut off. No promise rests on its having those, but
+//! readers should see them. So it compares books with each archive that connects, and now and then with one at random.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::book_file::Mark;
+use super::{CallId, Certainty, Knowledge, Roll, View};
+use crate::Now;
+use crate::cx::Cx;
+
+/// The pause after a read that was not certain, unless an archive connects.
+const RETRY: Duration = Duration::from_secs(1);
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    stage: Stage,
+    /// The archives that did not answer the last read, if that was not certain.
+    unheard: Option<BTreeSet<MachineId>>,
+    to_compare: BTreeSet<MachineId>,
+    is_comparing: bool,
+    next_comparison: Now,
+}
+
+enum Stage {
+    Due(Now),
+    Reading(CallId),
+    Storing(Mark),
+    Done,
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::Due(Now::ZERO)
+    }
+}
+
+impl CatchUp {
+    /// The archive has drawn a new start number, so a read that began before does not count.
+    pub fn begin_again(&mut self) {
+        self.stage = Stage::default();
+    }
+
+    pub fn on_new_archive(&mut self, archive: MachineId) {
+        self.to_compare.insert(archive);
+        if let Stage::Due(at) = &mut self.stage {
+            *at = Now::ZERO;
+        }
+    }
+
+    /// If a read is due, the id under which it must be begun at once.
+    pub fn next_read(&mut self, cx: &mut Cx) -> Option<CallId> {
+        let id = matches!(self.stage, Stage::Due(at) if cx.is_due(at)).then(|| CallId(cx.next_number()))?;
+        self.stage = Stage::Reading(id);
+        Some(id)
+    }
+
+    pub fn on_read(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, id: CallId, roll: Roll) {
+        if !matches!(self.stage, Stage::Reading(ours) if ours == id) {
+            return;
+        }
+        (self.stage, self.unheard) = match roll.certainty {
+            Certainty::Uncertain => (Stage::Due(cx.now + RETRY), Some(roll.dark)),
+            Certainty::IfNobodyLies | Certainty::Certain => (Stage::Storing(knowledge.mark(cx)), None),
+        };
+        cx.wake_by(cx.now);
+    }
+
+    /// Says whether the archive has only now become sure.
+    pub fn finish(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> bool {
+        let is_done = matches!(self.stage, Stage::Storing(mark) if knowledge.is_durable(cx, mark) && view.is_roster_stored);
+        if is_done {
+            (self.stage, knowledge.is_sure) = (Stage::Done, true);
+        }
+        is_done
+    }
+
+    pub fn unheard(&self) -> Option<&BTreeSet<MachineId>> {
+        self.unheard.as_ref()
+    }
+
+    /// The archive to compare books with now, if any.
+    pub fn next_comparison(&mut self, cx: &mut Cx) -> Option<MachineId> {
+        if self.is_comparing {
+            return None;
+        }
+        if cx.now >= self.next_comparison {
+            self.next_comparison = cx.now + COMPARE_EVERY;
+            let connected = Vec::from_iter(cx.conns.archives().map(|(_, open)| open.peer));
+            self.to_compare.extend(cx.random_choice(&connected));
+        }
+        let archive = std::iter::from_fn(|| self.to_compare.pop_first()).find(|&it| cx.conns.to_archive(it).is_some())?;
+        self.is_comparing = true;
+        Some(archive)
+    }
+
+    pub fn on_compared(&mut self, cx: &mut Cx) {
+        self.is_comparing = false;
+        cx.wake_by(cx.now);
+    }
+}

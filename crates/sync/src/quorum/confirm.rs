@@ -1,0 +1,241 @@
+//! Telling a publisher that its runs are announced.
+//!
+//! It cannot call the roll itself over its one connection, and one archive's word will not do. So its archive and two others
+//! each see that the runs are in their books, have a quorum store those, and sign. One of any three is honest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_seal::{Domain, MachineId, MeshId, Signature, Signer};
+use blindmesh_store::Run;
+
+use super::book::runs_as_bytes;
+use super::sweep::wish_for;
+use super::vouch::{Vouching, Wish};
+use super::{CallId, Certainty, Knowledge, Roll, View};
+use crate::cx::Cx;
+use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS};
+use crate::peers::Peer;
+use crate::refusal::Handled;
+use crate::statement::{key_prefix, prefix};
+use crate::wire::Message;
+use crate::{ConnId, Now, Receipt, Refusal};
+
+/// How many roll calls are under way for checks. Those that come meanwhile share the next.
+const CALLS: usize = 2;
+/// How long a run that is not in the book is waited for, before the other archives are asked for it.
+const PAUSE: Duration = Duration::from_millis(400);
+
+/// What three archives sign: some runs of one producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Awaited([u8; 32]);
+
+impl Awaited {
+    pub fn of(producer: MachineId, runs: &[Run]) -> Self {
+        Self(blake3::derive_key("blindmesh 1 awaited runs", &runs_as_bytes(producer, runs.iter().copied())))
+    }
+
+    /// What names it in a message.
+    pub fn prefix(self) -> u64 {
+        prefix(&self.0)
+    }
+
+    pub fn sign(self, signer: &Signer) -> Signature {
+        signer.sign(Domain::Announced, &self.0)
+    }
+
+    pub fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
+        signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// The publishers that wait with us.
+    waits: BTreeMap<ConnId, Wait>,
+    /// What we are to check, for those and for other archives.
+    checks: Vec<Check>,
+}
+
+struct Wait {
+    producer: MachineId,
+    runs: Vec<Run>,
+    since: Now,
+    signatures: BTreeMap<MachineId, Signature>,
+    asked: BTreeSet<ConnId>,
+    pending: BTreeSet<ConnId>,
+    /// Once our own check has passed: who answered it, and when to ask more of them.
+    hedge: Option<(BTreeSet<MachineId>, Now)>,
+}
+
+struct Check {
+    /// A publisher, or another archive.
+    asker: Peer,
+    producer: MachineId,
+    runs: Vec<Run>,
+    since: Now,
+    next_search: Now,
+    /// The call that it waits for, and whether the book covered the runs when that began.
+    call: Option<(CallId, bool)>,
+}
+
+impl Confirmations {
+    pub fn on_await(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, publisher: Peer, runs: Vec<Run>) -> Handled {
+        self.checks.retain(|check| check.asker.conn != publisher.conn);
+        self.add_check(cx, publisher, publisher.id, runs.clone())?;
+        if !vouching.is_busy_with(publisher.id) {
+            wish_all(cx, view, vouching, publisher.id, &runs);
+        }
+        vouching.hurry(publisher.id);
+        let (signatures, asked, pending, hedge) = Default::default();
+        let wait = Wait { producer: publisher.id, runs, since: cx.now, signatures, asked, pending, hedge };
+        self.waits.insert(publisher.conn, wait);
+        Ok(())
+    }
+
+    pub fn add_check(&mut self, cx: &mut Cx, asker: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {
+        if runs.len() > AWAITED_RUNS || runs.iter().any(|run| run.start >= run.end) {
+            return Err(Refusal::Malformed);
+        }
+        if self.checks.iter().filter(|check| check.asker.conn == asker.conn).count() < 16 * CALLS_PER_CONN {
+            self.checks.push(Check { asker, producer, runs, since: cx.now, next_search: cx.now + PAUSE, call: None });
+        } else {
+            cx.send(asker.conn, &Message::Checked { awaited: Awaited::of(producer, &runs).prefix(), signature: None });
+        }
+        cx.wake_by(cx.now);
+        Ok(())
+    }
+
+    /// The producers that a new roll call is to announce, if one is due. It must be begun at once, under this id.
+    pub fn next_call(&mut self, cx: &mut Cx, knowledge: &Knowledge) -> Option<(CallId, BTreeSet<MachineId>)> {
+        let open = BTreeSet::from_iter(self.checks.iter().filter_map(|check| Some(check.call?.0)));
+        if open.len() >= CALLS {
+            return None;
+        }
+        let (mut id, mut producers) = (None, BTreeSet::new());
+        for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
+            let is_covered = are_covered(cx, knowledge, check.producer, &check.runs);
+            if (is_covered || cx.is_due(check.next_search)) && producers.len() < NAMED_PRODUCERS {
+                check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), is_covered));
+                producers.insert(check.producer);
+            }
+        }
+        Some((id?, producers))
+    }
+
+    pub fn on_called(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, id: CallId, roll: &Roll) {
+        let has_quorum = roll.certainty == Certainty::Certain;
+        for mut check in Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id))) {
+            let was_covered = check.call.take().is_some_and(|(_, was_covered)| was_covered);
+            if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
+                if !check.asker.is_archive() && !vouching.is_busy_with(check.producer) {
+                    wish_all(cx, view, vouching, check.producer, &check.runs);
+                }
+                check.next_search = cx.now + PAUSE;
+                self.checks.push(check);
+                continue;
+            }
+            let awaited = Awaited::of(check.producer, &check.runs);
+            let signature = (has_quorum && was_covered).then(|| awaited.sign(cx.signer));
+            if check.asker.is_archive() {
+                cx.send(check.asker.conn, &Message::Checked { awaited: awaited.prefix(), signature });
+            } else if let Some((wait, signature)) = self.waits.get_mut(&check.asker.conn).zip(signature) {
+                wait.signatures.insert(cx.me(), signature);
+                wait.hedge = Some((roll.answered.clone(), cx.now + FIRST_WORD));
+            } else if let Some(wait) = self.waits.remove(&check.asker.conn) {
+                wait.tell(cx, check.asker.conn);
+            }
+        }
+        cx.wake_by(cx.now);
+    }
+
+    pub fn on_checked(&mut self, cx: &mut Cx, archive: Peer, prefix: u64, signature: Option<Signature>) -> Handled {
+        for wait in self.waits.values_mut().filter(|wait| wait.pending.contains(&archive.conn)) {
+            let awaited = Awaited::of(wait.producer, &wait.runs);
+            if awaited.prefix() == prefix {
+                wait.pending.remove(&archive.conn);
+                if signature.is_some_and(|it| !awaited.is_signed_by(cx.roster.mesh(), archive.id, &it)) {
+                    return Err(Refusal::BadStatement);
+                }
+                wait.signatures.extend(signature.map(|signature| (archive.id, signature)));
+            }
+        }
+        cx.wake_by(cx.now);
+        Ok(())
+    }
+
+    /// Asks other archives to check too, and tells each publisher whose wait is over.
+    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
+        self.waits.retain(|&conn, wait| {
+            if wait.signatures.len() < COPIES && (!wait.asked.is_empty() || are_covered(cx, knowledge, wait.producer, &wait.runs)) {
+                wait.ask_others(cx, view, knowledge);
+            }
+            let is_hopeless = wait.hedge.is_some() && (wait.pending.is_empty() || cx.is_due(wait.since + 2 * ANNOUNCING));
+            let is_over = wait.signatures.len() >= COPIES || is_hopeless;
+            if is_over {
+                wait.tell(cx, conn);
+            }
+            !is_over
+        });
+    }
+
+    pub fn is_checking(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.waits.remove(&conn);
+        self.waits.values_mut().for_each(|wait| _ = wait.pending.remove(&conn));
+        self.checks.retain(|check| check.asker.conn != conn);
+    }
+}
+
+impl Wait {
+    /// Keeps two others asked. Once our own check has passed and they are slow, two more are.
+    fn ask_others(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
+        let signed = self.signatures.keys().filter(|&&it| it != cx.me()).count();
+        let mut wanted = (COPIES - 1).saturating_sub(signed + self.pending.len());
+        if let Some((_, at)) = &mut self.hedge
+            && cx.is_due(*at)
+        {
+            (*at, wanted) = (cx.now + (cx.now - self.since).max(FIRST_WORD), (COPIES - 1).saturating_sub(signed));
+            cx.wake_by(*at);
+        }
+        if wanted == 0 {
+            return;
+        }
+        // Those that vouched have just been heard from, and hold the batches that link the runs to their announcements.
+        let latest = knowledge.book.of(self.producer).iter().rev().find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
+        let holders = latest.map(|it| it.announced().holders);
+        let unasked = cx.conns.archives().filter(|(conn, _)| !self.asked.contains(conn));
+        let ranked = BTreeSet::from_iter(unasked.map(|(conn, open)| {
+            let was_silent = self.hedge.as_ref().is_some_and(|(answered, _)| !answered.contains(&open.peer));
+            let is_holder = holders.is_some_and(|holders| holders.contains(&open.peer));
+            (was_silent, view.follower.claims().is_last_choice(cx, open), !is_holder, open.rtt, conn)
+        }));
+        for (.., conn) in ranked.into_iter().take(wanted) {
+            self.asked.insert(conn);
+            self.pending.insert(conn);
+            cx.send(conn, &Message::Check { producer: self.producer, runs: self.runs.clone() });
+        }
+    }
+
+    /// Fewer than three signatures are worth nothing, and would only cost radio.
+    fn tell(&self, cx: &mut Cx, publisher: ConnId) {
+        let count = if self.signatures.len() >= COPIES { COPIES } else { 0 };
+        let brief = |(&signer, &signature)| Receipt { signer: key_prefix(signer), signature, heads: None, life: None };
+        let signatures = self.signatures.iter().take(count).map(brief).collect();
+        cx.send(publisher, &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures });
+    }
+}
+
+fn are_covered(cx: &Cx, knowledge: &Knowledge, producer: MachineId, runs: &[Run]) -> bool {
+    runs.iter().all(|run| knowledge.book.covers(producer, run, cx.roster, &cx.store))
+}
+
+/// For runs that went through another archive, or whose announcement failed. Those that are announced cost nothing.
+fn wish_all(cx: &mut Cx, view: View, vouching: &mut Vouching, producer: MachineId, runs: &[Run]) {
+    let wishes: Vec<Wish> = runs.iter().filter_map(|run| wish_for(cx, view, producer, run)).collect();
+    wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));
+    vouching.hurry(producer);
+}

@@ -1,0 +1,110 @@
+//! Finding the runs that three archives hold, and that nobody has announced.
+//!
+//! The first archive may have failed just after the third receipt. The copies may have come by repair, or from before
+//! there were announcements. And a run whose pieces went to different archives is announced in pieces, until three have it
+//! all. So every archive looks at each run of its own a few seconds after that has changed. It waits for a random time,
+//! so that one of them is first, and the others then find nothing to do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Run, Shelf};
+
+use super::vouch::{Vouching, Wish};
+use super::{Knowledge, View};
+use crate::Now;
+use crate::cx::Cx;
+use crate::limits::COPIES;
+
+/// How long a run is left to its first archive, and then as long again at most.
+const GRACE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// How many producers are looked at in one round of housekeeping.
+const AT_ONCE: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    looks: BTreeMap<MachineId, Look>,
+}
+
+struct Look {
+    at: Now,
+    /// The producer's runs when the look was planned. Later ones are still the first archive's.
+    runs: Vec<Run>,
+    /// The next pause, if this look finds something that is still not announced.
+    pause: Duration,
+}
+
+impl Sweep {
+    /// Plans a look at every producer: after a start, and when archives come or go.
+    pub fn look_at_all(&mut self, cx: &mut Cx, view: View) {
+        for producer in Vec::from_iter(cx.store.producers()) {
+            self.looks.insert(producer, Look::after(cx, view, producer, GRACE / 2));
+        }
+    }
+
+    /// Another archive is in reach, so what could not be announced is worth trying soon.
+    pub fn on_new_archive(&mut self, cx: &mut Cx) {
+        for look in self.looks.values_mut().filter(|look| look.pause > 2 * GRACE) {
+            (look.at, look.pause) = (look.at.min(cx.now + GRACE / 2 + cx.random_time(GRACE)), GRACE);
+        }
+    }
+
+    pub fn on_changed(&mut self, cx: &mut Cx, view: View, producer: MachineId) {
+        match self.looks.get_mut(&producer) {
+            Some(look) if look.at > cx.now + 2 * GRACE => *look = Look::after(cx, view, producer, GRACE),
+            Some(_) => {}
+            None => _ = self.looks.insert(producer, Look::after(cx, view, producer, GRACE)),
+        }
+    }
+
+    pub fn keep_house(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, vouching: &mut Vouching) {
+        let due = self.looks.iter().filter(|(_, look)| look.at <= cx.now).map(|(&producer, _)| producer);
+        for producer in Vec::from_iter(due.take(AT_ONCE)) {
+            let Some(look) = self.looks.remove(&producer) else { continue };
+            knowledge.tidy(cx, producer);
+            let unannounced = Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
+            if !vouching.is_busy_with(producer) {
+                let wishes = Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
+                wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));
+            }
+            if look.runs != view.follower.claims().runs(cx.me(), producer) {
+                self.looks.insert(producer, Look::after(cx, view, producer, GRACE));
+            } else if !unannounced.is_empty() {
+                self.looks.insert(producer, Look::after(cx, view, producer, look.pause));
+            }
+        }
+    }
+}
+
+impl Look {
+    fn after(cx: &mut Cx, view: View, producer: MachineId, pause: Duration) -> Self {
+        let runs = view.follower.claims().runs(cx.me(), producer).to_vec();
+        Self { at: cx.now + pause + cx.random_time(pause), runs, pause: (2 * pause).min(LONGEST_PAUSE) }
+    }
+}
+
+/// Whether archives that are still members have announced all of a run, in one piece.
+pub(super) fn is_announced(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> bool {
+    knowledge.book.of(producer).iter().any(|it| it.is_current(cx.roster) && it.covers(run, cx.roster, &cx.store))
+}
+
+/// As much of a run of ours as two other live archives claim too, up to the latest batch that they share.
+pub(super) fn wish_for(cx: &Cx, view: View, producer: MachineId, run: &Run) -> Option<Wish> {
+    let mut claimed = Vec::new();
+    for (archive, runs) in view.follower.claims().live_runs(producer) {
+        let overlapping = runs.iter().filter(|it| it.start < run.end && run.start < it.end);
+        // A run with our very tip is surely on our side of any fork.
+        let best = overlapping.map(|it| (it.end.min(run.end), it.tip == run.tip, it.start.max(run.start))).max();
+        let is_in_reach = cx.conns.to_archive(archive).is_some();
+        claimed.extend(best.filter(|_| is_in_reach).map(|(end, is_same, start)| (end, is_same, std::cmp::Reverse(start), archive)));
+    }
+    claimed.sort_unstable_by(|a, b| b.cmp(a));
+    let &(end, is_same, from, _) = claimed.get(COPIES - 2)?;
+    let start = from.0.max(claimed[0].2.0);
+    let last = cx.store.chain(Shelf::Held, producer, run, end - 1..end, true, 1).ok()?.first()?.0;
+    let is_as_good = |it: &&(u64, bool, _, MachineId)| (it.0, it.1, it.2) >= (end, is_same, from);
+    let holders = claimed.iter().filter(is_as_good).map(|it| it.3).collect();
+    (start < last.end()).then_some(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders })
+}

@@ -1,0 +1,284 @@
+//! Making announcements: three archives vouch for a run, and the one that asked them tells all the others.
+//!
+//! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
+//! like one whose holders are dark. It announces only a producer's newest batch, and not more often than twice a second.
+//! Whatever that leaves out, `sweep` finds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_store::{Error, Run, Shelf, WriteNumber};
+use bytes::Bytes;
+
+use super::announcement::{Announcement, in_frames, is_behind};
+use super::{Knowledge, View};
+use crate::cx::Cx;
+use crate::limits::{ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, FLIGHTS, PASSED_TIPS, QUERY_SILENCE, REREADS};
+use crate::refusal::Handled;
+use crate::wire::{self, Message, Passes, Voucher};
+use crate::{ConnId, Now, Refusal};
+
+/// The least time between two announcements of one producer, unless it waits for them.
+const GAP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Vouching {
+    producers: BTreeMap<MachineId, Queue>,
+    /// The vouchers that we will sign once a write is durable, oldest first.
+    unsigned: VecDeque<(WriteNumber, Request)>,
+}
+
+/// What is to be announced of one producer.
+#[derive(Default)]
+struct Queue {
+    wishes: Vec<Wish>,
+    attempt: Option<Attempt>,
+    not_before: Now,
+    /// Until it has nothing left, its publisher waits.
+    is_awaited: bool,
+}
+
+/// A run to announce, and the other archives that are most likely to hold it.
+pub(super) struct Wish {
+    pub run: Run,
+    pub holders: Vec<MachineId>,
+}
+
+struct Attempt {
+    run: Run,
+    head: Bytes,
+    batch: BatchRef,
+    passes: Passes,
+    began: Now,
+    /// The archives that have yet to be asked, the best last.
+    unasked: Vec<MachineId>,
+    pending: BTreeSet<ConnId>,
+    hedge_at: Now,
+    vouchers: Vec<Voucher>,
+}
+
+struct Request {
+    /// `None` if the voucher is for our own attempt.
+    asker: Option<ConnId>,
+    batch: BatchRef,
+    passes: Passes,
+    start: u64,
+}
+
+/// The side that asks.
+impl Vouching {
+    pub fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
+        let wishes = &mut self.producers.entry(producer).or_default().wishes;
+        if wishes.iter().all(|earlier| earlier.run != wish.run) {
+            wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
+            wishes.drain(..wishes.len().saturating_sub(FLIGHTS));
+        }
+        cx.wake_by(cx.now);
+    }
+
+    /// A publisher waits for what is wished of it.
+    pub fn hurry(&mut self, producer: MachineId) {
+        self.producers.entry(producer).or_default().is_awaited = true;
+    }
+
+    pub fn is_busy_with(&self, producer: MachineId) -> bool {
+        self.producers.get(&producer).is_some_and(|queue| queue.attempt.is_some() || !queue.wishes.is_empty())
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
+        let mut made = Vec::new();
+        for (&producer, queue) in &mut self.producers {
+            if let Some(attempt) = queue.attempt.take_if(|attempt| attempt.is_over(cx)) {
+                let announcement = attempt.into_announcement(cx).map(Announcement::trust);
+                knowledge.add(cx, announcement.iter().cloned().collect());
+                made.extend(announcement);
+            }
+            let has_work = queue.attempt.is_none() && !queue.wishes.is_empty();
+            if has_work && (queue.is_awaited || cx.is_due(queue.not_before)) {
+                queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
+                if let Some(Attempt { batch, passes, .. }) = &queue.attempt {
+                    let request = Request::of(cx, view, None, *batch, passes.clone());
+                    self.unsigned.extend(request);
+                }
+            }
+            queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
+        }
+        self.producers.retain(|_, it| it.attempt.is_some() || !it.wishes.is_empty() || cx.now < it.not_before);
+        for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
+            cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
+        }
+        self.sign_what_is_durable(cx);
+    }
+
+    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
+        let Some(attempt) = self.attempt_at(batch) else { return Ok(()) };
+        if !attempt.pending.remove(&conn) {
+            return Ok(());
+        }
+        cx.wake_by(cx.now);
+        let Some((voucher, open)) = voucher.zip(cx.conns.get(conn)) else { return Ok(()) };
+        if voucher.signer != open.peer || voucher.start > batch.first {
+            return Err(Refusal::BadStatement);
+        }
+        // It may be for an earlier attempt, which named other passes.
+        if voucher.is_for(cx.roster.mesh(), batch.id, &attempt.passes) {
+            attempt.add(voucher);
+        }
+        Ok(())
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        for attempt in self.producers.values_mut().filter_map(|queue| queue.attempt.as_mut()) {
+            attempt.pending.remove(&conn);
+        }
+    }
+
+    fn attempt_at(&mut self, batch: BatchRef) -> Option<&mut Attempt> {
+        self.producers.get_mut(&batch.producer)?.attempt.as_mut().filter(|attempt| attempt.batch == batch)
+    }
+}
+
+/// The side that is asked.
+impl Vouching {
+    pub fn on_vouch(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
+        let has_room = self.unsigned.iter().filter(|(_, it)| it.asker == Some(conn)).count() < REREADS;
+        match has_room.then(|| Request::of(cx, view, Some(conn), batch, passes)).flatten() {
+            Some(request) => self.unsigned.push_back(request),
+            None => cx.send(conn, &Message::Vouched { batch, voucher: None }),
+        }
+        self.sign_what_is_durable(cx);
+    }
+
+    /// This is the only place where a voucher is signed.
+    pub fn sign_what_is_durable(&mut self, cx: &mut Cx) {
+        let (durable, can_commit) = (cx.store.durable(), cx.store.can_commit());
+        let (due, waiting): (VecDeque<_>, _) = self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
+        self.unsigned = waiting;
+        for (mark, Request { asker, batch, passes, start }) in due {
+            let is_held = mark <= durable && !cx.store.is_failed();
+            let voucher = is_held.then(|| Voucher::sign(cx.signer, batch.id, &passes, start));
+            match (asker, self.attempt_at(batch)) {
+                (Some(conn), _) => cx.send(conn, &Message::Vouched { batch, voucher }),
+                (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
+                    voucher.into_iter().for_each(|voucher| attempt.add(voucher));
+                    cx.wake_by(cx.now);
+                }
+                (None, _) => {}
+            }
+        }
+    }
+}
+
+impl Request {
+    /// If we hold the batch and its passes are true: what we can sign, and the write that must first be durable.
+    fn of(cx: &mut Cx, view: View, asker: Option<ConnId>, batch: BatchRef, passes: Passes) -> Option<(WriteNumber, Self)> {
+        let chain = Run { start: 0, end: batch.end(), base: None, tip: batch.id };
+        let start = cx.store.cover(Shelf::Held, batch.producer, &chain)?.last()?.1.start;
+        let is_true = |&pass: &(u64, BatchId)| pass.0 <= start || is_behind(&cx.store, batch.producer, &chain, pass);
+        if !passes.0.iter().all(is_true) {
+            return None;
+        }
+        // Our own have-list states only what is durable.
+        let is_durable = view.follower.claims().runs(cx.me(), batch.producer) == cx.store.runs(Shelf::Held, batch.producer);
+        if !is_durable {
+            cx.commit_now();
+        }
+        let mark = if is_durable { cx.store.durable() } else { cx.store.written() };
+        Some((mark, Self { asker, batch, passes, start }))
+    }
+}
+
+impl Queue {
+    /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
+    fn next_attempt(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge, producer: MachineId) -> Option<Attempt> {
+        while let Some(Wish { run, holders }) = self.wishes.pop() {
+            let is_covered = |it: &super::Verified| it.is_current(cx.roster) && it.covers(&run, cx.roster, &cx.store);
+            if knowledge.book.of(producer).iter().any(is_covered) {
+                continue;
+            }
+            let tips = cx.store.chain(Shelf::Held, producer, &run, run.end - 1..run.end, true, 1).unwrap_or_default();
+            let Some(&(batch, _)) = tips.first() else { continue };
+            let head = match cx.store.batch(&batch) {
+                Ok(batch) => batch.head().bytes().clone(),
+                Err(Error::Cold) => {
+                    self.wishes.push(Wish { run, holders });
+                    (self.not_before, self.is_awaited) = (cx.now + COLD_WAIT / 20, false);
+                    cx.wake_by(self.not_before);
+                    return None;
+                }
+                Err(_) => continue,
+            };
+            self.not_before = cx.now + GAP;
+            self.is_awaited &= !self.wishes.is_empty();
+            return Some(Attempt {
+                run,
+                head,
+                batch,
+                passes: passes_for(cx, knowledge, producer, &run),
+                began: cx.now,
+                unasked: candidates(cx, view, &batch, &run, &holders),
+                pending: BTreeSet::new(),
+                hedge_at: Now::MAX,
+                vouchers: Vec::new(),
+            });
+        }
+        None
+    }
+}
+
+/// The latest announced tips that a run's chain passes through.
+fn passes_for(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> Passes {
+    let tips = knowledge.book.of(producer).iter().rev().map(|it| (it.run().end, it.run().tip));
+    let passed = tips.filter(|&tip| tip.0 < run.end && is_behind(&cx.store, producer, run, tip));
+    Passes(passed.take(PASSED_TIPS).collect())
+}
+
+/// The other archives that may hold a run, the best last.
+fn candidates(cx: &mut Cx, view: View, tip: &BatchRef, run: &Run, holders: &[MachineId]) -> Vec<MachineId> {
+    let (claims, turn) = (view.follower.claims(), cx.random_below(u64::MAX));
+    let ranked = cx.conns.archives().filter_map(|(_, open)| {
+        let is_named = holders.contains(&open.peer);
+        let claimed = claims.run_at(open.peer, tip.producer, tip.first).filter(|_| claims.covers(open.peer, tip));
+        let has_all = claimed.is_some_and(|it| it.start <= run.start);
+        let shuffled = crate::statement::prefix(open.peer.as_bytes()) ^ turn;
+        (is_named || claimed.is_some()).then(|| (is_named, has_all, !claims.is_last_choice(cx, open), shuffled, open.peer))
+    });
+    BTreeSet::from_iter(ranked).into_iter().map(|(.., archive)| archive).collect()
+}
+
+impl Attempt {
+    fn add(&mut self, voucher: Voucher) {
+        if self.vouchers.iter().all(|earlier| earlier.signer != voucher.signer) {
+            self.vouchers.push(voucher);
+        }
+    }
+
+    /// Keeps two others asked. If they are slow, one more is asked as well.
+    fn ask(&mut self, cx: &mut Cx) {
+        let others = self.vouchers.iter().filter(|it| it.signer != cx.me()).count();
+        let is_slow = self.hedge_at != Now::MAX && cx.is_due(self.hedge_at);
+        let wanted = (COPIES - 1).saturating_sub(others + self.pending.len()).max(usize::from(is_slow));
+        for _ in 0..wanted {
+            self.hedge_at = Now::MAX;
+            let Some(conn) = std::iter::from_fn(|| self.unasked.pop()).find_map(|it| cx.conns.to_archive(it)) else { break };
+            self.pending.insert(conn);
+            self.hedge_at = cx.now + (cx.now - self.began) + FIRST_WORD + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
+            cx.wake_by(self.hedge_at);
+            cx.send(conn, &Message::Vouch { batch: self.batch, passes: self.passes.clone() });
+        }
+    }
+
+    fn is_over(&self, cx: &mut Cx) -> bool {
+        let others = self.vouchers.iter().filter(|it| it.signer != cx.me()).count();
+        let is_hopeless = others + self.pending.len() + self.unasked.len() < COPIES - 1;
+        self.vouchers.len() >= COPIES || is_hopeless || cx.is_due(self.began + QUERY_SILENCE)
+    }
+
+    fn into_announcement(mut self, cx: &Cx) -> Option<Announcement> {
+        self.vouchers.sort_by_key(|it| it.start);
+        let vouchers = *self.vouchers.first_chunk()?;
+        tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
+        Announcement::parse(cx.roster.mesh(), wire::Announcement { head: self.head, passes: self.passes, vouchers })
+    }
+}
