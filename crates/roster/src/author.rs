@@ -22,11 +22,16 @@ const MACHINES_PER_ADMISSION: usize = 750;
 impl Roster {
     /// Founds a mesh whose first admin is `founder`. It has no generation yet.
     pub fn found(recovery: &Signer, recovery_key: SealingKey, founder: &Request) -> Result<Self, Error> {
-        let founding = Record::sign(recovery, Heads::default(), Deed::Found { recovery: recovery_key })?;
+        let founding = Record::sign_wary(recovery, Heads::default(), Deed::Found { recovery: recovery_key })?;
         let mut roster =
             Self::of(recovery.mesh(), merge::with(recovery.mesh(), Graph::default(), &[founding])?)?;
         roster.admit(recovery, std::slice::from_ref(founder), true)?;
         Ok(roster)
+    }
+
+    /// Signs a record that does nothing but have seen all the others. The founder's makes [the first list](Self::first_list).
+    pub fn acknowledge(&mut self, signer: &Signer) -> Result<Record, Error> {
+        self.sign(signer, NOTHING)
     }
 
     /// Admits the machines. Those that are already what they ask to be need no record, so an

@@ -57,6 +57,10 @@ impl Past {
         self.full_words = 0;
     }
 
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        (self.full_words..other.words()).all(|at| other.word(at) & !self.word(at) == 0)
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         (0..self.words().min(other.words())).any(|at| self.word(at) & other.word(at) != 0)
     }
@@ -118,6 +122,7 @@ mod tests {
         fn an_intersection_holds_exactly_what_both_sides_held(a in sets(), b in sets()) {
             let mut both = past(&a);
             prop_assert_eq!(both.overlaps(&past(&b)), !a.is_disjoint(&b));
+            prop_assert_eq!(both.includes(&past(&b)), a.is_superset(&b));
             both.intersect(&past(&b));
             prop_assert_eq!(BTreeSet::from_iter((0..400).filter(|&index| both.contains(index))), &a & &b);
         }

@@ -321,7 +321,8 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a removal that is a cut-off, or a restatement under which a removal that it had not seen suspends any machine.
+    /// Signs a removal that is a cut-off, a restatement under which a removal that it had not seen suspends any machine,
+    /// or the founding of a mesh whose founder signs its first list of archives.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: None, is_wary: Some(true) });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })

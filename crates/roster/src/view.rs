@@ -14,7 +14,7 @@ use crate::past::{Index, Past};
 use crate::{Deed, Record, Role, Standing};
 
 /// With fewer, nothing can be replicated.
-const FEWEST_ARCHIVES: usize = 3;
+pub(crate) const FEWEST_ARCHIVES: usize = 3;
 
 /// What a removal does to one of its targets.
 #[derive(Clone, Copy, PartialEq, Eq)]

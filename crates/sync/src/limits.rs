@@ -43,6 +43,17 @@ pub const HOUSEKEEPING: Duration = millis(250);
 /// The same on a gateway to which nothing has happened for minutes.
 pub const IDLE_HOUSEKEEPING: Duration = millis(120_000);
 
+// Lists of archives.
+
+/// The proposals that can be live at once. Each takes the votes of three archives, and a change of the list.
+pub const PROPOSALS: usize = 64;
+/// The votes for old completions in one bulletin. Each completion has three.
+pub const CHAIN_VOTES: usize = 1536;
+/// All the votes in one.
+pub const VOTES: usize = 2048;
+/// The archives that one may name as long dark.
+pub const ARCHIVES_NAMED: usize = 512;
+
 // Dialling.
 
 /// How long a dial has before another is started beside it.

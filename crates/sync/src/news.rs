@@ -43,6 +43,8 @@ pub(crate) enum News {
     RosterChanged,
     QuorumReached,
     EmbargoLifted,
+    /// The live lists of archives, or those of them that are members, may have changed.
+    ListsChanged,
     // From the publisher.
     Dial {
         archive: MachineId,

@@ -27,6 +27,28 @@ pub struct Heard {
 /// The archives that have answered the latest round.
 pub type Tally = BTreeMap<MachineId, Heard>;
 
+/// Why the roll is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// To learn all that has been announced.
+    Read,
+    /// To have what the caller has stored by a quorum.
+    Announce,
+    /// Both, in lists that are about to be retired.
+    HandOver,
+}
+
+/// What some answers are worth together, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Certainty {
+    /// Too few have answered.
+    Uncertain,
+    /// Enough of a small list have, unless one of them lies.
+    IfNobodyLies,
+    /// Enough have.
+    Certain,
+}
+
 /// How many of a list of this many archives must have a write, for it to be announced.
 pub fn quorum_of(archives: usize) -> usize {
     if archives <= SMALL { archives.min(COPIES) } else { archives.div_ceil(2) + 1 }
@@ -77,6 +99,19 @@ impl Lists {
     /// Such a step must also be a certain read, so it takes every archive of a small list.
     pub fn is_handed_over(&self, tally: &Tally) -> bool {
         self.all(tally, |count| count.is_announced() && count.has_all_if_small())
+    }
+
+    /// The same for lists that have lost too many archives for that. Every one that stays must answer, and those must be
+    /// more than half, unless the recovery key has restated the roster. What only the others knew is lost.
+    pub fn is_forced(&self, staying: &BTreeSet<MachineId>, is_restated: bool, tally: &Tally) -> bool {
+        let has_answered = |archive| tally.get(archive).is_some_and(|it| it.is_steady);
+        (is_restated || self.keep_most(staying))
+            && self.iter().all(|list| list.intersection(staying).all(has_answered))
+    }
+
+    /// Whether more than half of each list is among these.
+    pub fn keep_most(&self, staying: &BTreeSet<MachineId>) -> bool {
+        self.iter().all(|list| 2 * list.intersection(staying).count() > list.len())
     }
 
     /// How many more of these archives, whichever they are, could go dark with reads still certain.

@@ -1,0 +1,122 @@
+//! The roster as it stood at earlier heads: which archives it listed then, and which list was the first.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{Heads, MachineId};
+
+use crate::past::{Index, Past};
+use crate::view::{FEWEST_ARCHIVES, View};
+use crate::{Deed, Role, Roster};
+
+/// A causally closed part of a roster. It can be compared only with others from the same copy, which may have grown.
+#[derive(Clone, Debug)]
+pub struct Edition {
+    heads: Heads,
+    records: Past,
+    restatements: Past,
+}
+
+/// How a mesh comes by its first list of archives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FirstList {
+    /// The founder's first record to have seen three archives fixes it. These heads name that record.
+    Signed(Heads),
+    /// The founder has signed no such record yet.
+    Unsigned,
+    /// The mesh was founded before there were lists, so its archives make the first between them.
+    ByArchives,
+}
+
+impl Edition {
+    /// What names it on any machine.
+    pub fn heads(&self) -> &Heads {
+        &self.heads
+    }
+
+    /// How many records it has.
+    pub fn record_count(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Whether it has every record of the other.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.records.includes(&other.records)
+    }
+
+    /// Whether it has every restatement of the other, and more.
+    pub fn restates(&self, other: &Self) -> bool {
+        self.restatements.includes(&other.restatements) && !other.restatements.includes(&self.restatements)
+    }
+
+    /// Whether its list can take over from the other's. A restatement needs none of a thief's records for that.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        self.restates(other) || self.includes(other) && !other.includes(self)
+    }
+}
+
+impl Roster {
+    /// The records that these heads lead to. `None` if any is not here.
+    pub fn edition(&self, heads: &Heads) -> Option<Edition> {
+        let graph = self.graph();
+        let records = graph.closure_of(heads.iter()).ok()?;
+        let restatements = graph.restatements.iter().copied().filter(|&it| records.contains(it)).collect();
+        Some(Edition { heads: heads.clone(), records, restatements })
+    }
+
+    /// The archives that were members in an edition.
+    pub fn archives_in(&self, edition: &Edition) -> BTreeSet<MachineId> {
+        let graph = self.graph();
+        let view = View::new(graph, &edition.records);
+        let is_archive = |&id: &MachineId| {
+            let role = view.valid_grants_to(id).map(|grant| graph.profile(grant).role).max();
+            role == Some(Role::Archive) && view.is_member(id)
+        };
+        graph.listeners().map(|profile| profile.id).filter(is_archive).collect()
+    }
+
+    /// The archives that an edition's latest restatement lists, and no concurrent one leaves out. No admin can change these.
+    pub fn archives_restated_in(&self, edition: &Edition) -> BTreeSet<MachineId> {
+        let graph = self.graph();
+        let all = || graph.restatements.iter().copied().filter(|&it| edition.records.contains(it));
+        let Some(latest) = all().max_by_key(|&it| graph.rank(it)) else { return BTreeSet::new() };
+        let Deed::Restate { seats, .. } = graph.record(latest).deed() else { return BTreeSet::new() };
+        let archives = seats.iter().filter(|seat| seat.role == Role::Archive).map(|seat| seat.id);
+        archives.filter(|&id| all().all(|other| graph.spares(other, latest, id))).collect()
+    }
+
+    /// The analyst that founded the mesh.
+    pub fn founder(&self) -> Option<MachineId> {
+        self.records().find_map(|record| match record.deed() {
+            Deed::Admit { machines, .. } => machines.first().map(|machine| machine.id),
+            _ => None,
+        })
+    }
+
+    /// Only one machine signs the first list, so two admins who cannot hear each other cannot each start one.
+    /// The recovery key can stand in for it.
+    ///
+    /// "First" is by the order in which this copy took its records, so what a thief backdates later changes nothing.
+    pub fn first_list(&self) -> FirstList {
+        let graph = self.graph();
+        if !graph.record(0).is_wary() {
+            return FirstList::ByArchives;
+        }
+        let archives = BTreeSet::from_iter(graph.listeners().map(|profile| profile.id));
+        let has_seen_enough = |index: Index| {
+            let has_seen = |record| record == index || graph.saw(index, record);
+            let is_seen = |id: &&MachineId| graph.grants_to(**id).any(|grant| has_seen(grant.record));
+            archives.iter().filter(is_seen).nth(FEWEST_ARCHIVES - 1).is_some()
+        };
+        let signers = [self.founder(), Some(self.recovery_id())];
+        let mut signed = graph.records().filter(|(_, record)| signers.contains(&Some(record.author())));
+        match signed.find(|&(index, _)| has_seen_enough(index)) {
+            Some((_, record)) => FirstList::Signed(Heads::new([record.id()])),
+            None => FirstList::Unsigned,
+        }
+    }
+
+    /// Whether there are enough archives for a first list, and the founder has yet to sign a record that has seen them.
+    pub fn awaits_founder(&self) -> bool {
+        self.archives().len() >= FEWEST_ARCHIVES && self.first_list() == FirstList::Unsigned
+    }
+}

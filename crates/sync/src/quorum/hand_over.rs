@@ -1,0 +1,181 @@
+//! An archive's part in changing the list. Nobody leads: each votes for itself, and three votes decide.
+//!
+//! 1. It votes for a proposal of its roster's list, once a quorum of that list is in reach.
+//! 2. Once that is live, it calls the roll of every live list, and so learns all that they have announced.
+//! 3. It calls again, until they have stored all that. It then votes for the completion.
+//!
+//! If its stage changes meanwhile, another hand-over has been there, and it begins again.
+//!
+//! A mesh from before there were lists has no older one to call. A write there may be on any three archives. So each
+//! first announces what it has stored, and the hand-over begins once all but two have said so.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use blindmesh_roster::FirstList;
+use blindmesh_seal::{Heads, MachineId};
+
+use super::lists::LiveLists;
+use super::rule::{Certainty, Heard, Lists, Purpose, Tally};
+use super::succession::List;
+use crate::Now;
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::wire::{Stage, Step};
+
+const UPGRADED_FILE: &str = "upgraded-archives";
+/// A roll call asks everybody, so only this many voters begin at once. The next as many begin a turn later.
+const AT_ONCE: usize = COPIES + 1;
+const TURN: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct HandOver {
+    attempt: Option<Attempt>,
+    /// Whether a roll call of ours has yet to end. Its attempt may have been dropped.
+    is_calling: bool,
+    /// The archives that have announced what they stored before there were lists. They need not be up together.
+    upgraded: BTreeSet<MachineId>,
+}
+
+struct Attempt {
+    goal: Goal,
+    progress: Progress,
+    /// How long to wait if it fails.
+    pause: Duration,
+}
+
+#[derive(PartialEq, Eq)]
+enum Goal {
+    AnnounceStored,
+    Complete { roster: Heads, stage: Stage },
+}
+
+#[derive(Clone, Copy)]
+enum Progress {
+    DueAt(Now),
+    Learning,
+    Carrying,
+}
+
+/// What the engine knows of the other parts.
+pub(crate) struct Outlook {
+    /// The archives that can be asked now, and this one.
+    pub in_reach: BTreeSet<MachineId>,
+    pub has_announced_stored: bool,
+}
+
+impl HandOver {
+    pub fn start(&mut self, cx: &mut Cx) {
+        self.upgraded = cx.load_state(UPGRADED_FILE);
+    }
+
+    /// The archives that the first list of an upgraded mesh still waits for, if they are more than it can do without.
+    pub fn awaited(&self, cx: &Cx) -> Vec<MachineId> {
+        let all = cx.roster.archives().map(|archive| archive.id);
+        let awaited = Vec::from_iter(all.filter(|id| !self.upgraded.contains(id)));
+        if awaited.len() < COPIES { Vec::new() } else { awaited }
+    }
+
+    /// Says whether to call the roll now, for [`Purpose::HandOver`].
+    #[must_use]
+    pub fn advance(&mut self, cx: &mut Cx, lists: &mut LiveLists, outlook: &Outlook) -> bool {
+        propose(cx, lists, &outlook.in_reach);
+        self.note_upgrades(cx, lists);
+        let goal = self.goal(cx, lists, outlook);
+        self.attempt.take_if(|attempt| Some(&attempt.goal) != goal.as_ref());
+        let Some(goal) = goal.filter(|_| !self.is_calling && could_pass(cx, lists, &outlook.in_reach)) else {
+            return false;
+        };
+        let attempt = self.attempt.get_or_insert_with(|| {
+            let progress = Progress::DueAt(cx.now + wait_for_turn(cx, lists, &goal, &outlook.in_reach));
+            Attempt { goal, progress, pause: TURN }
+        });
+        self.is_calling = match attempt.progress {
+            Progress::DueAt(at) if !cx.is_due(at) => false,
+            Progress::DueAt(_) => {
+                attempt.progress = Progress::Learning;
+                true
+            }
+            Progress::Learning | Progress::Carrying => true,
+        };
+        self.is_calling
+    }
+
+    /// The roll call has ended. Call [`Self::advance`] next.
+    pub fn on_called(&mut self, cx: &mut Cx, lists: &mut LiveLists, certainty: Certainty) {
+        self.is_calling = false;
+        let Some(attempt) = &mut self.attempt else { return };
+        match (&attempt.goal, attempt.progress) {
+            (Goal::Complete { stage, .. }, _) if stage != lists.stage() => self.attempt = None,
+            _ if certainty != Certainty::Certain => {
+                attempt.progress = Progress::DueAt(cx.now + attempt.pause);
+                attempt.pause = (2 * attempt.pause).min(LONGEST_PAUSE);
+            }
+            (Goal::AnnounceStored, _) => _ = self.upgraded.insert(cx.me()),
+            (Goal::Complete { roster, .. }, Progress::Carrying) => lists.vote(cx, Step::Completion, roster),
+            (Goal::Complete { .. }, _) => attempt.progress = Progress::Carrying,
+        }
+    }
+
+    fn goal(&self, cx: &Cx, lists: &LiveLists, outlook: &Outlook) -> Option<Goal> {
+        let roster = if !is_upgrading(cx, lists) {
+            let succession = lists.succession();
+            let is_voter = |it: &&List| succession.voters(cx.roster, &it.edition).contains(&cx.me());
+            succession.target(cx.roster).filter(is_voter)?.heads()
+        } else if !self.upgraded.contains(&cx.me()) {
+            return outlook.has_announced_stored.then_some(Goal::AnnounceStored);
+        } else {
+            self.awaited(cx).is_empty().then(|| cx.roster.heads())?
+        };
+        let goal = || Goal::Complete { roster: roster.clone(), stage: lists.stage().clone() };
+        (!lists.has_voted(Step::Completion, roster)).then(goal)
+    }
+
+    fn note_upgrades(&mut self, cx: &mut Cx, lists: &mut LiveLists) {
+        if is_upgrading(cx, lists) {
+            self.upgraded.extend(lists.bulletins(cx).filter(|(_, it)| it.has_upgraded).map(|(id, _)| id));
+            cx.save_state_if_changed(UPGRADED_FILE, &self.upgraded);
+            if self.upgraded.contains(&cx.me()) {
+                lists.say_upgraded(cx);
+            }
+        }
+    }
+}
+
+fn is_upgrading(cx: &Cx, lists: &LiveLists) -> bool {
+    lists.is_awaited() && cx.roster.first_list() == FirstList::ByArchives
+}
+
+/// A live list must pass in every read. So one whose archives have not started yet is not proposed.
+fn propose(cx: &mut Cx, lists: &mut LiveLists, in_reach: &BTreeSet<MachineId>) {
+    let roster = cx.roster;
+    if !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
+        return;
+    }
+    let Some(ours) = List::of(roster, roster.heads()) else { return };
+    // A flood of records can keep some out of the heads.
+    let is_latest = lists.succession().live().all(|list| ours.edition.is_later_than(&list.edition));
+    if is_latest && Lists::from_iter([ours.archives]).is_announced(&at_best(in_reach.iter().copied())) {
+        lists.vote(cx, Step::Proposal, roster.heads());
+    }
+}
+
+/// Whether a roll call could pass, as far as the bulletins show. An archive that is reached through another sends none.
+fn could_pass(cx: &Cx, lists: &LiveLists, in_reach: &BTreeSet<MachineId>) -> bool {
+    let elsewhere = lists.bulletins(cx).filter(|(_, it)| !lists.counts(Purpose::HandOver, &it.stage));
+    let ready = in_reach - &elsewhere.map(|(archive, _)| archive).collect();
+    lists.judge(Purpose::HandOver, &at_best(ready)) == Certainty::Certain
+}
+
+/// What a roll call of these archives would give, if none has just started.
+pub(crate) fn at_best(archives: impl IntoIterator<Item = MachineId>) -> Tally {
+    archives.into_iter().map(|archive| (archive, Heard { is_sure: true, is_steady: true })).collect()
+}
+
+fn wait_for_turn(cx: &Cx, lists: &LiveLists, goal: &Goal, in_reach: &BTreeSet<MachineId>) -> Duration {
+    let Goal::Complete { roster, .. } = goal else { return Duration::ZERO };
+    let voters = cx.roster.edition(roster).map(|edition| lists.succession().voters(cx.roster, &edition));
+    let ahead = in_reach.range(..cx.me()).filter(|id| voters.as_ref().is_some_and(|it| it.contains(id)));
+    TURN * u32::try_from(ahead.count() / AT_ONCE).unwrap_or(u32::MAX)
+}

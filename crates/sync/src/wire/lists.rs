@@ -1,0 +1,90 @@
+//! What archives and laptops tell each other of the live lists of archives.
+
+use blindmesh_seal::{Domain, Heads, MachineId, MeshId, Signature, Signer};
+use minicbor::{Decode, Encode};
+
+use super::bounded;
+use crate::limits::{ARCHIVES_NAMED, PROPOSALS, VOTES};
+
+/// Which lists a machine holds to be live. Each is named by the heads of the roster that lists it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Stage {
+    /// The latest completion, unless the mesh has had none.
+    #[n(0)]
+    pub completed: Option<Heads>,
+    /// The proposals that could follow it, in order of their heads.
+    #[cbor(n(1), decode_with = "bounded::list::<_, _, PROPOSALS>")]
+    pub proposed: Vec<Heads>,
+    /// Whether one proposal is later than all the others, and this machine has votes for it from each of their lists.
+    /// It then stays live here, whichever of them turns out to have been completed.
+    #[n(2)]
+    pub is_firm: bool,
+}
+
+/// How far a vote says that a hand-over has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Step {
+    /// A quorum of the new list is up, so reads and announcements can be asked to pass in it too.
+    #[n(0)]
+    Proposal,
+    /// All that was announced in the older lists is now announced in the new one.
+    #[n(1)]
+    Completion,
+}
+
+/// An archive's signed word on the list of one roster.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Vote {
+    /// What it says.
+    #[n(0)]
+    pub step: Step,
+    /// The heads of that roster.
+    #[n(1)]
+    pub roster: Heads,
+    /// The archive.
+    #[n(2)]
+    pub signer: MachineId,
+    /// The signature, over the step and the heads.
+    #[n(3)]
+    pub signature: Signature,
+}
+
+impl Vote {
+    /// Signs one.
+    pub fn sign(signer: &Signer, step: Step, roster: &Heads) -> Self {
+        let signature = signer.sign(Domain::Vote, &signed_bytes(step, roster));
+        Self { step, roster: roster.clone(), signer: signer.id(), signature }
+    }
+
+    pub(crate) fn is_signed(&self, mesh: MeshId) -> bool {
+        self.signature.verify(mesh, self.signer, Domain::Vote, &signed_bytes(self.step, &self.roster)).is_ok()
+    }
+
+    pub(crate) fn is_for(&self, step: Step, roster: &Heads) -> bool {
+        self.step == step && self.roster == *roster
+    }
+}
+
+fn signed_bytes(step: Step, roster: &Heads) -> Vec<u8> {
+    let mut bytes = vec![step as u8];
+    roster.iter().for_each(|head| bytes.extend(head.as_bytes()));
+    bytes
+}
+
+/// All that a machine has to say of the lists. Each replaces the last on its connection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Bulletin {
+    /// Where the sender stands.
+    #[n(0)]
+    pub stage: Stage,
+    /// Its own votes, and those that would bring the receiver to that stage.
+    #[cbor(n(1), decode_with = "bounded::list::<_, _, VOTES>")]
+    pub votes: Vec<Vote>,
+    /// Whether the sender has announced all that it stored before there were lists. It matters until the first completion.
+    #[n(2)]
+    pub has_upgraded: bool,
+    /// The archives that the sender has not heard for a week.
+    #[cbor(n(3), decode_with = "bounded::list::<_, _, ARCHIVES_NAMED>")]
+    pub long_dark: Vec<MachineId>,
+}
