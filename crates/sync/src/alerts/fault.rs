@@ -105,7 +105,7 @@ faults! {
         "these archives do not answer",
         "Look at each. The others make new copies if they can. If one is gone for good, admit another, and then run `blindmesh remove NAME`.";
     CannotVouch = 33, "cannot_vouch",
-        "this archive cannot tell that its disk lacks nothing, so readers count it as dark, until it hears from these",
+        "this archive has restarted, and too few others answer for it to learn what is announced; these are dark",
         "Bring them back. If one is gone for good, run `blindmesh remove NAME --force` on an admin's laptop.";
     AuditFailed = 19, "audit_failed",
         "these archives could not produce data that they claim to have, so their copies are not counted",

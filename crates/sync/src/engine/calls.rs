@@ -3,16 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
 use super::Side;
 use crate::follower::follows;
 use crate::quorum::{Announced, CallId, Caller, Certainty, Heard, Purpose, Roll, Scope, Tally};
-use crate::refusal::Handled;
-use crate::wire::Message;
-use crate::{Action, ConnId, Engine, Now, SyncId};
+use crate::{Action, Engine, Now, SyncId};
 
 /// A later wait implies an earlier one, so the oldest can be dropped.
 const WAITS: usize = 64;
@@ -93,7 +90,7 @@ impl Engine {
     pub fn spare_archives(&mut self, now: Now) -> Option<usize> {
         self.now = now;
         let tally = self.tally_of_the_live();
-        self.roll_calls.knowledge.facts.live(&self.roster).spare_for_reads(&tally)
+        self.roll_calls.knowledge.lists.spare(&tally)
     }
 
     /// What a roll call would find, if every archive that is live answered it.
@@ -138,29 +135,15 @@ impl Engine {
                 self.full_sync.stage = Stage::Fetching(began, self.announced_runs());
             }
             (Caller::Sync, _) => (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY),
+            (Caller::HandOver, _) => {
+                self.hand_over.on_called(cx!(self), &mut self.roll_calls.knowledge.lists, roll.certainty);
+                self.out.wake_by(self.now);
+            }
             (Caller::CatchUp | Caller::Comparison | Caller::Check, _) => {}
         }
     }
 
     pub(super) fn announced_runs(&self) -> Vec<(MachineId, Run)> {
         self.roll_calls.knowledge.book.iter().map(|it| (it.producer(), it.run())).collect()
-    }
-
-    /// While one end of a connection is out of the mesh and still on a live list, roll calls pass as well as records.
-    pub(super) fn on_outsiders_message(&mut self, conn: ConnId, message: Message) -> Handled {
-        let Some(peer) = self.conns.get(conn).map(|open| open.peer) else { return Ok(()) };
-        if self.role == Role::Gateway || !matches!(message, Message::Call { .. } | Message::Called { .. }) {
-            return Ok(());
-        }
-        let lists = self.roll_calls.knowledge.facts.live(&self.roster);
-        let may_call = lists.contains(peer) || self.roster.member(peer).is_some_and(|it| it.role != Role::Gateway);
-        match message {
-            Message::Call { call, is_passed_on } if self.role == Role::Archive && may_call => {
-                self.roll_calls.on_call(cx!(self), quorum_view!(self), conn, *call, is_passed_on)?;
-            }
-            Message::Called { nonce, piece } => self.roll_calls.on_called(cx!(self), quorum_view!(self), conn, nonce, piece),
-            _ => {}
-        }
-        Ok(())
     }
 }

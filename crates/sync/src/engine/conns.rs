@@ -75,6 +75,7 @@ impl Engine {
             *is_hidden = Some(true);
         }
         cx!(self).send(id, &hello);
+        self.roll_calls.knowledge.lists.on_opened(cx!(self), id);
         if role.is_some() {
             cx!(self).emit(Event::Connected(peer));
         }

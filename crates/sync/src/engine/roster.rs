@@ -88,6 +88,7 @@ impl Engine {
     }
 
     pub(super) fn on_roster_changed(&mut self) {
+        self.roll_calls.knowledge.lists.on_roster_changed(cx!(self));
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
         self.side.with_keys(|it| it.on_roster_changed(cx!(self)));

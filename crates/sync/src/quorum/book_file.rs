@@ -1,4 +1,4 @@
-//! An archive's book on its disk, with its facts about lists.
+//! An archive's book on its disk.
 //!
 //! Changes are appended to a log, which is written afresh after each start, after any error, and once it is mostly history.
 //! The log has an fsync of its own, so that no receipt waits for it.
@@ -6,19 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_store::{Disk, Log, LogName, Result};
-use bytes::Bytes;
+use blindmesh_store::log::{Log, LogName};
+use blindmesh_store::{Disk, Result};
 
 use super::announcement::{Announcement, Verified};
 use super::{Book, Finished};
 use crate::Now;
 use crate::cx::Cx;
 use crate::job::{Effort, Outcome};
-use crate::wire::Blobs;
 
 const FOLDER: &str = "announced";
 const ANNOUNCEMENT: u8 = 1;
-const FACTS: u8 = 2;
 
 /// How long changes that nobody waits for stay in memory.
 const LAZY_SAVE: Duration = Duration::from_secs(2);
@@ -35,7 +33,6 @@ pub(super) struct BookFile {
     /// `None` if the next save is to write everything afresh, and while a save is under way.
     open: Option<OpenLog>,
     unsaved: Vec<Verified>,
-    has_unsaved_facts: bool,
     written: Mark,
     durable: Mark,
     due: Option<Now>,
@@ -57,23 +54,15 @@ pub(crate) struct Saved {
 
 impl BookFile {
     /// All that can still be read. The archive is unsure after a start, so what cannot costs nothing more than an empty disk.
-    pub fn load(cx: &Cx) -> (Vec<Verified>, Vec<Bytes>) {
-        let (disk, mut announcements, mut facts) = (&**cx.store.disk(), Vec::new(), Vec::new());
+    pub fn load(cx: &Cx) -> Vec<Verified> {
+        let (disk, mut announcements) = (&**cx.store.disk(), Vec::new());
         for name in LogName::list(disk, FOLDER).unwrap_or_default() {
             let Ok(log) = Log::open(disk, FOLDER, name) else { continue };
-            for record in log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok) {
-                match record.kind {
-                    ANNOUNCEMENT => {
-                        let sent = minicbor::decode(&record.payload).ok();
-                        let parsed = sent.and_then(|sent| Announcement::parse(cx.roster.mesh(), sent));
-                        announcements.extend(parsed.map(Announcement::trust));
-                    }
-                    FACTS => facts = minicbor::decode(&record.payload).map_or(facts, |Blobs(facts)| facts),
-                    _ => {}
-                }
-            }
+            let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
+            let sent = records.filter(|it| it.kind == ANNOUNCEMENT).filter_map(|it| minicbor::decode(&it.payload).ok());
+            announcements.extend(sent.filter_map(|it| Announcement::parse(cx.roster.mesh(), it)).map(Announcement::trust));
         }
-        (announcements, facts)
+        announcements
     }
 
     pub fn note_announcement(&mut self, cx: &mut Cx, announcement: Verified) {
@@ -81,11 +70,6 @@ impl BookFile {
         if self.open.is_some() || self.saving.is_some() {
             self.unsaved.push(announcement);
         }
-        self.note_change(cx);
-    }
-
-    pub fn note_facts(&mut self, cx: &mut Cx) {
-        self.has_unsaved_facts = true;
         self.note_change(cx);
     }
 
@@ -122,29 +106,28 @@ impl BookFile {
         self.retry_at.is_some()
     }
 
-    pub fn tick(&mut self, cx: &mut Cx, book: &Book, facts: &[Bytes]) {
+    pub fn tick(&mut self, cx: &mut Cx, book: &Book) {
         if self.saving.is_none() && self.due.is_some_and(|at| cx.is_due(at.max(self.retry_at.unwrap_or(at)))) {
-            let save = self.begin_save(cx, book, facts);
+            let save = self.begin_save(cx, book);
             cx.run(Effort::Disk, || Outcome::Quorum(Finished::Saved(save())));
         }
     }
 
     /// For a clean stop. It blocks.
-    pub fn flush(&mut self, cx: &mut Cx, book: &Book, facts: &[Bytes]) {
+    pub fn flush(&mut self, cx: &mut Cx, book: &Book) {
         if self.saving.is_none() && self.due.is_some() {
-            let saved = self.begin_save(cx, book, facts)();
+            let saved = self.begin_save(cx, book)();
             self.on_saved(cx, saved);
         }
     }
 
-    fn begin_save(&mut self, cx: &Cx, book: &Book, facts: &[Bytes]) -> impl FnOnce() -> Saved + use<> {
+    fn begin_save(&mut self, cx: &Cx, book: &Book) -> impl FnOnce() -> Saved + use<> {
         let open = self.open.take().filter(|open| open.end < 2 * book.bytes() as u64 + SLACK_BYTES);
-        let (unsaved, has_new_facts) = (std::mem::take(&mut self.unsaved), std::mem::take(&mut self.has_unsaved_facts));
+        let unsaved = std::mem::take(&mut self.unsaved);
         let announcements = if open.is_some() { unsaved } else { book.iter().cloned().collect() };
-        let facts = (has_new_facts || open.is_none()).then(|| Blobs(facts.to_vec()));
         let (disk, through) = (cx.store.disk().clone(), self.written);
         (self.due, self.saving) = (None, Some(true));
-        move || Saved { through, log: save(&disk, open, &announcements, facts) }
+        move || Saved { through, log: save(&disk, open, &announcements) }
     }
 
     pub fn on_saved(&mut self, cx: &mut Cx, Saved { through, log }: Saved) {
@@ -167,12 +150,10 @@ fn save(
     disk: &Arc<dyn Disk>,
     open: Option<OpenLog>,
     announcements: &[Verified],
-    facts: Option<Blobs>,
 ) -> Result<OpenLog> {
-    let announcements = announcements.iter().map(|it| (ANNOUNCEMENT, minicbor::to_vec(it.to_wire())));
-    let encoded = announcements.chain(facts.map(|facts| (FACTS, minicbor::to_vec(facts))));
-    let encoded = Vec::from_iter(encoded.map(|(kind, bytes)| (kind, bytes.expect("a Vec takes any write"))));
-    let records = Vec::from_iter(encoded.iter().map(|(kind, bytes)| (*kind, &bytes[..])));
+    let encode = |it: &Verified| minicbor::to_vec(it.to_wire()).expect("a Vec takes any write");
+    let encoded = Vec::from_iter(announcements.iter().map(encode));
+    let records = Vec::from_iter(encoded.iter().map(|bytes| (ANNOUNCEMENT, &bytes[..])));
     match open {
         Some(open) => append(open, &records),
         None => write_afresh(&**disk, &records),

@@ -8,15 +8,16 @@ use blindmesh_seal::MachineId;
 
 use super::announcement::{Announcement, Verified};
 use super::book::Parts;
-use super::book_file::Mark;
+use super::knowledge::Mark;
 use super::line::{Learnt, Line, Ours, Subject};
+use super::roll::Aim;
 use super::rounds::Rounds;
-use super::{CallId, Caller, Certainty, Finished, Knowledge, Purpose, Roll, Scope, View};
+use super::{CallId, Caller, Certainty, Finished, Knowledge, LiveLists, Roll, Scope, View};
 use crate::cx::Cx;
 use crate::follower::can_meet;
 use crate::job::Outcome;
 use crate::limits::{DIAL_TIMEOUT, HEDGE, NAMED_PRODUCERS, PARTS_PER_CALL, QUERY_SILENCE};
-use crate::wire::Piece;
+use crate::wire::{Piece, Stage};
 use crate::{ConnId, Nonce, Now};
 
 /// About how many producers share a part of the whole book.
@@ -28,17 +29,21 @@ const LEAST_ROUND: Duration = Duration::from_millis(50);
 /// How long archives that are being dialled are waited for, on top of so many round trips.
 const TO_CONNECT: Duration = Duration::from_secs(10);
 const ROUND_TRIPS: u32 = 4;
+/// How long a call that is not certain waits for a change of the lists that is under way.
+const HANDING_OVER: Duration = Duration::from_secs(5);
 
 pub(super) struct Call {
     id: CallId,
     pub caller: Caller,
-    purpose: Purpose,
+    aim: Aim,
     scope: Scope,
     subject: Subject,
     began: Now,
     give_up_at: Option<Now>,
     /// What our own disk must have, for us to count in a call that gives.
     our_mark: (u64, Mark),
+    /// The lists under which the answers so far were asked for.
+    stage: Stage,
     lines: BTreeMap<MachineId, Line>,
     learnt: Learnt,
     rounds: Rounds,
@@ -51,21 +56,22 @@ pub(super) struct Call {
 impl Call {
     pub fn new(
         cx: &mut Cx,
-        knowledge: &mut Knowledge,
+        knowledge: &Knowledge,
         (id, caller): (CallId, Caller),
-        (purpose, scope): (Purpose, Scope),
+        (aim, scope): (Aim, Scope),
         give_up_after: Option<Duration>,
     ) -> Self {
-        let gift = purpose.gives().then(|| cx.roster.heads().clone());
+        let gift = aim.gives().then(|| cx.roster.heads().clone());
         Self {
             id,
             caller,
-            purpose,
+            aim,
             subject: Subject { parts: parts_for(cx, &scope), gift },
             scope,
             began: cx.now,
             give_up_at: give_up_after.map(|patience| cx.now.saturating_add(patience)),
-            our_mark: (knowledge.start_number, knowledge.mark(cx)),
+            our_mark: (knowledge.start_number, knowledge.mark()),
+            stage: knowledge.lists.stage().clone(),
             lines: BTreeMap::new(),
             learnt: Learnt::new(),
             rounds: Rounds::default(),
@@ -90,7 +96,7 @@ impl Call {
     }
 
     /// What came with the answer to a nonce has been checked, and is in the book.
-    pub fn on_checked(&mut self, knowledge: &mut Knowledge, nonce: Nonce, is_genuine: bool) {
+    pub fn on_checked(&mut self, knowledge: &Knowledge, nonce: Nonce, is_genuine: bool) {
         if let Some(line) = self.lines.values_mut().find(|line| line.has_nonce(nonce)) {
             line.on_checked(is_genuine, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
         }
@@ -110,34 +116,37 @@ impl Call {
 
     /// Takes every step that can be taken now. Gives the outcome, if the call is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> Option<Roll> {
+        // An archive of a new list may have answered before anything was handed over to it.
+        if self.stage != *knowledge.lists.stage() {
+            self.stage = knowledge.lists.stage().clone();
+            (self.lines, self.rounds, self.cut_at) = Default::default();
+        }
         self.take_answers(cx, knowledge);
-        // Only now, since an answer may have told of a further list.
-        let lists = knowledge.facts.live(cx.roster);
-        let mut archives = self.purpose.whom_to_ask(&lists);
+        let mut archives = self.aim.whom_to_ask(&knowledge.lists);
         let counts_us = cx.role == Role::Archive && archives.remove(&cx.me());
         let is_storing = counts_us && !self.count_ourselves(cx, view, knowledge);
-        let mut certainty = self.rounds.judge(self.purpose, &lists);
-        let mut wants_cut = certainty != Certainty::Certain && self.rounds.is_worth_a_cut(self.purpose, &lists);
+        let mut certainty = self.rounds.judge(self.aim, &knowledge.lists);
+        let mut wants_cut = certainty != Certainty::Certain && self.rounds.is_worth_a_cut(self.aim, &knowledge.lists);
         if wants_cut && self.is_round_over(cx) {
             self.rounds.cut();
             (self.cut_at, wants_cut) = (Some(cx.now), false);
             if counts_us {
                 self.count_ourselves(cx, view, knowledge);
             }
-            certainty = self.rounds.judge(self.purpose, &lists);
+            certainty = self.rounds.judge(self.aim, &knowledge.lists);
         }
         if certainty != Certainty::Certain && !self.give_up_at.is_some_and(|at| cx.is_due(at)) {
             let is_waiting = self.ask_all(cx, view, knowledge, &archives);
-            if is_waiting || is_storing || wants_cut {
+            if is_waiting || is_storing || wants_cut || self.awaits_hand_over(cx, &knowledge.lists) {
                 return None;
             }
         }
         Some(self.roll(knowledge, certainty, archives))
     }
 
-    fn take_answers(&mut self, cx: &mut Cx, knowledge: &mut Knowledge) {
+    fn take_answers(&mut self, cx: &mut Cx, knowledge: &Knowledge) {
         for line in self.lines.values_mut() {
-            match line.take_news(cx, knowledge) {
+            match line.take_news(cx, self.aim, knowledge) {
                 Some((_, news)) if news.is_empty() => {
                     line.on_checked(true, &mut Ours::new(&self.subject, knowledge), &mut self.learnt);
                 }
@@ -155,7 +164,7 @@ impl Call {
         for (&archive, line) in &mut self.lines {
             match line.unlearnt(&mut ours, &mut self.learnt) {
                 Some(0) => {
-                    if let Some(it) = line.conclude(self.purpose.gives()) {
+                    if let Some(it) = line.conclude(self.aim.gives()) {
                         self.rounds.count(archive, it.asked, it.start_number, it.is_sure);
                         self.first_answer_took.get_or_insert(cx.now - self.began);
                     }
@@ -171,12 +180,19 @@ impl Call {
         }
     }
 
+    /// A mesh that has only just been founded, or has only just lost archives, is a moment away from lists that will do.
+    fn awaits_hand_over(&self, cx: &mut Cx, lists: &LiveLists) -> bool {
+        let is_for_a_user = matches!(self.caller, Caller::Driver | Caller::Check);
+        let is_changing = is_for_a_user && (lists.is_awaited() || lists.is_changing(cx));
+        is_changing && self.first_answer_took.is_some_and(|took| !cx.is_due(self.began + took + HANDING_OVER))
+    }
+
     /// False while our own disk is worth waiting for.
     fn count_ourselves(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) -> bool {
         if self.our_mark.0 != knowledge.start_number {
-            self.our_mark = (knowledge.start_number, knowledge.mark(cx));
+            self.our_mark = (knowledge.start_number, knowledge.mark());
         }
-        if self.purpose.gives() && !(knowledge.is_durable(cx, self.our_mark.1) && view.is_roster_stored) {
+        if self.aim.gives() && !(knowledge.is_durable(cx, self.our_mark.1) && view.is_roster_stored) {
             return knowledge.cannot_save() || cx.is_due(self.began + QUERY_SILENCE);
         }
         let asked = self.rounds.next_moment();
@@ -192,7 +208,7 @@ impl Call {
     }
 
     /// Asks each archive whose answer is due, and that can be asked. Says whether any is worth waiting for.
-    fn ask_all(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, archives: &BTreeSet<MachineId>) -> bool {
+    fn ask_all(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge, archives: &BTreeSet<MachineId>) -> bool {
         let (mut ours, mut unasked) = (Ours::new(&self.subject, knowledge), Vec::new());
         for &archive in archives.iter().filter(|&&it| self.rounds.awaits(it)).collect::<Vec<_>>() {
             let line = self.lines.entry(archive).or_default();
@@ -247,7 +263,7 @@ impl Call {
         };
         let mut announced = BTreeMap::<_, Vec<_>>::new();
         found.into_iter().for_each(|it| announced.entry(it.producer()).or_default().push(it.announced()));
-        Roll { certainty, answered, unsure, dark, announced }
+        Roll { certainty, answered, unsure, dark, awaits_list: knowledge.lists.is_awaited(), announced }
     }
 }
 

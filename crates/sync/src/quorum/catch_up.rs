@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 
-use super::book_file::Mark;
+use super::knowledge::Mark;
 use super::{CallId, Certainty, Knowledge, Roll, View};
 use crate::Now;
 use crate::cx::Cx;
@@ -51,6 +51,11 @@ impl CatchUp {
 
     pub fn on_new_archive(&mut self, archive: MachineId) {
         self.to_compare.insert(archive);
+        self.hurry();
+    }
+
+    /// Something has changed, so a read that was not certain may be so now.
+    pub fn hurry(&mut self) {
         if let Stage::Due(at) = &mut self.stage {
             *at = Now::ZERO;
         }
@@ -63,13 +68,13 @@ impl CatchUp {
         Some(id)
     }
 
-    pub fn on_read(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, id: CallId, roll: Roll) {
+    pub fn on_read(&mut self, cx: &mut Cx, knowledge: &Knowledge, id: CallId, roll: Roll) {
         if !matches!(self.stage, Stage::Reading(ours) if ours == id) {
             return;
         }
         (self.stage, self.unheard) = match roll.certainty {
             Certainty::Uncertain => (Stage::Due(cx.now + RETRY), Some(roll.dark)),
-            Certainty::IfNobodyLies | Certainty::Certain => (Stage::Storing(knowledge.mark(cx)), None),
+            Certainty::IfNobodyLies | Certainty::Certain => (Stage::Storing(knowledge.mark()), None),
         };
         cx.wake_by(cx.now);
     }

@@ -2,24 +2,28 @@
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
-use bytes::Bytes;
+use blindmesh_store::WriteNumber;
 
 use super::announcement::{Announcement, Verified};
-use super::book::{Added, digest};
-use super::book_file::{BookFile, Mark, Saved};
-use super::{Book, ListFacts};
+use super::book::Added;
+use super::book_file::{self, BookFile, Saved};
+use super::{Book, LiveLists};
 use crate::cx::Cx;
-use crate::wire::{self, Blobs, PartDigest};
+use crate::wire;
 
-/// A laptop keeps no book on its disk, but must remember which lists are live.
-const FACTS_FILE: &str = "list-facts";
+/// Stands for all that was known at some moment.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    book: book_file::Mark,
+    lists: WriteNumber,
+}
 
 #[derive(Default)]
 pub(crate) struct Knowledge {
     pub book: Book,
-    pub facts: ListFacts,
-    /// The facts as they were when we last looked.
-    noted_facts: Vec<Bytes>,
+    pub lists: LiveLists,
+    /// The store has the lists once this write is durable. Only an archive stores its book, and does so itself.
+    lists_written: WriteNumber,
     file: BookFile,
     /// An archive draws it afresh whenever it may have forgotten something.
     pub(super) start_number: u64,
@@ -29,17 +33,13 @@ pub(crate) struct Knowledge {
 
 impl Knowledge {
     pub(super) fn start(&mut self, cx: &mut Cx) {
-        let facts = if cx.role == Role::Archive {
-            let (announcements, facts) = BookFile::load(cx);
-            for announcement in announcements {
+        self.lists.start(cx);
+        if cx.role == Role::Archive {
+            for announcement in BookFile::load(cx) {
                 self.book.add(announcement, cx.roster, &cx.store);
             }
             self.doubt_disk(cx);
-            facts
-        } else {
-            cx.load_state::<Blobs>(FACTS_FILE).0
-        };
-        self.learn_facts(cx, &facts);
+        }
     }
 
     /// This archive may have forgotten something, or its disk may have.
@@ -75,34 +75,21 @@ impl Knowledge {
         self.book.tidy(producer, cx.roster, &cx.store);
     }
 
-    pub(super) fn learn_facts(&mut self, cx: &mut Cx, facts: &[Bytes]) {
-        self.facts.learn(cx, facts);
-        self.note_facts(cx);
+    pub(super) fn on_lists_changed(&mut self, cx: &Cx) {
+        self.lists_written = cx.store.written();
     }
 
-    /// The facts as they are now, with their digest. If they have changed, they are saved.
-    pub(super) fn note_facts(&mut self, cx: &mut Cx) -> (&[Bytes], PartDigest) {
-        let facts = Blobs(self.facts.to_bytes());
-        let encoded = minicbor::to_vec(&facts).expect("a Vec takes any write");
-        if facts.0 != self.noted_facts {
-            match cx.role {
-                Role::Archive => self.file.note_facts(cx),
-                _ => cx.save_state_if_changed(FACTS_FILE, &facts),
-            }
-            self.noted_facts = facts.0;
-        }
-        (&self.noted_facts, digest("blindmesh 1 facts about lists", &encoded))
-    }
-
-    /// Stands for all that is known now.
-    pub(super) fn mark(&mut self, cx: &mut Cx) -> Mark {
-        self.note_facts(cx);
-        self.file.written()
+    pub(super) fn mark(&self) -> Mark {
+        Mark { book: self.file.written(), lists: self.lists_written }
     }
 
     /// Whether the disk has everything up to a mark. If not, it is saved at once.
     pub(super) fn is_durable(&mut self, cx: &mut Cx, mark: Mark) -> bool {
-        self.file.is_durable(cx, mark)
+        let has_lists = mark.lists <= cx.store.durable();
+        if !has_lists && cx.store.can_commit() {
+            cx.commit_now();
+        }
+        self.file.is_durable(cx, mark.book) && has_lists
     }
 
     pub(super) fn cannot_save(&self) -> bool {
@@ -110,7 +97,7 @@ impl Knowledge {
     }
 
     pub(super) fn save_if_due(&mut self, cx: &mut Cx) {
-        self.file.tick(cx, &self.book, &self.noted_facts);
+        self.file.tick(cx, &self.book);
     }
 
     pub(super) fn on_saved(&mut self, cx: &mut Cx, saved: Saved) {
@@ -118,7 +105,6 @@ impl Knowledge {
     }
 
     pub(super) fn flush(&mut self, cx: &mut Cx) {
-        self.note_facts(cx);
-        self.file.flush(cx, &self.book, &self.noted_facts);
+        self.file.flush(cx, &self.book);
     }
 }

@@ -11,13 +11,14 @@ use blindmesh_seal::{Domain, Heads, MachineId, Signature};
 use super::announcement::{Announcement, Verified};
 use super::book::Parts;
 use super::respond::signed_bytes;
+use super::roll::Aim;
 use super::rounds::Moment;
 use super::{Knowledge, View};
 use crate::cx::Cx;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, FRAME_BYTES, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE,
+    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, FRAME_BYTES, HEDGE, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE,
 };
-use crate::wire::{self, Blobs, Call, Gift, Message, PartDigest, Response};
+use crate::wire::{self, Call, Gift, Message, PartDigest, Response};
 use crate::{ConnId, Nonce, Now};
 
 /// What each archive may send unasked: a few announcements, which is all that a read of one station needs.
@@ -71,7 +72,7 @@ enum State {
 enum Owed {
     #[default]
     Unknown,
-    These { announcements: VecDeque<Verified>, facts: bool },
+    These(VecDeque<Verified>),
     Nothing,
 }
 
@@ -140,9 +141,7 @@ impl Line {
 
     /// The connection to the archive itself, unless that has been tried.
     pub fn direct_way(&self, cx: &Cx, archive: MachineId) -> Option<Way> {
-        // An archive that is out has no role, but may still be on a live list.
-        let outsider = || cx.conns.of_peer(archive).last().filter(|_| cx.roster.member(archive).is_none());
-        let way = Way::Direct(cx.conns.to_archive(archive).or_else(|| Some(outsider()?.0))?);
+        let way = Way::Direct(cx.conns.to_archive(archive)?);
         (!self.failed.contains(&way) && self.may_dial()).then_some(way)
     }
 
@@ -174,15 +173,13 @@ impl Line {
         if wants_page {
             self.its_parts.iter().for_each(|&(part, digest)| have[part] = digest);
         }
-        let (facts, facts_digest) = ours.knowledge.note_facts(cx);
-        let gift = ours.subject.gift.as_ref().and_then(|heads| self.owed.next_gift(heads, facts));
+        let gift = ours.subject.gift.as_ref().and_then(|heads| self.owed.next_gift(heads));
         let given = gift.as_ref().map_or(0, |gift| gift.announcements.len());
         let max_bytes = if wants_page { ANNOUNCEMENT_PAGE_BYTES } else { UNASKED_BYTES };
         let call = Call {
             nonce: cx.nonce(),
             producers: ours.subject.parts.named(),
             have,
-            facts: facts_digest,
             max_bytes: max_bytes.try_into().expect("a page fits a frame"),
             gift,
         };
@@ -241,7 +238,7 @@ impl Line {
             }
             _ => {
                 if let State::Asked(question) = std::mem::take(&mut self.state) {
-                    self.state = State::Answered(question, response);
+                    self.state = State::Answered(Question { heard_at: cx.now, ..question }, response);
                 }
             }
         }
@@ -280,16 +277,21 @@ impl Line {
         }
     }
 
-    /// Once we have the roster that a response names, takes its facts, and gives the announcements that are new to us.
+    /// Once we know the roster and the lists that a response names, gives the announcements that are new to us.
     /// [`Self::on_checked`] is then due.
-    pub fn take_news(&mut self, cx: &mut Cx, knowledge: &mut Knowledge) -> Option<(Nonce, Vec<Announcement>)> {
-        if !matches!(&self.state, State::Answered(_, it) if cx.roster.has_caught_up_with(&it.heads)) {
+    pub fn take_news(&mut self, cx: &mut Cx, aim: Aim, knowledge: &Knowledge) -> Option<(Nonce, Vec<Announcement>)> {
+        let State::Answered(question, response) = &self.state else { return None };
+        if !cx.roster.has_caught_up_with(&response.heads) {
+            return None;
+        }
+        if !aim.accepts(&knowledge.lists, &response.stage) {
+            // The votes that we lack come ahead of an answer, or from the other archives just after it.
+            if cx.is_due(question.heard_at + HEDGE) {
+                self.state = State::Useless;
+            }
             return None;
         }
         let State::Answered(question, response) = std::mem::take(&mut self.state) else { return None };
-        if let Some(Blobs(facts)) = &response.facts {
-            knowledge.learn_facts(cx, facts);
-        }
         let news = question.received.iter().filter(|it| knowledge.is_news(cx, it)).cloned().collect();
         let nonce = question.nonce;
         self.state = State::Checking(question, response);
@@ -374,40 +376,37 @@ fn differing(response: &Response) -> impl Iterator<Item = (usize, PartDigest)> {
 }
 
 impl Owed {
-    fn next_gift(&self, heads: &Heads, our_facts: &[bytes::Bytes]) -> Option<Gift> {
-        let mut gift = Gift { heads: heads.clone(), facts: Blobs::default(), announcements: Vec::new() };
-        match self {
+    fn next_gift(&self, heads: &Heads) -> Option<Gift> {
+        let announcements = match self {
             Self::Nothing => return None,
-            Self::Unknown => {}
-            Self::These { announcements, facts } => {
+            Self::Unknown => Vec::new(),
+            Self::These(owed) => {
                 let mut bytes = 0;
                 let has_room = |it: &&Verified| {
                     let is_first = bytes == 0;
                     bytes += it.wire_bytes();
                     is_first || bytes <= ANNOUNCEMENT_PAGE_BYTES
                 };
-                gift.announcements.extend(announcements.iter().take_while(has_room).map(|it| it.to_wire()));
-                gift.facts.0.extend(our_facts.iter().filter(|_| *facts).cloned());
+                owed.iter().take_while(has_room).map(|it| it.to_wire()).collect()
             }
-        }
-        Some(gift)
+        };
+        Some(Gift { heads: heads.clone(), announcements })
     }
 
     /// Takes in a response. False if the archive was to store something, and has not.
     fn settle(&mut self, question: &Question, response: &Response, ours: &Ours) -> bool {
-        let (announcements, facts) = match std::mem::replace(self, Self::Nothing) {
+        let left = match std::mem::replace(self, Self::Nothing) {
             Self::Nothing => return true,
-            Self::Unknown if response.differing.is_empty() => (VecDeque::new(), response.facts.is_some()),
+            Self::Unknown if response.differing.is_empty() => VecDeque::new(),
             // Our book has only grown since the call began, so what it has now will do.
             Self::Unknown => {
                 let contents = ours.knowledge.book.contents(&ours.subject.parts);
-                let owed = differing(response).flat_map(|(part, _)| &contents[part]).map(|&it| it.clone());
-                (owed.collect(), response.facts.is_some())
+                differing(response).flat_map(|(part, _)| &contents[part]).map(|&it| it.clone()).collect()
             }
-            Self::These { mut announcements, .. } => (announcements.split_off(question.given), false),
+            Self::These(mut owed) => owed.split_off(question.given),
         };
-        if !announcements.is_empty() || facts {
-            *self = Self::These { announcements, facts };
+        if !left.is_empty() {
+            *self = Self::These(left);
         }
         response.is_kept
     }
@@ -416,12 +415,12 @@ impl Owed {
 /// Our own side of a comparison, for one pass over the lines. Its digests are worked out once, if at all.
 pub(super) struct Ours<'a> {
     pub subject: &'a Subject,
-    pub knowledge: &'a mut Knowledge,
+    pub knowledge: &'a Knowledge,
     digests: Option<Vec<PartDigest>>,
 }
 
 impl<'a> Ours<'a> {
-    pub fn new(subject: &'a Subject, knowledge: &'a mut Knowledge) -> Self {
+    pub fn new(subject: &'a Subject, knowledge: &'a Knowledge) -> Self {
         Self { subject, knowledge, digests: None }
     }
 

@@ -1,8 +1,8 @@
 //! Quorums that overlap: what makes a write announced, and a read certain.
 //!
-//! - `rule` is the arithmetic, and `facts` says which lists of archives it applies to.
+//! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those.
 //! - An `announcement` says that three archives hold a run. `vouch` makes them, and `sweep` finds what was left out.
-//! - The `book` keeps them, and `book_file` stores that. With the facts, they are a node's `knowledge`.
+//! - The `book` keeps them, and `book_file` stores that. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
@@ -13,13 +13,15 @@ mod book_file;
 mod call;
 mod catch_up;
 mod confirm;
-mod facts;
+mod hand_over;
 mod knowledge;
 mod line;
+mod lists;
 mod respond;
 mod roll;
 mod rounds;
 mod rule;
+mod succession;
 mod sweep;
 mod vouch;
 
@@ -37,12 +39,14 @@ use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub(crate) use self::confirm::Awaited;
 use self::confirm::Confirmations;
-pub(crate) use self::facts::ListFacts;
+pub(crate) use self::hand_over::{HandOver, Outlook};
+pub(crate) use self::lists::LiveLists;
+use self::roll::Aim;
 pub(crate) use self::knowledge::Knowledge;
 use self::respond::Responses;
 pub(crate) use self::roll::Caller;
-pub use self::roll::{Announced, CallId, Certainty, Purpose, Roll, Scope};
-pub use self::rule::{Heard, Lists, Tally, quorum_of};
+pub use self::roll::{Announced, CallId, Roll, Scope};
+pub use self::rule::{Certainty, Heard, Lists, Purpose, Tally, quorum_of};
 use self::sweep::Sweep;
 use self::vouch::{Vouching, Wish};
 use crate::cx::Cx;
@@ -99,7 +103,9 @@ impl RollCalls {
         if cx.role != Role::Gateway {
             self.knowledge.start(cx);
         }
-        self.on_archives_changed(cx, view);
+        if cx.role == Role::Archive {
+            self.sweep.start(cx, view);
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Cx) {
@@ -123,6 +129,17 @@ impl RollCalls {
         }
     }
 
+    pub fn on_lists_changed(&mut self, cx: &mut Cx) {
+        self.knowledge.on_lists_changed(cx);
+        self.catch_up.hurry();
+        cx.wake_by(cx.now);
+    }
+
+    /// Whether every run that this archive held at its start is announced.
+    pub fn has_announced_stored_runs(&self, cx: &Cx) -> bool {
+        !cx.store.is_indexing() && self.sweep.has_done_stored_runs()
+    }
+
     pub fn on_new_archive(&mut self, cx: &mut Cx, archive: MachineId) {
         if cx.role == Role::Archive {
             self.catch_up.on_new_archive(archive);
@@ -131,6 +148,7 @@ impl RollCalls {
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.knowledge.lists.on_closed(conn);
         self.calls.values_mut().for_each(|call| call.on_closed(conn));
         self.responses.on_closed(cx, conn);
         self.vouching.on_closed(conn);
@@ -139,9 +157,6 @@ impl RollCalls {
 
     pub fn keep_house(&mut self, cx: &mut Cx, view: View) {
         self.calls.values_mut().for_each(|call| call.expire(cx));
-        if cx.role != Role::Gateway {
-            self.knowledge.note_facts(cx);
-        }
         if cx.role == Role::Archive {
             self.responses.expire(cx);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.vouching);
@@ -176,7 +191,7 @@ impl RollCalls {
             Finished::Answer(id, nonce, news) => {
                 let is_genuine = news.map(|news| self.knowledge.add(cx, news)).is_some();
                 if let Some(call) = self.calls.get_mut(&id) {
-                    call.on_checked(&mut self.knowledge, nonce, is_genuine);
+                    call.on_checked(&self.knowledge, nonce, is_genuine);
                 }
                 self.advance(cx, view, id);
             }
@@ -215,25 +230,25 @@ impl RollCalls {
         give_up_after: Option<Duration>,
     ) -> CallId {
         let id = CallId(cx.next_number());
-        self.begin_as(cx, (id, caller), (purpose, scope), give_up_after);
+        self.begin_as(cx, (id, caller), (Aim::Quorum(purpose), scope), give_up_after);
         cx.wake_by(cx.now);
         id
     }
 
-    fn begin_as(&mut self, cx: &mut Cx, who: (CallId, Caller), what: (Purpose, Scope), give_up_after: Option<Duration>) {
-        self.calls.insert(who.0, Call::new(cx, &mut self.knowledge, who, what, give_up_after));
+    fn begin_as(&mut self, cx: &mut Cx, who: (CallId, Caller), what: (Aim, Scope), give_up_after: Option<Duration>) {
+        self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
     fn begin_own_calls(&mut self, cx: &mut Cx) {
         if let Some(id) = self.catch_up.next_read(cx) {
-            self.begin_as(cx, (id, Caller::CatchUp), (Purpose::Read, Scope::All), None);
+            self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
         if let Some(archive) = self.catch_up.next_comparison(cx) {
             let id = CallId(cx.next_number());
-            self.begin_as(cx, (id, Caller::Comparison), (Purpose::Compare(archive), Scope::All), Some(QUERY_TIMEOUT / 6));
+            self.begin_as(cx, (id, Caller::Comparison), (Aim::Compare(archive), Scope::All), Some(QUERY_TIMEOUT / 6));
         }
         while let Some((id, producers)) = self.confirmations.next_call(cx, &self.knowledge) {
-            self.begin_as(cx, (id, Caller::Check), (Purpose::Announce, Scope::Producers(producers)), None);
+            self.begin_as(cx, (id, Caller::Check), (Aim::Quorum(Purpose::Announce), Scope::Producers(producers)), None);
         }
     }
 
@@ -242,7 +257,7 @@ impl RollCalls {
         let (caller, Some(roll)) = (call.caller, call.advance(cx, view, &mut self.knowledge)) else { return };
         self.calls.remove(&id);
         match caller {
-            Caller::CatchUp => self.catch_up.on_read(cx, &mut self.knowledge, id, roll),
+            Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
             Caller::Comparison => self.catch_up.on_compared(cx),
             Caller::Check => self.confirmations.on_called(cx, view, &mut self.vouching, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
@@ -260,7 +275,7 @@ impl RollCalls {
 /// What an archive is asked and told.
 impl RollCalls {
     pub fn on_call(&mut self, cx: &mut Cx, view: View, conn: ConnId, call: wire::Call, is_passed_on: bool) -> Handled {
-        self.responses.on_call(cx, &mut self.knowledge, conn, call, is_passed_on)?;
+        self.responses.on_call(cx, &self.knowledge, conn, call, is_passed_on)?;
         self.responses.advance(cx, view, &mut self.knowledge);
         Ok(())
     }
@@ -286,6 +301,9 @@ impl RollCalls {
     pub fn on_committed(&mut self, cx: &mut Cx, view: View, producers: &[MachineId]) {
         if cx.role == Role::Archive {
             self.vouching.sign_what_is_durable(cx);
+            if !self.is_sure() || self.is_calling() || self.responses.is_storing() {
+                cx.wake_by(cx.now);
+            }
             producers.iter().for_each(|&producer| self.sweep.on_changed(cx, view, producer));
         }
     }

@@ -7,7 +7,7 @@ use blindmesh_seal::{Domain, MachineId};
 
 use super::announcement::{Verified, in_frames};
 use super::book::Parts;
-use super::book_file::Mark;
+use super::knowledge::Mark;
 use super::call::verify_all;
 use super::{Finished, Knowledge, View};
 use crate::cx::Cx;
@@ -16,7 +16,7 @@ use crate::limits::{
     ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, BACKLOG_BYTES, CALLS_PER_CONN, QUERY_SILENCE, QUERY_TIMEOUT,
 };
 use crate::refusal::Handled;
-use crate::wire::{Blobs, Call, Message, Piece, Response};
+use crate::wire::{Call, Message, Piece, Response};
 use crate::{ConnId, Nonce, Now, Refusal};
 
 /// How long a gift waits for its roster and for the disk. The caller then hears that it is not kept, before it gives up.
@@ -63,7 +63,7 @@ struct PassedOn {
 }
 
 impl Responses {
-    pub fn on_call(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, conn: ConnId, call: Call, is_passed_on: bool) -> Handled {
+    pub fn on_call(&mut self, cx: &mut Cx, knowledge: &Knowledge, conn: ConnId, call: Call, is_passed_on: bool) -> Handled {
         let parts = Parts::of_call(call.producers.clone(), call.have.len()).ok_or(Refusal::Malformed)?;
         let question = Question { conn, to_sign: is_passed_on.then(|| call.digest()), call, parts };
         let bytes = question.call.gift.as_ref().map(|gift| minicbor::to_vec(gift).map_or(0, |it| it.len()));
@@ -75,6 +75,10 @@ impl Responses {
             None => question.answer(cx, knowledge).send(cx, &question),
         }
         Ok(())
+    }
+
+    pub fn is_storing(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     fn has_room(&self, conn: ConnId, bytes: usize) -> bool {
@@ -164,7 +168,6 @@ impl Waiting {
         let Some(gift) = self.question.call.gift.take_if(|gift| cx.roster.has_caught_up_with(&gift.heads)) else {
             return;
         };
-        knowledge.learn_facts(cx, &gift.facts.0);
         let (news, mesh) = (knowledge.news_among(cx, gift.announcements), cx.roster.mesh());
         if news.is_empty() {
             return self.begin_storing(cx, knowledge);
@@ -173,21 +176,19 @@ impl Waiting {
         cx.run(super::effort_to_check(&news), move || Outcome::Quorum(Finished::Gift(number, verify_all(mesh, news))));
     }
 
-    fn begin_storing(&mut self, cx: &mut Cx, knowledge: &mut Knowledge) {
-        self.stage = Stage::Storing(knowledge.mark(cx), self.question.answer(cx, knowledge));
+    fn begin_storing(&mut self, cx: &Cx, knowledge: &Knowledge) {
+        self.stage = Stage::Storing(knowledge.mark(), self.question.answer(cx, knowledge));
     }
 }
 
 impl Question {
-    fn answer(&self, cx: &mut Cx, knowledge: &mut Knowledge) -> Answer {
+    fn answer(&self, cx: &Cx, knowledge: &Knowledge) -> Answer {
         let digests = knowledge.book.digests(&self.parts).into_iter().zip(&self.call.have).zip(0..);
         let differing = Vec::from_iter(digests.filter(|((ours, theirs), _)| ours != *theirs).map(|((ours, _), part)| (part, ours)));
         let announcements = self.page(cx, knowledge, differing.iter().map(|&(part, _)| part as usize));
-        let (facts, facts_digest) = knowledge.note_facts(cx);
-        let facts = (facts_digest != self.call.facts).then(|| Blobs(facts.to_vec()));
         let Knowledge { start_number, is_sure, .. } = *knowledge;
         let heads = cx.roster.heads().clone();
-        Answer { announcements, response: Response { start_number, is_sure, heads, is_kept: false, differing, facts } }
+        Answer { announcements, response: Response { start_number, is_sure, heads, is_kept: false, differing, stage: knowledge.lists.stage().clone() } }
     }
 
     /// As many whole parts as the caller has asked for. One that does not read what we send gets none.

@@ -5,49 +5,49 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
-use super::{Lists, Tally};
+use super::{Certainty, LiveLists, Purpose, Tally};
 use crate::limits::COPIES;
+use crate::wire::Stage;
 
 /// Names a roll call until its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub(crate) u64);
 
-/// Why the roll is called.
+/// What ends a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// To learn all that was announced before the call began.
-    Read,
-    /// To have a quorum store what this node knows.
-    Announce,
-    /// Both at once: one step of a hand-over.
-    HandOver,
-    /// To learn what this one archive knows.
+pub(super) enum Aim {
+    /// The rule is met in every live list.
+    Quorum(Purpose),
+    /// We have learnt what this one archive knows.
     Compare(MachineId),
 }
 
-impl Purpose {
+impl Aim {
     /// Whether an archive counts only once its disk has what we knew when the call began.
-    pub(super) fn gives(self) -> bool {
-        !matches!(self, Self::Read | Self::Compare(_))
+    pub fn gives(self) -> bool {
+        matches!(self, Self::Quorum(purpose) if purpose != Purpose::Read)
     }
 
-    pub(super) fn whom_to_ask(self, lists: &Lists) -> BTreeSet<MachineId> {
-        if let Self::Compare(archive) = self { [archive].into() } else { lists.archives() }
+    pub fn whom_to_ask(self, lists: &LiveLists) -> BTreeSet<MachineId> {
+        match self {
+            Self::Quorum(_) => lists.members().clone(),
+            Self::Compare(archive) => [archive].into(),
+        }
     }
 
-    pub(super) fn judge(self, lists: &Lists, tally: &Tally) -> Certainty {
-        let is_done = match self {
-            Self::Read => lists.is_certain(tally),
-            Self::Announce => lists.is_announced(tally),
-            Self::HandOver => lists.is_handed_over(tally),
-            Self::Compare(archive) => tally.contains_key(&archive),
-        };
-        if is_done {
-            Certainty::Certain
-        } else if self == Self::Read && lists.is_certain_if_none_lies(tally) {
-            Certainty::IfNobodyLies
-        } else {
-            Certainty::Uncertain
+    /// Whether the answer of an archive at this stage may be counted.
+    pub fn accepts(self, lists: &LiveLists, theirs: &Stage) -> bool {
+        match self {
+            Self::Quorum(purpose) => lists.counts(purpose, theirs),
+            Self::Compare(_) => true,
+        }
+    }
+
+    pub fn judge(self, lists: &LiveLists, tally: &Tally) -> Certainty {
+        match self {
+            Self::Quorum(purpose) => lists.judge(purpose, tally),
+            Self::Compare(archive) if tally.contains_key(&archive) => Certainty::Certain,
+            Self::Compare(_) => Certainty::Uncertain,
         }
     }
 }
@@ -59,18 +59,6 @@ pub enum Scope {
     All,
     /// Those of these producers.
     Producers(BTreeSet<MachineId>),
-}
-
-/// Whether a call did what it was for, the worst first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Certainty {
-    /// Too few archives answered.
-    #[default]
-    Uncertain,
-    /// So few of a small list answered that one of them could hide a write by lying.
-    IfNobodyLies,
-    /// It did.
-    Certain,
 }
 
 /// A run that a quorum may have been told of.
@@ -93,6 +81,8 @@ pub struct Roll {
     pub unsure: BTreeSet<MachineId>,
     /// The others of the live lists. A call that is certain does not wait for them, so they may well be up.
     pub dark: BTreeSet<MachineId>,
+    /// Whether the mesh has no first list yet, so that no answers could have been enough.
+    pub awaits_list: bool,
     /// Each producer's announced runs, if the engine's driver made the call.
     pub announced: BTreeMap<MachineId, Vec<Announced>>,
 }
@@ -107,6 +97,8 @@ pub(crate) enum Caller {
     Comparison,
     /// This archive, for a publisher that waits.
     Check,
+    /// This archive, to change the list.
+    HandOver,
     /// This archive's `sync`.
     Sync,
 }

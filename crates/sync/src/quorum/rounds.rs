@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use blindmesh_seal::MachineId;
 
-use super::{Certainty, Heard, Lists, Purpose, Tally};
+use super::roll::Aim;
+use super::{Certainty, Heard, LiveLists, Tally};
 
 /// An archive that gives a new start number each time could otherwise keep a call going.
 const CUTS: usize = 6;
@@ -64,23 +65,23 @@ impl Rounds {
         self.answers.contains_key(&archive) && self.awaits(archive)
     }
 
-    pub fn judge(&self, purpose: Purpose, lists: &Lists) -> Certainty {
+    pub fn judge(&self, aim: Aim, lists: &LiveLists) -> Certainty {
         let cuts = if self.cuts.is_empty() { &[Moment::default()][..] } else { &self.cuts };
-        cuts.iter().map(|&cut| purpose.judge(lists, &self.tally(purpose, cut))).max().unwrap_or_default()
+        cuts.iter().map(|&cut| aim.judge(lists, &self.tally(aim, cut))).max().unwrap_or_default()
     }
 
-    fn tally(&self, purpose: Purpose, cut: Moment) -> Tally {
+    fn tally(&self, aim: Aim, cut: Moment) -> Tally {
         // To announce, the last round must be a certain read by itself. A read may rest on any sure answer.
-        let counted = self.answers.iter().filter(|(_, it)| !purpose.gives() || it.last_asked > cut);
+        let counted = self.answers.iter().filter(|(_, it)| !aim.gives() || it.last_asked > cut);
         let heard = |it: &Answers| Heard { is_sure: it.is_sure, is_steady: it.first_heard < cut && cut < it.last_asked };
         counted.map(|(&archive, it)| (archive, heard(it))).collect()
     }
 
     /// Whether a further round could end the call: all who have answered would do, and the last cut had only some of them.
-    pub fn is_worth_a_cut(&self, purpose: Purpose, lists: &Lists) -> bool {
+    pub fn is_worth_a_cut(&self, aim: Aim, lists: &LiveLists) -> bool {
         let has_newcomer = self.answers.values().any(|it| self.cuts.last().is_none_or(|&cut| it.first_heard > cut));
         let hoped = self.answered().map(|(archive, is_sure)| (archive, Heard { is_sure, is_steady: true }));
-        has_newcomer && self.cuts.len() < CUTS && purpose.judge(lists, &hoped.collect()) == Certainty::Certain
+        has_newcomer && self.cuts.len() < CUTS && aim.judge(lists, &hoped.collect()) == Certainty::Certain
     }
 
     pub fn cut(&mut self) {

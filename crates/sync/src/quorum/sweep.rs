@@ -5,7 +5,7 @@
 //! all. So every archive looks at each run of its own a few seconds after that has changed. It waits for a random time,
 //! so that one of them is first, and the others then find nothing to do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::MachineId;
@@ -26,6 +26,8 @@ const AT_ONCE: usize = 256;
 #[derive(Default)]
 pub(super) struct Sweep {
     looks: BTreeMap<MachineId, Look>,
+    /// The producers that we held runs of at the start, and have yet to find announced.
+    stored: BTreeSet<MachineId>,
 }
 
 struct Look {
@@ -37,7 +39,16 @@ struct Look {
 }
 
 impl Sweep {
-    /// Plans a look at every producer: after a start, and when archives come or go.
+    pub fn start(&mut self, cx: &mut Cx, view: View) {
+        self.stored = cx.store.producers().collect();
+        self.look_at_all(cx, view);
+    }
+
+    pub fn has_done_stored_runs(&self) -> bool {
+        self.stored.is_empty()
+    }
+
+    /// Plans a look at every producer, since those who vouched for its runs may have left.
     pub fn look_at_all(&mut self, cx: &mut Cx, view: View) {
         for producer in Vec::from_iter(cx.store.producers()) {
             self.looks.insert(producer, Look::after(cx, view, producer, GRACE / 2));
@@ -65,6 +76,9 @@ impl Sweep {
             let Some(look) = self.looks.remove(&producer) else { continue };
             knowledge.tidy(cx, producer);
             let unannounced = Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
+            if unannounced.is_empty() {
+                self.stored.remove(&producer);
+            }
             if !vouching.is_busy_with(producer) {
                 let wishes = Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
                 wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));

@@ -6,7 +6,7 @@ use blindmesh_seal::{BatchId, Heads, MachineId, Signature};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::{Blobs, blob, bounded};
+use super::{Stage, blob, bounded};
 use crate::Nonce;
 use crate::limits::{COPIES, PARTS_PER_CALL, PASSED_TIPS};
 
@@ -33,7 +33,7 @@ pub struct Voucher {
     #[n(2)] pub signature: Signature,
 }
 
-/// The hash of some announced runs, or of the facts about lists.
+/// The hash of some announced runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
 pub struct PartDigest(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
@@ -46,11 +46,10 @@ pub struct Call {
     /// Each is one part of the book. With `None`, the whole book is cut by its producers' keys into as many parts as `have` has.
     #[n(1)] pub producers: Option<Vec<MachineId>>,
     #[cbor(n(2), decode_with = "bounded::list::<_, _, PARTS_PER_CALL>")] pub have: Vec<PartDigest>,
-    #[n(3)] pub facts: PartDigest,
     /// The parts that differ are sent as far as they fit this. If it is a whole page, the first is sent in any case.
-    #[n(4)] pub max_bytes: u32,
+    #[n(3)] pub max_bytes: u32,
     /// With this, the archive answers only once all that it says is durable.
-    #[n(5)] pub gift: Option<Gift>,
+    #[n(4)] pub gift: Option<Gift>,
 }
 
 /// What an archive is to store before it answers.
@@ -59,8 +58,7 @@ pub struct Call {
 pub struct Gift {
     /// The records themselves come as they always do.
     #[n(0)] pub heads: Heads,
-    #[n(1)] pub facts: Blobs,
-    #[n(2)] pub announcements: Vec<Announcement>,
+    #[n(1)] pub announcements: Vec<Announcement>,
 }
 
 /// An archive's answer to a [`Call`].
@@ -74,8 +72,7 @@ pub struct Response {
     #[n(3)] pub is_kept: bool,
     /// The parts in which it has something else than the caller, by number.
     #[cbor(n(4), decode_with = "bounded::list::<_, _, PARTS_PER_CALL>")] pub differing: Vec<(u32, PartDigest)>,
-    /// Its facts about lists, unless they are the caller's.
-    #[n(5)] pub facts: Option<Blobs>,
+    #[n(5)] pub stage: Stage,
 }
 
 /// One of the frames that answer a [`Call`].
