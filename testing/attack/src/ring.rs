@@ -9,7 +9,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Chain, LARGE_OBJECT_BYTES, ObjectId, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::wire::{self, Frame, Message};
-use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now, SyncId};
+use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now, Roll, SyncId};
 use bytes::{Bytes, BytesMut};
 
 use crate::{CAST, Who, encrypt};
@@ -38,6 +38,10 @@ pub struct Ring {
     pub slow_dials: BTreeSet<(Who, Who)>,
     /// The calls to `sync` that have returned.
     pub synced: BTreeSet<(Who, SyncId)>,
+    /// What the roll calls of the tests have found.
+    pub rolls: Vec<Roll>,
+    /// How each wait for announcements has ended.
+    pub announced: Vec<bool>,
     unanswered: Vec<(Who, Action)>,
     roster: Roster,
     engines: BTreeMap<Who, Engine>,
@@ -78,6 +82,8 @@ impl Ring {
             offline: None,
             slow_dials: BTreeSet::new(),
             synced: BTreeSet::new(),
+            rolls: Vec::new(),
+            announced: Vec::new(),
             unanswered: Vec::new(),
             roster,
             engines,
@@ -315,6 +321,8 @@ impl Ring {
             Action::Run(job) => self.engine(who).finished(now, job.run()),
             Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
             Action::Event(Event::Synced(id)) => _ = self.synced.insert((who, id)),
+            Action::Roll { roll, .. } => self.rolls.push(roll),
+            Action::Event(Event::Announced { is_announced, .. }) => self.announced.push(is_announced),
             Action::Event(_) | Action::Gather | Action::CancelDial(_) | Action::Reply { .. } => {}
         }
     }

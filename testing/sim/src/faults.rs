@@ -131,7 +131,7 @@ impl World {
         }
     }
 
-    fn take_image(&mut self, machine: usize) {
+    pub fn take_image(&mut self, machine: usize) {
         self.tell(machine, "is imaged");
         let machine = &mut self.machines[machine];
         machine.image = Some((machine.disk.snapshot(), machine.roster.clone(), self.now));

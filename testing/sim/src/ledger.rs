@@ -192,10 +192,12 @@ impl World {
                 self.erasure.witness(&capsule);
                 self.ledger.capsules.insert(capsule.id(), capsule.target().clone());
             }
+            Frame::Message(Message::AwaitAnnounced(runs)) => _ = self.promises.awaited.insert(from, runs),
             Frame::Batch(Lane::Urgent | Lane::UrgentLarge | Lane::Newest, _)
                 if let Some(batch) = published =>
             {
                 let batch = batch.map_err(|error| Violation::Authentic(error.to_string()))?;
+                self.promises.parents.insert(batch.id(), batch.prev());
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,

@@ -32,6 +32,7 @@ pub enum Lie {
     InflatesClaims,
     DeniesEverything,
     NeverEndsAnswers,
+    HidesAnnouncements,
 }
 
 impl Liar {
@@ -58,7 +59,7 @@ impl Liar {
 
 impl World {
     /// What a machine really sends in place of a frame.
-    pub fn tamper(&mut self, from: usize, frame: Bytes) -> Option<Bytes> {
+    pub fn tamper(&mut self, from: usize, to: usize, frame: Bytes) -> Option<Bytes> {
         let lie = match &self.liar {
             &Some(Liar { machine, lie: Some(lie), .. }) if machine == from => lie,
             _ if self.network.never_last.contains(&from) => Lie::NeverEndsAnswers,
@@ -69,6 +70,9 @@ impl World {
             (_, Frame::Message(message)) => message,
             _ => return Some(frame),
         };
+        if matches!(lie, Lie::HidesAnnouncements) && !self.hide_announcements(from, to, &mut message) {
+            return None;
+        }
         match (lie, &mut message) {
             (Lie::GarblesCapsules, Message::Capsule(keyed)) => keyed.capsule = garbled(&keyed.capsule),
             (Lie::ForgesReceipts, Message::Receipts { receipts, .. }) => {

@@ -17,6 +17,7 @@ mod long_copies;
 mod machine;
 mod mishaps;
 mod network;
+mod quorums;
 #[cfg(test)]
 mod refills;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use std::time::Duration;
 pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use mishaps::run_mishaps;
+pub use quorums::run_quorums;
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;
@@ -52,6 +54,10 @@ pub struct Tally {
     pub rewraps: u64,
     /// The most syncs that a gateway took to hear of the response to a theft.
     pub syncs_to_hear: u64,
+    /// Waits that ended with three signatures.
+    pub announced: u64,
+    /// Reads that were certain, and so were checked.
+    pub certain_reads: u64,
     /// Frames delivered.
     pub frames: u64,
     /// A hash of every byte sent and when. Two runs of one seed have the same.

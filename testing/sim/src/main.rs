@@ -42,6 +42,9 @@ struct Args {
     /// Play one mishap of a gateway's outbox instead: a spoilt capsule, a torn first write, or receipts for held rows.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards"])]
     mishaps: bool,
+    /// Play writes and reads on the two sides of splits instead, with lost disks, a liar and changes of the list.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks"])]
+    quorums: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -61,6 +64,8 @@ impl Args {
             blindmesh_sim::run_tricks(seed, verbose)
         } else if self.mishaps {
             blindmesh_sim::run_mishaps(seed, verbose)
+        } else if self.quorums {
+            blindmesh_sim::run_quorums(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {
@@ -76,6 +81,8 @@ struct Totals {
     objects: AtomicU64,
     faults: AtomicU64,
     rewraps: AtomicU64,
+    announced: AtomicU64,
+    certain_reads: AtomicU64,
     /// How many histories took each number of syncs.
     syncs_to_hear: Mutex<BTreeMap<u64, u64>>,
 }
@@ -93,6 +100,10 @@ fn main() -> ExitCode {
     let [failed, objects, faults, rewraps] =
         [totals.failed, totals.objects, totals.faults, totals.rewraps].map(AtomicU64::into_inner);
     println!("{} seeds, {objects} objects, {faults} faults, {rewraps} rewraps: {failed} failed", args.seeds);
+    if args.quorums {
+        let [announced, reads] = [totals.announced, totals.certain_reads].map(AtomicU64::into_inner);
+        println!("{announced} writes were announced, and {reads} reads were certain");
+    }
     if args.eclipse || args.siege {
         let counts = totals.syncs_to_hear.into_inner().expect("nothing panics with it locked");
         println!("histories, by the syncs that the gateway took to hear: {counts:?}");
@@ -109,6 +120,8 @@ fn play(args: &Args, totals: &Totals) {
             Ok(tally) => {
                 totals.objects.fetch_add(tally.objects, Relaxed);
                 totals.rewraps.fetch_add(tally.rewraps, Relaxed);
+                totals.announced.fetch_add(tally.announced, Relaxed);
+                totals.certain_reads.fetch_add(tally.certain_reads, Relaxed);
                 totals.faults.fetch_add(tally.faults, Relaxed);
                 let mut counts = totals.syncs_to_hear.lock().expect("nothing panics with it locked");
                 *counts.entry(tally.syncs_to_hear).or_default() += 1;

@@ -192,7 +192,7 @@ impl World {
         let (has_frames, mut lot) = (!lot.is_empty(), BytesMut::from(Bytes::from(lot)));
         while let Some(frame) = wire::split_frame(&mut lot).expect("the engine frames what it sends") {
             self.witness(process.0, peer.0.0, &frame)?;
-            let (bytes, frame) = (frame.len(), self.tamper(process.0, frame));
+            let (bytes, frame) = (frame.len(), self.tamper(process.0, peer.0.0, frame));
             let frame = frame.and_then(|frame| self.twist((process, conn), frame));
             self.network.ends.entry((process, conn)).and_modify(|end| end.queue(bytes, frame));
         }

@@ -159,12 +159,12 @@ fn empty_lists_from_different_times_are_no_proof_of_being_whole() -> Result<(), 
     meet((slow, first), &[slow, first])?;
     meet((first, second), &[])?;
     meet((slow, second), &[second])?;
-    let is_whole =
-        |world: &mut World| world.call(world.process(slow).expect("it runs"), |engine, _| engine.is_whole());
-    assert_eq!((world.held_by(first), is_whole(&mut world)), (1, false));
+    let is_sure =
+        |world: &mut World| world.call(world.process(slow).expect("it runs"), |engine, _| engine.is_sure());
+    assert_eq!((world.held_by(first), is_sure(&mut world)), (1, false));
 
     world.network.severed.clear();
     world.run_for(30 * SECOND)?;
-    assert_eq!((world.held_by(slow), is_whole(&mut world)), (1, true));
+    assert_eq!((world.held_by(slow), is_sure(&mut world)), (1, true));
     Ok(())
 }

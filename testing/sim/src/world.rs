@@ -16,6 +16,7 @@ use crate::ledger::Ledger;
 use crate::liar::Liar;
 use crate::machine::Machine;
 use crate::network::{Network, Process};
+use crate::quorums::Promises;
 use crate::{Tally, Violation, cast};
 
 /// How long the mesh gets to drain, and then to converge.
@@ -32,6 +33,7 @@ pub struct World {
     pub liar: Option<Liar>,
     pub ledger: Ledger,
     pub erasure: Erasure,
+    pub promises: Promises,
     pub tally: Tally,
     pub verbose: bool,
     /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
@@ -72,7 +74,7 @@ impl World {
     /// None of the machines is started.
     pub fn among(recovery: RecoveryKey, machines: Vec<Machine>, dice: Rng, verbose: bool) -> Self {
         let ledger = Ledger::new(&machines[0].roster);
-        let (network, erasure, tally, agenda) = Default::default();
+        let (network, erasure, promises, tally, agenda) = Default::default();
         Self {
             dice,
             now: Now::ZERO,
@@ -82,6 +84,7 @@ impl World {
             liar: None,
             ledger,
             erasure,
+            promises,
             tally,
             verbose,
             has_cold_disks: false,
@@ -252,6 +255,7 @@ impl World {
                     self.schedule(wait, process, Happening::Run(job));
                 }
                 Action::Event(event) => self.observe(process, event)?,
+                Action::Roll { call, roll } => self.on_roll(process, call, &roll)?,
                 Action::Reply { query, reply } => self.on_reply(process, query, reply),
             }
         }
@@ -279,7 +283,11 @@ impl World {
             Event::RosterChanged => {
                 self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone())
             }
-            Event::Replicated { batch, ids, holders } => return self.check_replicated(batch, ids, &holders),
+            Event::Replicated { batch, ids, holders } => {
+                self.note_replicated(process.0, batch);
+                return self.check_replicated(batch, ids, &holders);
+            }
+            Event::Announced { wait, is_announced } => return self.on_announced(process, wait, is_announced),
             Event::Synced(id) => {
                 self.ledger.synced.insert(process.0, id);
                 return self.check_sync(process);

@@ -175,11 +175,6 @@ impl Audits {
         }
     }
 
-    /// Whether an archive has shown that it lacks what it claims. One whose bucket is down has not.
-    pub fn is_disproved(&self, archive: MachineId) -> bool {
-        self.archives.get(&archive).is_some_and(|state| state.is_disproved)
-    }
-
     pub(super) fn of<'a>(
         &'a mut self,
         archive: MachineId,

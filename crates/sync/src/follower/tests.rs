@@ -14,7 +14,7 @@ use crate::limits::{LIVE_FOR, RUNS_PER_LIST, RUNS_PER_PRODUCER, RUNS_SIDE_BY_SID
 use crate::line::Uplink;
 use crate::news::News;
 use crate::query::Asker;
-use crate::wire::{Footing, Lane, Message, ProducerRuns, Query, Reply, Want};
+use crate::wire::{Lane, Message, ProducerRuns, Query, Reply, Want};
 use crate::{ConnId, Now};
 
 const STEP: Duration = Duration::from_millis(250);
@@ -157,7 +157,7 @@ impl Scene {
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
                     match message {
-                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n, None).unwrap(),
+                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n, false).unwrap(),
                         other => sent.push((peer, other)),
                     }
                 }
@@ -609,15 +609,14 @@ fn a_follower_asks_for_more_of_a_long_list_at_once_and_for_one_lot_at_a_time() {
 }
 
 #[test]
-fn rot_ends_being_whole_even_in_a_commit_that_adds_more_than_it_takes() {
-    let (mut scene, producer) = (Scene::new(), id(GATEWAYS[0]));
-    let Scene { kit, follower, .. } = &mut scene;
-    follower.on_committed(&mut kit.cx(), vec![(producer, runs(10))]);
-    follower.become_whole(&kit.cx());
+fn rot_is_told_to_the_other_archives_even_in_a_commit_that_adds_more_than_it_takes() {
+    let (mut kit, mut follower, producer) = (Kit::new(ARCHIVES[0]), Follower::default(), id(GATEWAYS[0]));
+    follower.start(&mut kit.cx());
+    let partner = kit.connect(ARCHIVES[1]);
     let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
-    for (held, footing) in [(runs(12), Footing::Whole), (with_hole, Footing::Partial)] {
+    for (held, is_told) in [(runs(10), false), (runs(12), false), (with_hole, true)] {
         follower.on_committed(&mut kit.cx(), vec![(producer, held)]);
-        assert_eq!(follower.footing(&kit.roster, &kit.store), footing);
+        assert_eq!(kit.sent(partner).iter().any(|sent| matches!(sent, Message::Refilling)), is_told);
     }
 }
 
@@ -834,7 +833,7 @@ fn a_laptops_verdict_outlasts_restarts_and_absence_and_is_lifted_by_many_short_c
         assert!(follower.claims().is_discounted(liar));
         follower.ping(&mut kit.cx(), conn);
         let Some(Message::Ping(number)) = kit.sent(conn).pop() else { panic!("no ping") };
-        follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+        follower.on_pong(&mut kit.cx(), conn, number, false).unwrap();
         restart(&mut kit, &mut follower);
     }
     assert!(!follower.claims().is_discounted(liar));
@@ -896,7 +895,7 @@ fn flow_for_a_second(Scene { kit, follower, peers }: &mut Scene, bytes: u64, oth
     for &conn in peers[1..].iter().filter(|_| others_answer) {
         for message in kit.sent(conn) {
             let Message::Ping(number) = message else { continue };
-            follower.on_pong(&mut kit.cx(), conn, number, None).unwrap();
+            follower.on_pong(&mut kit.cx(), conn, number, false).unwrap();
         }
     }
 }
@@ -1121,14 +1120,14 @@ fn a_node_that_wakes_from_a_pause_asks_before_it_calls_any_archive_dark() {
     assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
 }
 
-/// An archive that is not whole, has position 0 of a gateway that is out, and has reached that gateway's cap.
+/// An archive that has yet to refill, has position 0 of a gateway that is out, and has reached that gateway's cap.
 fn beyond_the_cap() -> Scene {
     let (mut scene, gateway) = (Scene::new(), id(GATEWAYS[0]));
     let distrust = Trust { machine: gateway, tips: Vec::new().into() };
     scene.kit.roster.remove(&signer(ADMIN), vec![distrust]).unwrap();
     Sample::new(GATEWAYS[0], 0, 10).put(&mut scene.kit.store);
     scene.follower.suspects.count(gateway, scene.kit.config.suspect_cap_bytes);
-    scene.follower.tick_wholeness(&mut scene.kit.cx());
+    scene.follower.tick_refill(&mut scene.kit.cx());
     scene
 }
 
@@ -1186,9 +1185,7 @@ fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_res
         }
         scene.run_for(Duration::from_secs(40));
         assert_eq!(scene.kit.store.objects(Shelf::Held, id(GATEWAYS[0])), 1);
-        // Readers are told of it until it is claimed again.
-        assert_eq!(scene.follower.known_lacks(&scene.kit.cx()), [(id(GATEWAYS[0]), (0..1).into())]);
         run_for(&mut scene, 1);
-        assert!(scene.follower.known_lacks(&scene.kit.cx()).is_empty());
+        assert_eq!(scene.follower.claims().runs(id(ARCHIVES[0]), id(GATEWAYS[0])).len(), 1);
     }
 }

@@ -28,9 +28,10 @@ const PAUSE: Duration = Duration::from_millis(400);
 
 /// What three archives sign: some runs of one producer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Awaited([u8; 32]);
+pub struct Awaited([u8; 32]);
 
 impl Awaited {
+    /// For these runs, in this order.
     pub fn of(producer: MachineId, runs: &[Run]) -> Self {
         Self(blake3::derive_key("blindmesh 1 awaited runs", &runs_as_bytes(producer, runs.iter().copied())))
     }
@@ -40,11 +41,12 @@ impl Awaited {
         prefix(&self.0)
     }
 
+    /// Says that they are announced.
     pub fn sign(self, signer: &Signer) -> Signature {
         signer.sign(Domain::Announced, &self.0)
     }
 
-    pub fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
+    pub(crate) fn is_signed_by(self, mesh: MeshId, archive: MachineId, signature: &Signature) -> bool {
         signature.verify(mesh, archive, Domain::Announced, &self.0).is_ok()
     }
 }

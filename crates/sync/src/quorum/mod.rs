@@ -37,7 +37,7 @@ pub(crate) use self::book::Book;
 use self::book_file::Saved;
 use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
-pub(crate) use self::confirm::Awaited;
+pub use self::confirm::Awaited;
 use self::confirm::Confirmations;
 pub(crate) use self::hand_over::{HandOver, Outlook};
 pub(crate) use self::lists::LiveLists;

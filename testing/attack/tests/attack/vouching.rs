@@ -1,4 +1,4 @@
-//! An archive says that it has nothing newer only once it has proof, and none says so for another.
+//! An archive is sure only once it knows all that is announced, and is ready only once it holds that.
 
 use blindmesh_sync::wire::{Frame, Lane, Message, ProducerRuns};
 use blindmesh_sync::{Query, Reply, State};
@@ -7,17 +7,13 @@ use crate::*;
 
 const EMPTIED: Who = ARCHIVES[0];
 
-/// What an archive tells a reader.
-fn vouches(ring: &mut Ring, archive: Who) -> bool {
-    let line = ring.break_in(ADMIN, archive);
-    ring.say(line, &Message::Query { number: 1, query: Query::Runs(Vec::new(), None) });
-    ring.settle();
-    let said = ring.overhear(line).into_iter().find_map(|heard| match heard {
-        Message::Reply { reply: Reply::Runs { is_whole, .. }, .. } => Some(is_whole),
-        _ => None,
-    });
-    ring.hang_up(line);
-    said.expect("it answers")
+fn is_sure(ring: &mut Ring, archive: Who) -> bool {
+    ring.engine(archive).is_sure()
+}
+
+/// The positions of a producer that an archive tells readers are announced.
+fn announces(ring: &mut Ring, archive: Who, producer: Who) -> u64 {
+    ring.engine(archive).announced(CAST.signers[producer].id()).iter().map(|it| it.run.end - it.run.start).sum()
 }
 
 fn with_one_object() -> Ring {
@@ -65,11 +61,11 @@ fn a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up() {
     ring.run_for(3 * SECOND);
     cut_links(&mut ring);
     assert_eq!([EMPTIED, ADMIN].map(|who| state(&mut ring, who)), [State::CatchingUp; 2]);
-    assert!(!vouches(&mut ring, EMPTIED));
+    assert_eq!(announces(&mut ring, EMPTIED, GATEWAY), 1);
 
     mend_links(&mut ring);
     assert_eq!([EMPTIED, ADMIN].map(|who| state(&mut ring, who)), [State::Ready; 2]);
-    assert!(vouches(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
+    assert!(is_sure(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
 }
 
 #[test]
@@ -82,22 +78,22 @@ fn archives_that_restart_together_wait_for_the_last_until_it_is_removed_and_say_
         let now = ring.now;
         ring.engine(EMPTIED).status(now).alerts.into_iter().find(|alert| alert.code == "cannot_vouch")
     };
-    assert!(running.into_iter().all(|archive| !vouches(&mut ring, archive)));
+    assert!(running.into_iter().all(|archive| !is_sure(&mut ring, archive)));
     assert!(alert(&mut ring).unwrap().message.ends_with(CAST.requests[dead].name()));
 
     remove(&mut ring, dead, running);
     ring.run_for(10 * SECOND);
-    assert!(running.into_iter().all(|archive| vouches(&mut ring, archive)) && alert(&mut ring).is_none());
+    assert!(running.into_iter().all(|archive| is_sure(&mut ring, archive)) && alert(&mut ring).is_none());
 }
 
 #[test]
-fn one_dead_archive_does_not_keep_another_that_restarts_from_vouching() {
+fn one_dead_archive_does_not_keep_another_that_restarts_from_becoming_sure() {
     let mut ring = with_one_object();
     ring.run_for(10 * SECOND);
     ring.stop(ARCHIVES[3]);
     ring.restart(EMPTIED);
     ring.run_for(5 * SECOND);
-    assert!(vouches(&mut ring, EMPTIED));
+    assert!(is_sure(&mut ring, EMPTIED));
 }
 
 /// Only the last archive has a batch, and it is more than the others would take.
@@ -132,69 +128,14 @@ fn a_batch_that_is_declined_for_its_allowance_keeps_no_archive_catching_up() {
     ring.restart(EMPTIED);
     ring.run_for(30 * SECOND);
     assert_eq!([EMPTIED, ARCHIVES[3]].map(|archive| runs(&mut ring, archive, STOLEN_GATEWAY).len()), [0, 1]);
-    assert!(state(&mut ring, EMPTIED) == State::Ready && vouches(&mut ring, EMPTIED));
-}
-
-fn says_it_lacks(ring: &mut Ring) -> Option<Vec<(blindmesh_seal::MachineId, std::ops::Range<u64>)>> {
-    let line = ring.break_in(ADMIN, EMPTIED);
-    ring.say(line, &Message::Query { number: 1, query: Query::Runs(Vec::new(), None) });
-    ring.settle();
-    ring.overhear(line).into_iter().find_map(|heard| match heard {
-        Message::Reply { reply: Reply::Runs { lacking, .. }, .. } => lacking
-            .map(|lacks| lacks.into_iter().map(|(producer, band)| (producer, band.positions())).collect()),
-        _ => None,
-    })
+    assert!(state(&mut ring, EMPTIED) == State::Ready && is_sure(&mut ring, EMPTIED));
 }
 
 #[test]
-fn but_it_tells_readers_that_it_lacks_that_batch() {
+fn a_batch_that_only_one_archive_holds_is_not_announced() {
     let mut ring = with_a_declined_batch();
-    assert_eq!(says_it_lacks(&mut ring), Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
-}
-
-#[test]
-fn and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_claims_it() {
-    let mut ring = with_a_declined_batch();
-    ring.stop(ARCHIVES[3]);
-    ring.restart(EMPTIED);
-    ring.run_for(30 * SECOND);
-    assert_eq!(says_it_lacks(&mut ring), Some(vec![(CAST.signers[STOLEN_GATEWAY].id(), 1..2)]));
-    ring.start(ARCHIVES[3], |_| {});
-    ring.run_for(120 * SECOND);
-    assert_eq!(says_it_lacks(&mut ring), None);
-}
-
-#[test]
-fn a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check() {
-    // The earlier build is that of the laptop, that of each archive that could pass its probe on, or nobody's.
-    let go_betweens = ARCHIVES.into_iter().filter(|&it| it != ARCHIVES[3]).collect();
-    for earlier in [vec![ADMIN], go_betweens, vec![]] {
-        let is_earlier = !earlier.is_empty();
-        let mut ring = Ring::under(roster_with_dial_only(&[ARCHIVES[3]]), ARCHIVES, |_| {});
-        let lists = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
-        let heard = lists.clone();
-        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-            Some(mut hello @ Message::Hello { .. }) if earlier.contains(&from) => {
-                if let Message::Hello { revision, .. } = &mut hello {
-                    *revision = None;
-                }
-                vec![frame(&hello)]
-            }
-            Some(Message::Answer(answer)) => {
-                heard.borrow_mut().extend(answer.list);
-                vec![sent]
-            }
-            _ => vec![sent],
-        });
-        // They have met already, and say what they are only as they meet.
-        ring.restart(ARCHIVES[3]);
-        ring.run_for(10 * SECOND);
-        lists.borrow_mut().clear();
-        ring.start(ADMIN, |_| {});
-        ring.run_for(5 * SECOND);
-        let plain = blake3::derive_key("blindmesh 1 have-list", &[]);
-        assert_eq!(lists.borrow().last().map(|list| *list == plain), Some(is_earlier));
-    }
+    ring.run_for(60 * SECOND);
+    assert_eq!(ARCHIVES.map(|archive| announces(&mut ring, archive, STOLEN_GATEWAY)), [0; 4]);
 }
 
 /// Puts batches straight on these archives' disks, and tells every archive of a roster.
@@ -223,12 +164,12 @@ fn an_emptied_archive_takes_what_two_others_claim_whatever_the_cap_on_suspect_by
     plant(&mut ring, &holders, 8, &roster);
     ring.start(EMPTIED, |config| config.suspect_cap_bytes = 60_000);
     ring.run_for(60 * SECOND);
-    assert!(vouches(&mut ring, EMPTIED));
+    assert!(is_sure(&mut ring, EMPTIED));
     assert_eq!(runs(&mut ring, EMPTIED, STOLEN_GATEWAY), runs(&mut ring, holders[0], STOLEN_GATEWAY));
 }
 
 #[test]
-fn an_archive_that_answers_requests_with_nothing_is_not_taken_for_one_that_has_lost_its_disk() {
+fn emptied_archives_tell_readers_of_a_run_whose_holders_answer_requests_with_nothing() {
     let (mut ring, emptied) = (with_one_object(), [ARCHIVES[0], ARCHIVES[1]]);
     emptied.into_iter().for_each(|archive| ring.stop(archive));
     // As one does whose budget is spent, or that cannot open a file.
@@ -241,15 +182,15 @@ fn an_archive_that_answers_requests_with_nothing_is_not_taken_for_one_that_has_l
     emptied.into_iter().for_each(|archive| ring.start(archive, |_| {}));
     for _ in 0..30 {
         ring.run_for(10 * SECOND);
-        assert!(!ring.engine(EMPTIED).is_whole(), "it is whole after {:?}", ring.now);
+        assert_eq!(announces(&mut ring, EMPTIED, GATEWAY), 1, "after {:?}", ring.now);
     }
     mend_links(&mut ring);
     ring.run_for(120 * SECOND);
-    assert!(vouches(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
+    assert!(is_sure(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
 }
 
 #[test]
-fn an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk() {
+fn so_they_do_of_one_whose_holders_buckets_are_down() {
     let (mut ring, emptied) = (with_one_object(), [ARCHIVES[0], ARCHIVES[1]]);
     emptied.into_iter().for_each(|archive| ring.stop(archive));
     hold_batches_back(&mut ring);
@@ -259,28 +200,24 @@ fn an_archive_whose_bucket_is_down_is_not_taken_for_one_that_has_lost_its_disk()
         _ => without_batches(from, sent),
     });
     emptied.into_iter().for_each(|archive| ring.start(archive, |_| {}));
-    let mut is_named = false;
     for _ in 0..60 {
         ring.run_for(10 * SECOND);
-        let now = ring.now;
-        assert!(!ring.engine(EMPTIED).is_whole(), "it is whole after {now:?}");
-        is_named |= ring.engine(EMPTIED).status(now).alerts.iter().any(|alert| alert.code == "cannot_vouch");
+        assert_eq!(announces(&mut ring, EMPTIED, GATEWAY), 1, "after {:?}", ring.now);
     }
-    assert!(is_named);
 
     mend_links(&mut ring);
     ring.run_for(120 * SECOND);
-    assert!(vouches(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
+    assert!(is_sure(&mut ring, EMPTIED) && runs(&mut ring, EMPTIED, GATEWAY).len() == 1);
 }
 
 #[test]
-fn an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again() {
+fn an_archive_that_finds_rot_goes_on_telling_readers_of_the_run_and_fetches_it_again() {
     let (mut ring, rotten) = (archives(), ARCHIVES[0]);
     let forged = Thief::of(STOLEN_GATEWAY).forge(0, None, 300_000);
     let line = ring.break_in(STOLEN_GATEWAY, rotten);
     ring.write(line, &forged.parcel(Lane::UrgentLarge));
     ring.run_for(10 * SECOND);
-    assert!(vouches(&mut ring, rotten));
+    assert!(is_sure(&mut ring, rotten));
 
     hold_batches_back(&mut ring);
     assert!(ring.disk(rotten).flip_bit(&format!("large/{}", forged.batch.id()), 8 * 100));
@@ -288,42 +225,11 @@ fn an_archive_that_finds_rot_does_not_vouch_until_it_has_the_batch_again() {
     let query = Query::Range { batch: forged.batch.reference(), index: 0, range: 100..101 };
     ring.say(line, &Message::Query { number: 1, query });
     ring.run_for(5 * SECOND);
-    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).is_empty() && !vouches(&mut ring, rotten));
+    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).is_empty());
+    assert_eq!(announces(&mut ring, rotten, STOLEN_GATEWAY), 1);
 
     mend_links(&mut ring);
-    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).len() == 1 && vouches(&mut ring, rotten));
-}
-
-#[test]
-fn nor_does_it_once_it_has_mended_only_the_first_of_two_rots() {
-    let (mut ring, rotten) = (archives(), ARCHIVES[0]);
-    let forged = [0, 5].map(|first| Thief::of(STOLEN_GATEWAY).forge(first, None, 300_000 + first as usize));
-    let write = |ring: &mut Ring, index: usize| {
-        let line = ring.break_in(STOLEN_GATEWAY, rotten);
-        ring.write(line, &forged[index].parcel(Lane::UrgentLarge));
-        ring.run_for(10 * SECOND);
-    };
-    for (index, it) in forged.iter().enumerate() {
-        write(&mut ring, index);
-        hold_batches_back(&mut ring);
-        let mut without_batches = std::mem::replace(&mut ring.tap, Box::new(|_, _| Vec::new()));
-        ring.tap =
-            Box::new(
-                move |from, sent| {
-                    if ARCHIVES[1..].contains(&from) { without_batches(from, sent) } else { vec![sent] }
-                },
-            );
-        assert!(ring.disk(rotten).flip_bit(&format!("large/{}", it.batch.id()), 8 * 100));
-        let line = ring.break_in(ADMIN, rotten);
-        let query = Query::Range { batch: it.batch.reference(), index: 0, range: 100..101 };
-        ring.say(line, &Message::Query { number: 1, query });
-        ring.run_for(5 * SECOND);
-        assert_eq!(runs(&mut ring, rotten, STOLEN_GATEWAY), []);
-    }
-    write(&mut ring, 0);
-    assert_eq!((runs(&mut ring, rotten, STOLEN_GATEWAY).len(), vouches(&mut ring, rotten)), (1, false));
-    write(&mut ring, 1);
-    assert!(vouches(&mut ring, rotten));
+    assert!(runs(&mut ring, rotten, STOLEN_GATEWAY).len() == 1 && is_sure(&mut ring, rotten));
 }
 
 #[test]
@@ -538,23 +444,12 @@ fn is_a_write_replicated(ring: &mut Ring) -> bool {
 }
 
 #[test]
-fn a_new_archive_signs_nothing_while_a_reader_could_vouch_without_having_heard_of_it() {
-    for is_removed in [false, true] {
-        let (mut ring, mut roster) = with_a_newcomer();
-        assert!(!is_a_write_replicated(&mut ring));
-        if is_removed {
-            let (record, now) =
-                (roster.remove(&CAST.signers[ADMIN], vec![distrust(ARCHIVES[0])]).unwrap(), ring.now);
-            ring.engine(ARCHIVES[1]).add_records(now, &[record.bytes().clone()]).unwrap();
-        } else {
-            ring.start(ARCHIVES[0], |_| {});
-        }
-        assert!(is_a_write_replicated(&mut ring));
-    }
+fn a_new_archive_signs_at_once_though_an_old_one_is_dark() {
+    assert!(is_a_write_replicated(&mut with_a_newcomer().0));
 }
 
 #[test]
-fn an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark() {
+fn an_archive_signs_after_losing_its_disk_though_all_restart_and_one_stays_dark() {
     let (mut ring, _) = with_a_newcomer();
     ring.start(ARCHIVES[0], |_| {});
     assert!(is_a_write_replicated(&mut ring));
@@ -562,25 +457,4 @@ fn an_established_archive_signs_after_losing_its_disk_though_all_restart_and_one
     ARCHIVES[1..3].iter().for_each(|&archive| ring.restart(archive));
     ring.start(ARCHIVES[3], |_| {});
     assert!(is_a_write_replicated(&mut ring));
-}
-
-#[test]
-fn an_archive_that_is_brought_back_signs_nothing_while_a_reader_could_take_it_for_removed() {
-    // One that was among the first, and one that has been established since.
-    for back in [ARCHIVES[2], ARCHIVES[3]] {
-        let (mut ring, mut roster) = with_a_newcomer();
-        ring.start(ARCHIVES[0], |_| {});
-        assert!(is_a_write_replicated(&mut ring));
-        ring.stop(ARCHIVES[0]);
-        let everyone = Vec::from_iter(roster.members().map(|member| member.id));
-        let mut records = vec![roster.remove(&CAST.signers[ADMIN], vec![distrust(back)]).unwrap()];
-        records.extend(roster.restate(&CAST.recovery.signer(), &everyone, Vec::new()).unwrap());
-        let (records, now) = (Vec::from_iter(records.iter().map(|it| it.bytes().clone())), ring.now);
-        for who in [ARCHIVES[1], ARCHIVES[2], ARCHIVES[3], GATEWAY] {
-            ring.engine(who).add_records(now, &records).unwrap();
-        }
-        assert!(!is_a_write_replicated(&mut ring));
-        ring.restart(ARCHIVES[0]);
-        assert!(is_a_write_replicated(&mut ring));
-    }
 }

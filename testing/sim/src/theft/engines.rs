@@ -88,7 +88,6 @@ impl Engines {
         let machines = MACHINES.map(|who| {
             let role = if who == VICTIM { Role::Gateway } else { Role::Archive };
             let mut config = Config::for_role(role);
-            config.signs_at_once = super::cast::HOSTILE.contains(&who);
             if let Habit::Unattended = habit {
                 config.sync_interval = SYNC_INTERVAL;
             }

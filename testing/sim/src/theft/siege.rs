@@ -171,7 +171,7 @@ impl Play {
             let role = if who == VICTIM { Role::Gateway } else { Role::Archive };
             let (name, config) = (
                 name(who).to_owned(),
-                Config { signs_at_once: HOSTILE.contains(&who), ..Config::for_role(role) },
+                Config::for_role(role),
             );
             let mut machine =
                 Machine::new(name, role, signer(who).clone(), config, ENROLLED.clone(), &mut dice);
