@@ -53,6 +53,8 @@ pub const CHAIN_VOTES: usize = 1536;
 pub const VOTES: usize = 2048;
 /// The archives that one may name as long dark.
 pub const ARCHIVES_NAMED: usize = 512;
+/// The inquiries of another archive's gateways that wait for our next read.
+pub const INQUIRIES_PER_ARCHIVE: usize = 1024;
 
 // Dialling.
 

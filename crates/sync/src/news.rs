@@ -53,6 +53,8 @@ pub(crate) enum News {
     CancelDial(MachineId),
     /// Its session has shown it the roster of three archives.
     RosterIsFresh,
+    /// A laptop needs a read of the roster before its first page.
+    ReadRoster,
 
     // From transfer and the holder.
     Stored(Stored),

@@ -159,7 +159,7 @@ impl Answer {
     }
 }
 
-fn with_heads(subject: &[u8], heads: &Heads) -> Vec<u8> {
+pub(crate) fn with_heads(subject: &[u8], heads: &Heads) -> Vec<u8> {
     let mut bytes = subject.to_vec();
     heads.iter().for_each(|head| bytes.extend(head.as_bytes()));
     bytes

@@ -98,6 +98,7 @@ impl Engine {
         self.follower.pay(stored.batch.producer, stored.cost);
         if stored.lane == Lane::Bulk {
             self.follower.on_fetched(self.now);
+            self.side.with_holder(|it| it.on_fetched(cx!(self), stored.batch));
         } else {
             self.side.with_holder(|it| it.on_stored(cx!(self), holder_view!(self), stored));
         }

@@ -1,7 +1,10 @@
-//! When this archive signed for some of each producer's batches, by its own clock.
+//! When this archive had some of each producer's batches, by its own clock.
 //!
 //! A thief can give an object any date, but cannot get it here before the theft. A batch names all before it, so a few
 //! stamps will do. One that is lost or thinned out only makes `--trust-before` stop and ask.
+//!
+//! It stamps what it signs for. Two of those three signers may be dark when a gateway is stolen, so a few other archives stamp
+//! each producer's batches as they fetch them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use super::Holder;
 use crate::cx::Cx;
 use crate::limits::STAMPS_PER_PRODUCER;
+use crate::peers::affinity;
 use crate::{Now, Reply};
 
 const STAMPS_FILE: &str = "stamps";
@@ -18,9 +22,12 @@ const SAVE_EVERY: Duration = Duration::from_secs(300);
 /// Added to each stamp's age, so that a burst of batches does not push out the stamps of earlier days.
 const HOUR_NS: u128 = 3_600_000_000_000;
 
+/// About how many archives stamp what they fetch of one producer. So each keeps stamps for a share of a large fleet.
+const STAMPERS: u64 = 16;
+
 #[derive(Default)]
 pub(super) struct Stamps {
-    /// Nanoseconds since 1970, in the order of signing.
+    /// Nanoseconds since 1970, oldest first.
     by_producer: BTreeMap<MachineId, Vec<(u64, BatchId)>>,
     unsaved_since: Option<Now>,
 }
@@ -42,6 +49,13 @@ impl Stamps {
 }
 
 impl Holder {
+    pub fn on_fetched(&mut self, cx: &Cx, batch: BatchRef) {
+        let share = u64::MAX / (cx.roster.archives().len() as u64).max(1);
+        if affinity(batch.producer, cx.me()) <= share.saturating_mul(STAMPERS) {
+            self.stamps.add(cx, batch);
+        }
+    }
+
     pub fn load_stamps(&mut self, cx: &mut Cx) {
         self.stamps.by_producer = cx.load_state(STAMPS_FILE);
     }

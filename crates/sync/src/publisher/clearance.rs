@@ -1,29 +1,33 @@
-//! What a publisher has to hear after a start, before its first page may leave.
+//! What a publisher has to hear after a start, before its first page may leave. Its bodies do not wait.
 //!
 //! Its card may have been put back from an image, or have refused its last writes, so it may have forgotten a removal.
-//! Three archives' word will not do, since a thief can admit three. So each senior address must have answered, or have been
-//! dialled in vain. A gateway that runs only to sync asks for that only if it has something to publish.
+//! A certain read finds any that was announced, and a gateway gets one as `findings`. But a thief can admit the three
+//! archives that sign those, and a removal may not be announced yet. So each senior address must also have answered, or have
+//! been dialled in vain. If every archive has answered, no read could add anything.
+//! A gateway that runs only to sync asks for all this only if it has something to publish.
 //!
 //! A run is marked on the disk before it hears anything, and only a clean stop takes the mark away. A start that finds it is *in doubt*:
-//! the last writes may be lost, and whoever told it of a removal may be out of reach. So it also waits for more than half of the
-//! archives, however long that takes. It cannot wait for all, since archives vanish.
+//! the last writes may be lost, and whoever told it of a removal may be out of reach. So its read must be certain, and more
+//! than half of the senior archives must have answered, however long that takes.
 //!
-//! A laptop's disk can be put back too. It dials every archive anyway, and so only waits for the outcome.
+//! A laptop's disk can be put back too. It dials every archive anyway, and calls the roll itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::Address;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{Heads, MachineId};
 use blindmesh_store::files;
 
 use super::calls::Calls;
+use super::findings::Findings;
 use super::witnesses::Answers;
-use crate::Now;
+use crate::{ConnId, Now};
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE};
 use crate::membership::quorum_of;
 use crate::news::News;
+use crate::wire::Finding;
 
 /// An empty file, which a full card takes too.
 const MARK: &str = "unfinished-run";
@@ -31,6 +35,8 @@ const MARK: &str = "unfinished-run";
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
 const MOST_CUT_CALLS: usize = 8;
+/// How long a laptop whose read was certain waits for the dials to other members, on top of some round trips.
+const STRAGGLERS: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Clearance {
@@ -50,6 +56,18 @@ pub(super) struct Clearance {
     is_stalled: bool,
     retry_at: Option<Now>,
     is_in_doubt: bool,
+    findings: Findings,
+    read: Read,
+}
+
+/// A laptop's roll call.
+#[derive(Default, PartialEq, Eq)]
+enum Read {
+    #[default]
+    Unmade,
+    Open,
+    Uncertain,
+    Certain,
 }
 
 impl Clearance {
@@ -65,7 +83,8 @@ impl Clearance {
 
     /// For a clean shutdown. A doubt outlasts that, and a removal that stops us may not have reached the disk.
     pub fn flush(&self, cx: &Cx) {
-        if cx.embargo.is_none() && (self.is_granted || self.has_enough(cx)) {
+        let is_settled = !self.is_in_doubt || self.is_granted || self.has_heard_enough(cx) && self.has_read(cx);
+        if cx.embargo.is_none() && is_settled {
             // A mark that stays costs only a wait.
             files::remove(&**cx.store.disk(), MARK).ok();
         }
@@ -100,6 +119,7 @@ impl Clearance {
     /// Silence proves nothing once the link may have been down.
     pub fn try_afresh(&mut self) {
         (self.answers, self.trying_since, self.retry_at) = (Answers::Unasked, None, None);
+        self.findings.try_afresh();
         self.dialled.clear();
         self.missed.clear();
     }
@@ -122,19 +142,43 @@ impl Clearance {
 
     /// Grants it, if all have been heard.
     pub fn recount(&mut self, cx: &Cx) {
-        self.is_granted = self.is_granted || self.unheard(cx).next().is_none();
+        self.is_granted = self.is_granted || self.unheard(cx).next().is_none() && self.has_read(cx);
+    }
+
+    /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough.
+    pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId) {
+        let is_asking = self.answers == Answers::Awaited || cx.config.stays_running;
+        let is_likely_needed = self.is_in_doubt || cx.roster.archives().len() > SENIOR_ADDRESSES;
+        if is_asking && is_likely_needed && !self.is_granted && !self.has_read(cx) {
+            self.findings.inquire(cx, conn);
+        }
+    }
+
+    /// Gives the heads that were signed.
+    pub fn on_findings(&mut self, cx: &Cx, declared: &Heads, findings: &[Finding]) -> Vec<Heads> {
+        self.findings.on_findings(cx, declared, findings)
+    }
+
+    /// A laptop's roll call has ended.
+    pub fn on_read(&mut self, is_certain: bool) {
+        self.read = if is_certain { Read::Certain } else { Read::Uncertain };
     }
 
     /// For when an archive has just welcomed us, over this round trip, and nothing else holds up a page.
-    pub fn advance(&mut self, cx: &mut Cx, calls: &mut Calls, rtt: Duration) {
+    /// Says whether only that archive's findings are wanting, so that another should be tried.
+    pub fn advance(&mut self, cx: &mut Cx, calls: &mut Calls, conn: ConnId, rtt: Duration) -> bool {
         if self.is_granted || self.answers == Answers::Unasked {
-            return;
+            return false;
         }
         let held_since = *self.held_since.get_or_insert(cx.now);
         if self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt) {
-            return;
+            return false;
         }
         let mut is_waiting = false;
+        if !self.has_read(cx) {
+            self.findings.inquire(cx, conn);
+            is_waiting = self.findings.are_awaited(cx);
+        }
         for address in Vec::from_iter(self.unheard(cx).cloned()) {
             let call_count = self.called.iter().filter(|&called| *called == address).count();
             if !self.dialled.contains(&address) {
@@ -149,10 +193,11 @@ impl Clearance {
             }
             is_waiting |= calls.began_at(&address).is_some_and(|at| !cx.is_due(at + LONGEST_HOLD + 6 * rtt));
         }
-        if !is_waiting {
-            self.called.clear();
-            self.grant_or_stall(cx);
+        if is_waiting {
+            return false;
         }
+        self.called.clear();
+        self.grant_or_stall(cx) && self.has_heard_enough(cx)
     }
 
     pub fn on_dial_failed(&mut self, cx: &mut Cx, archive: MachineId) {
@@ -174,36 +219,58 @@ impl Clearance {
         }
         let is_first = self.trying_since.is_none();
         let (since, mut is_waiting) = (*self.trying_since.get_or_insert(cx.now), false);
+        if self.read != Read::Certain && !self.has_heard_all(cx) {
+            if self.read == Read::Unmade {
+                self.read = Read::Open;
+                cx.tell(News::ReadRoster);
+            }
+            is_waiting = self.read == Read::Open;
+        }
         for archive in BTreeSet::from_iter(self.unheard(cx).map(|address| address.archive)) {
             let is_connected = cx.conns.of_peer(archive).next().is_some();
             // One that is out is dialled seldom, and the link may have been down the last time.
             if is_first && !is_connected && cx.roster.member(archive).is_none() {
                 cx.tell(News::Dial { archive, fast_open: false });
             }
-            let longest = if is_connected { LONGEST_HOLD } else { SILENCE };
+            let is_needless = self.read == Read::Certain && cx.roster.member(archive).is_some();
+            let longest = match (is_connected, is_needless) {
+                (true, _) => LONGEST_HOLD,
+                (false, false) => SILENCE,
+                (false, true) => STRAGGLERS,
+            };
             let is_missed = !is_connected && self.missed.contains(&archive);
             is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
         }
         self.is_granted = !is_waiting;
     }
 
-    /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another.
-    fn grant_or_stall(&mut self, cx: &mut Cx) {
-        self.is_granted = self.has_enough(cx);
+    /// Ends a try. Time proves nothing, so one that has heard too few is only followed by another. Says whether that has begun.
+    fn grant_or_stall(&mut self, cx: &mut Cx) -> bool {
+        self.is_granted = self.has_heard_enough(cx) && self.has_read(cx);
         if self.is_granted {
-            return;
+            return false;
         }
         self.is_stalled = true;
         let held_for = cx.now - *self.held_since.get_or_insert(cx.now);
         let pause = (held_for / 2).min(cx.config.sync_interval).max(SILENCE);
-        if cx.is_due(*self.retry_at.get_or_insert(cx.now + pause)) {
+        let is_due = cx.is_due(*self.retry_at.get_or_insert(cx.now + pause));
+        if is_due {
             self.try_afresh();
             cx.wake_by(cx.now);
         }
+        is_due
+    }
+
+    fn has_read(&self, cx: &Cx) -> bool {
+        self.has_heard_all(cx) || self.findings.are_enough(cx, self.is_in_doubt)
+    }
+
+    fn has_heard_all(&self, cx: &Cx) -> bool {
+        cx.roster.archives().all(|archive| self.heard.contains(&archive.id))
     }
 
     /// Among few archives, a quorum is more than half anyway.
-    fn has_enough(&self, cx: &Cx) -> bool {
+    fn has_heard_enough(&self, cx: &Cx) -> bool {
         !self.is_in_doubt || 2 * quorum_of(cx.roster) > cx.roster.archives().len() || self.has_most(cx)
     }
 

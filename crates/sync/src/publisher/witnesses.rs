@@ -208,6 +208,10 @@ impl Witnesses {
         &self.clearance
     }
 
+    pub fn clearance_mut(&mut self) -> &mut Clearance {
+        &mut self.clearance
+    }
+
     pub fn flush(&self, cx: &Cx) {
         if cx.role == Role::Gateway {
             self.clearance.flush(cx);
@@ -228,9 +232,10 @@ impl Witnesses {
         self.clearance.on_dial_failed(cx, archive);
     }
 
-    pub fn seek_clearance(&mut self, cx: &mut Cx, rtt: Duration) {
+    /// Says whether to try another archive.
+    pub fn seek_clearance(&mut self, cx: &mut Cx, conn: ConnId, rtt: Duration) -> bool {
         self.rtt = rtt;
-        self.clearance.advance(cx, &mut self.calls, rtt);
+        self.clearance.advance(cx, &mut self.calls, conn, rtt)
     }
 }
 

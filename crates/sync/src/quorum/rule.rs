@@ -49,9 +49,14 @@ pub enum Certainty {
     Certain,
 }
 
+/// Whether the three archives that hold a write are a quorum of so many.
+pub fn is_small(archives: usize) -> bool {
+    archives <= SMALL
+}
+
 /// How many of a list of this many archives must have a write, for it to be announced.
 pub fn quorum_of(archives: usize) -> usize {
-    if archives <= SMALL { archives.min(COPIES) } else { archives.div_ceil(2) + 1 }
+    if is_small(archives) { archives.min(COPIES) } else { archives.div_ceil(2) + 1 }
 }
 
 /// The live lists of archives. A read or an announcement must pass in every one of them.
@@ -154,7 +159,7 @@ impl Count {
     }
 
     fn is_small(self) -> bool {
-        self.archives <= SMALL
+        is_small(self.archives)
     }
 
     fn fewest_liars(self) -> usize {

@@ -1,10 +1,13 @@
-//! What archives and laptops tell each other of the live lists of archives.
+//! What archives and laptops tell each other of the live lists of archives, and what a gateway is told in their place.
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::{Domain, Heads, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use super::bounded;
 use crate::limits::{ARCHIVES_NAMED, PROPOSALS, VOTES};
+use crate::Nonce;
+use crate::statement::{key_prefix, with_heads};
 
 /// Which lists a machine holds to be live. Each is named by the heads of the roster that lists it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -67,9 +70,7 @@ impl Vote {
 }
 
 fn signed_bytes(step: Step, roster: &Heads) -> Vec<u8> {
-    let mut bytes = vec![step as u8];
-    roster.iter().for_each(|head| bytes.extend(head.as_bytes()));
-    bytes
+    with_heads(&[step as u8], roster)
 }
 
 /// All that a machine has to say of the lists. Each replaces the last on its connection.
@@ -87,4 +88,47 @@ pub struct Bulletin {
     /// The archives that the sender has not heard for a week.
     #[cbor(n(3), decode_with = "bounded::list::<_, _, ARCHIVES_NAMED>")]
     pub long_dark: Vec<MachineId>,
+}
+
+/// An archive's word that it has called the roll since it was given a nonce, and what roster it then had.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Finding {
+    /// Whether that read was certain. If not, no quorum was in its reach.
+    #[n(0)]
+    pub is_certain: bool,
+    /// The first bytes of the signer's key.
+    #[n(1)]
+    pub signer: u32,
+    /// The signature, over the nonce, the outcome and the heads.
+    #[n(2)]
+    pub signature: Signature,
+    /// The signer's heads, unless they are those that the sender last declared.
+    #[n(3)]
+    pub heads: Option<Heads>,
+}
+
+impl Finding {
+    /// Signs one.
+    pub fn sign(signer: &Signer, nonce: Nonce, is_certain: bool, heads: &Heads) -> Self {
+        let signature = signer.sign(Domain::Finding, &found_bytes(nonce, is_certain, heads));
+        Self { is_certain, signer: key_prefix(signer.id()), signature, heads: Some(heads.clone()) }
+    }
+
+    /// The form for a gateway to whom we last declared these heads.
+    pub(crate) fn in_brief(&self, declared: &Heads) -> Self {
+        Self { heads: self.heads.clone().filter(|heads| heads != declared), ..*self }
+    }
+
+    /// Finds the current archive that signed this, and the heads that it signed.
+    pub(crate) fn verify(&self, nonce: Nonce, declared: &Heads, roster: &Roster) -> Option<(MachineId, Heads)> {
+        let heads = self.heads.as_ref().unwrap_or(declared);
+        let signed = found_bytes(nonce, self.is_certain, heads);
+        let mut named = roster.archives().map(|archive| archive.id).filter(|&id| key_prefix(id) == self.signer);
+        let signer = named.find(|&id| self.signature.verify(roster.mesh(), id, Domain::Finding, &signed).is_ok())?;
+        Some((signer, heads.clone()))
+    }
+}
+
+fn found_bytes(nonce: Nonce, is_certain: bool, heads: &Heads) -> Vec<u8> {
+    with_heads(&[&nonce.0[..], &[is_certain.into()]].concat(), heads)
 }

@@ -1,0 +1,75 @@
+//! A gateway's own certain read of the roster, made for it by three archives.
+//!
+//! It has one connection, so it cannot call the roll. It sends a nonce, and three archives each make a read and sign the
+//! nonce, their heads, and whether that read was certain. One of any three is honest. So three certain findings give it
+//! every removal that has been announced, however many archives there are.
+
+use std::collections::BTreeMap;
+
+use blindmesh_seal::{Heads, MachineId};
+
+use crate::cx::Cx;
+use crate::limits::{COPIES, SILENCE};
+use crate::quorum::is_small;
+use crate::wire::{Finding, Message};
+use crate::{ConnId, Nonce, Now};
+
+#[derive(Default)]
+pub(super) struct Findings {
+    inquiry: Inquiry,
+    /// Each archive's best finding since our start.
+    found: BTreeMap<MachineId, (bool, Heads)>,
+}
+
+#[derive(Default)]
+enum Inquiry {
+    #[default]
+    Unmade,
+    Open(Nonce, Now),
+    Answered,
+}
+
+impl Findings {
+    /// Asks, unless this try has asked already.
+    pub fn inquire(&mut self, cx: &mut Cx, conn: ConnId) {
+        if matches!(self.inquiry, Inquiry::Unmade) {
+            let nonce = cx.nonce();
+            self.inquiry = Inquiry::Open(nonce, cx.now);
+            cx.send(conn, &Message::Inquiry(nonce));
+        }
+    }
+
+    pub fn try_afresh(&mut self) {
+        self.inquiry = Inquiry::Unmade;
+    }
+
+    /// Whether the answer is still worth waiting for. An archive may have to finish one read before it begins ours.
+    pub fn are_awaited(&self, cx: &mut Cx) -> bool {
+        matches!(self.inquiry, Inquiry::Open(_, since) if !cx.is_due(since + 4 * SILENCE))
+    }
+
+    /// Takes the answer to our inquiry, and gives the heads that were signed. Any that does not verify may be to an earlier one.
+    pub fn on_findings(&mut self, cx: &Cx, declared: &Heads, findings: &[Finding]) -> Vec<Heads> {
+        let Inquiry::Open(nonce, _) = self.inquiry else { return Vec::new() };
+        let mut signed = Vec::new();
+        for finding in findings {
+            let Some((archive, heads)) = finding.verify(nonce, declared, cx.roster) else { continue };
+            self.inquiry = Inquiry::Answered;
+            if finding.is_certain || !self.found.contains_key(&archive) {
+                self.found.insert(archive, (finding.is_certain, heads.clone()));
+            }
+            signed.push(heads);
+        }
+        signed
+    }
+
+    /// After a clean stop, three archives' word that they reach no quorum will do too, so that the small side of a split
+    /// goes on replicating. In a small mesh, the answers that every session needs are most of the archives already.
+    pub fn are_enough(&self, cx: &Cx, must_be_certain: bool) -> bool {
+        let counts = |archive: MachineId| {
+            let found = self.found.get(&archive).filter(|(is_certain, _)| *is_certain || !must_be_certain);
+            found.is_some_and(|(_, heads)| cx.roster.has_caught_up_with(heads))
+        };
+        is_small(cx.roster.archives().len()) || cx.roster.archives().filter(|it| counts(it.id)).count() >= COPIES
+    }
+}

@@ -1,0 +1,127 @@
+//! An archive's side of a gateway's inquiry at its start: see `publisher/findings.rs`.
+//!
+//! A storm brings thousands at once. Each needs a read that began after it came, so all that are waiting share the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use blindmesh_seal::{Heads, MachineId};
+
+use crate::cx::Cx;
+use crate::limits::{COPIES, INQUIRIES_PER_ARCHIVE, SILENCE};
+use crate::peers::{Peer, affinity};
+use crate::wire::{Finding, Message};
+use crate::{ConnId, Nonce, Now};
+
+/// How long other archives get to answer before more are asked.
+const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    /// Those that wait for the next read, and for the one that is under way.
+    waiting: BTreeMap<ConnId, Vec<Nonce>>,
+    reading: Option<BTreeMap<ConnId, Vec<Nonce>>>,
+    /// Each of our own gateways' latest, by its nonce.
+    gatherings: BTreeMap<Nonce, Gathering>,
+}
+
+struct Gathering {
+    gateway: Peer,
+    since: Now,
+    ask_at: Now,
+    asked: BTreeSet<MachineId>,
+    /// Each with the heads that it signed.
+    found: BTreeMap<MachineId, (Finding, Heads)>,
+}
+
+impl Inquiries {
+    pub fn on_inquiry(&mut self, cx: &mut Cx, asker: Peer, nonce: Nonce) {
+        let waiting = self.waiting.entry(asker.conn).or_default();
+        if !asker.is_archive() {
+            waiting.clear();
+            self.gatherings.retain(|_, gathering| gathering.gateway.conn != asker.conn);
+            let (asked, found) = Default::default();
+            let gathering = Gathering { gateway: asker, since: cx.now, ask_at: cx.now, asked, found };
+            self.gatherings.entry(nonce).or_insert(gathering);
+        }
+        if waiting.len() < INQUIRIES_PER_ARCHIVE {
+            waiting.push(nonce);
+        }
+        cx.wake_by(cx.now);
+    }
+
+    /// Says whether to make a read now. It must end within [`SILENCE`].
+    #[must_use]
+    pub fn advance(&mut self, cx: &mut Cx) -> bool {
+        self.gatherings.retain(|&nonce, gathering| gathering.advance(cx, nonce));
+        let is_due = self.reading.is_none() && !self.waiting.is_empty();
+        if is_due {
+            self.reading = Some(std::mem::take(&mut self.waiting));
+        }
+        is_due
+    }
+
+    pub fn on_read(&mut self, cx: &mut Cx, is_certain: bool) {
+        for (conn, nonces) in self.reading.take().into_iter().flatten() {
+            let Some(asker) = cx.conns.peer(conn) else { continue };
+            for nonce in nonces {
+                let finding = Finding::sign(cx.signer, nonce, is_certain, cx.roster.heads());
+                if asker.is_archive() {
+                    cx.send(conn, &Message::Found(nonce, finding));
+                } else if let Some(gathering) = self.gatherings.get_mut(&nonce) {
+                    gathering.found.insert(cx.me(), (finding, cx.roster.heads().clone()));
+                }
+            }
+        }
+        cx.wake_by(cx.now);
+    }
+
+    pub fn on_found(&mut self, cx: &mut Cx, archive: MachineId, nonce: Nonce, finding: Finding) {
+        if let Some(gathering) = self.gatherings.get_mut(&nonce).filter(|it| it.asked.contains(&archive))
+            && !gathering.found.contains_key(&archive)
+            && let Some((_, heads)) = finding.verify(nonce, &Heads::default(), cx.roster).filter(|it| it.0 == archive)
+        {
+            gathering.found.insert(archive, (finding, heads));
+            cx.wake_by(cx.now);
+        }
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.waiting.remove(&conn);
+    }
+}
+
+impl Gathering {
+    /// False once there is nothing more to do.
+    fn advance(&mut self, cx: &mut Cx, nonce: Nonce) -> bool {
+        let Some(open) = cx.conns.get(self.gateway.conn) else { return false };
+        let ours = self.found.get(&cx.me()).map(|(finding, _)| finding.is_certain);
+        // If our own read was certain, an archive that says otherwise must not cost the gateway its start, unless all do.
+        let is_choosy = ours == Some(true) && cx.now < self.since + 2 * SILENCE;
+        // Heads that we cannot supply would make the gateway take us for the one who withholds them.
+        let is_usable = |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
+        let mut usable = Vec::from_iter(self.found.values().filter(is_usable).map(|(finding, _)| finding));
+        if ours.is_some() && usable.len() >= COPIES {
+            usable.sort_by_key(|finding| !finding.is_certain);
+            let findings = usable[..COPIES].iter().map(|it| it.in_brief(&open.our_heads)).collect();
+            cx.send(self.gateway.conn, &Message::Findings(findings));
+            return false;
+        }
+        if cx.is_due(self.ask_at) {
+            self.ask_more(cx, nonce);
+        }
+        cx.now < self.since + 4 * SILENCE
+    }
+
+    /// Asks a spare too, since any may have failed unnoticed.
+    fn ask_more(&mut self, cx: &mut Cx, nonce: Nonce) {
+        let mut others = Vec::from_iter(cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer)));
+        others.sort_by_cached_key(|(_, it)| (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer)));
+        for (conn, open) in others.into_iter().take(COPIES) {
+            self.asked.insert(open.peer);
+            cx.send(conn, &Message::Inquiry(nonce));
+        }
+        self.ask_at = cx.now + ASK_MORE_AFTER.max(cx.now - self.since);
+        cx.wake_by(self.ask_at);
+    }
+}
