@@ -139,7 +139,7 @@ impl LiveLists {
     }
 
     /// The latest bulletin of each archive that is connected.
-    pub fn bulletins<'a>(&'a self, cx: &Cx<'a>) -> impl Iterator<Item = (MachineId, &'a Bulletin)> + use<'a> {
+    pub fn bulletins<'a, 'b>(&'a self, cx: &Cx<'b>) -> impl Iterator<Item = (MachineId, &'a Bulletin)> + use<'a, 'b> {
         let heard = |conn| self.peers.get(&conn)?.heard.as_ref();
         cx.conns.archives().filter_map(move |(conn, open)| Some((open.peer, heard(conn)?)))
     }

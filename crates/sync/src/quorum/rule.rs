@@ -39,9 +39,10 @@ pub enum Purpose {
 }
 
 /// What some answers are worth together, the least first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Certainty {
     /// Too few have answered.
+    #[default]
     Uncertain,
     /// Enough of a small list have, unless one of them lies.
     IfNobodyLies,

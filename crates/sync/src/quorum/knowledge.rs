@@ -1,0 +1,110 @@
+//! What a node knows of announcements and lists, and whether its disk has that.
+
+use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
+use blindmesh_store::WriteNumber;
+
+use super::announcement::{Announcement, Verified};
+use super::book::Added;
+use super::book_file::{self, BookFile, Saved};
+use super::{Book, LiveLists};
+use crate::cx::Cx;
+use crate::wire;
+
+/// Stands for all that was known at some moment.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    book: book_file::Mark,
+    lists: WriteNumber,
+}
+
+#[derive(Default)]
+pub(crate) struct Knowledge {
+    pub book: Book,
+    pub lists: LiveLists,
+    /// The store has the lists once this write is durable. Only an archive stores its book, and does so itself.
+    lists_written: WriteNumber,
+    file: BookFile,
+    /// An archive draws it afresh whenever it may have forgotten something.
+    pub(super) start_number: u64,
+    /// Whether it has since made a certain read, and stored the result.
+    pub(super) is_sure: bool,
+}
+
+impl Knowledge {
+    pub(super) fn start(&mut self, cx: &mut Cx) {
+        self.lists.start(cx);
+        if cx.role == Role::Archive {
+            for announcement in BookFile::load(cx) {
+                self.book.add(announcement, cx.roster, &cx.store);
+            }
+            self.doubt_disk(cx);
+        }
+    }
+
+    /// This archive may have forgotten something, or its disk may have.
+    pub(super) fn doubt_disk(&mut self, cx: &mut Cx) {
+        (self.start_number, self.is_sure) = (cx.random_below(u64::MAX), false);
+        self.file.distrust(cx);
+    }
+
+    /// Those that are well formed, and would add something.
+    pub(super) fn news_among(&self, cx: &Cx, sent: Vec<wire::Announcement>) -> Vec<Announcement> {
+        let parsed = sent.into_iter().filter_map(|it| Announcement::parse(cx.roster.mesh(), it));
+        parsed.filter(|it| self.is_news(cx, it)).collect()
+    }
+
+    pub(super) fn is_news(&self, cx: &Cx, announcement: &Announcement) -> bool {
+        announcement.has_rightful_signers(cx.roster) && !self.book.has(announcement, cx.roster, &cx.store)
+    }
+
+    /// Says whether the book now covers them all.
+    pub(super) fn add(&mut self, cx: &mut Cx, announcements: Vec<Verified>) -> bool {
+        let mut has_all = true;
+        for announcement in announcements {
+            match self.book.add(announcement.clone(), cx.roster, &cx.store) {
+                Added::New if cx.role == Role::Archive => self.file.note_announcement(cx, announcement),
+                Added::New | Added::Known => {}
+                Added::NoRoom => has_all = false,
+            }
+        }
+        has_all
+    }
+
+    pub(super) fn tidy(&mut self, cx: &Cx, producer: MachineId) {
+        self.book.tidy(producer, cx.roster, &cx.store);
+    }
+
+    pub(super) fn on_lists_changed(&mut self, cx: &Cx) {
+        self.lists_written = cx.store.written();
+    }
+
+    pub(super) fn mark(&self) -> Mark {
+        Mark { book: self.file.written(), lists: self.lists_written }
+    }
+
+    /// Whether the disk has everything up to a mark. If not, it is saved at once.
+    pub(super) fn is_durable(&mut self, cx: &mut Cx, mark: Mark) -> bool {
+        let has_lists = mark.lists <= cx.store.durable();
+        if !has_lists && cx.store.can_commit() {
+            cx.commit_now();
+        }
+        self.file.is_durable(cx, mark.book) && has_lists
+    }
+
+    pub(super) fn cannot_save(&self) -> bool {
+        self.file.is_failing()
+    }
+
+    pub(super) fn save_if_due(&mut self, cx: &mut Cx) {
+        self.file.tick(cx, &self.book);
+    }
+
+    pub(super) fn on_saved(&mut self, cx: &mut Cx, saved: Saved) {
+        self.file.on_saved(cx, saved);
+    }
+
+    pub(super) fn flush(&mut self, cx: &mut Cx) {
+        self.file.flush(cx, &self.book);
+    }
+}
