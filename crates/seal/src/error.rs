@@ -15,11 +15,6 @@ pub enum Error {
     /// The format's version was only ever written by builds between two releases.
     #[error("format version {0} was never released, and only the build that wrote it can read it")]
     WithdrawnVersion(u8),
-    /// A later release has added a field that must be understood.
-    #[error(
-        "the data has a field (number {0}) that this program does not know; upgrade blindmesh to read it"
-    )]
-    UnknownField(u64),
     /// The cipher suite is not one that this build reads.
     #[error(
         "the data is encrypted by a method (number {0}) that this program does not know; upgrade blindmesh to read it"
