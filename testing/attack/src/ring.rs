@@ -111,7 +111,8 @@ impl Ring {
         self.boot(who, |_| {});
     }
 
-    fn boot(&mut self, who: Who, configure: fn(&mut Config)) {
+    /// Starts a machine that is stopped, on the disk that it had.
+    pub fn boot(&mut self, who: Who, configure: fn(&mut Config)) {
         let (role, mesh) = (CAST.requests[who].role(), CAST.roster.mesh());
         let (mut config, disk) = (Config::for_role(role), Arc::new(self.disks[&who].clone()));
         configure(&mut config);

@@ -89,3 +89,46 @@ impl Rounds {
         self.cuts.push(now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, id};
+
+    fn steady(rounds: &Rounds, aim: Aim) -> Vec<bool> {
+        let tally = rounds.tally(aim, *rounds.cuts.last().unwrap());
+        ARCHIVES.iter().map(|name| tally.get(&id(name)).is_some_and(|it| it.is_steady)).collect()
+    }
+
+    #[test]
+    fn only_one_start_number_before_the_cut_and_in_answer_to_a_question_after_it_is_steady() {
+        let (mut rounds, [kept, restarted, asked_early, late, silent]) = (Rounds::default(), ARCHIVES.map(id));
+        let early = rounds.next_moment();
+        [kept, restarted, asked_early, silent].into_iter().for_each(|it| rounds.count(it, early, 1, true));
+        rounds.cut();
+        let after = rounds.next_moment();
+        rounds.count(kept, after, 1, true);
+        rounds.count(restarted, after, 2, true);
+        rounds.count(asked_early, early, 1, true);
+        rounds.count(late, early, 1, true);
+        rounds.count(late, after, 1, true);
+        assert_eq!(steady(&rounds, Aim::Quorum(crate::Purpose::Read)), [true, false, false, false, false]);
+
+        // A further cut lets the late one, and the one that has restarted, stand in.
+        rounds.cut();
+        let after = rounds.next_moment();
+        rounds.count(restarted, after, 2, true);
+        rounds.count(late, after, 1, true);
+        assert_eq!(steady(&rounds, Aim::Quorum(crate::Purpose::Read)), [false, true, false, true, false]);
+    }
+
+    #[test]
+    fn an_answer_from_before_the_cut_counts_for_a_read_and_not_for_an_announcement() {
+        let mut rounds = Rounds::default();
+        let early = rounds.next_moment();
+        rounds.count(id(ARCHIVES[0]), early, 1, true);
+        rounds.cut();
+        let counted = |purpose| rounds.tally(Aim::Quorum(purpose), rounds.cuts[0]).len();
+        assert_eq!([crate::Purpose::Read, crate::Purpose::Announce].map(counted), [1, 0]);
+    }
+}

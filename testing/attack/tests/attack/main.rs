@@ -1,5 +1,6 @@
 //! Attacks on real engines, in virtual time. Each must fail, while honest traffic goes on.
 
+mod announcing;
 mod archives;
 mod backstop;
 mod budgets;

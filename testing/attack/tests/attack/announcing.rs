@@ -1,0 +1,294 @@
+//! What is announced, when, and by whom; and what a roll call believes.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use blindmesh_seal::{BatchId, Signature};
+use blindmesh_store::Bodies;
+use blindmesh_sync::wire::{Message, Piece};
+use blindmesh_sync::{Certainty, Keep, Purpose, Roll, Scope};
+
+use crate::*;
+
+fn announced(ring: &mut Ring, who: Who, producer: Who) -> Vec<(u64, u64)> {
+    let runs = ring.engine(who).announced(CAST.signers[producer].id());
+    runs.iter().map(|it| (it.run.start, it.run.end)).collect()
+}
+
+/// Keeps every message that is sent from now on.
+fn record(ring: &mut Ring) -> Rc<RefCell<Vec<(Who, Message)>>> {
+    let heard = Rc::new(RefCell::new(Vec::new()));
+    let kept = heard.clone();
+    ring.tap = Box::new(move |from, sent| {
+        kept.borrow_mut().extend(message(sent.clone()).map(|it| (from, it)));
+        vec![sent]
+    });
+    heard
+}
+
+fn write_and_wait(ring: &mut Ring) -> bool {
+    ring.save_quietly(GATEWAY);
+    wait(ring)
+}
+
+fn wait(ring: &mut Ring) -> bool {
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    while ring.announced.is_empty() {
+        assert!(ring.now < now + 60 * SECOND, "the wait never ends");
+        ring.run_for(SECOND / 8);
+    }
+    ring.announced.remove(0)
+}
+
+/// What a laptop with an empty disk finds.
+fn read(ring: &mut Ring) -> Roll {
+    ring.start(ADMIN, |config| config.keep = Keep::Own);
+    let now = ring.now;
+    ring.engine(ADMIN).call_roll(now, Purpose::Read, Scope::All, None);
+    while ring.rolls.is_empty() {
+        assert!(ring.now < now + 120 * SECOND, "the call never ends");
+        ring.run_for(SECOND / 8);
+    }
+    ring.stop(ADMIN);
+    ring.rolls.remove(0)
+}
+
+fn with_a_gateway() -> Ring {
+    Ring::of(ARCHIVES.into_iter().chain([GATEWAY]), |_| {})
+}
+
+/// Puts a batch of one object straight on these archives' disks.
+fn plant(ring: &mut Ring, holders: &[Who], thief: &mut Thief, at: (u64, Option<BatchId>)) -> BatchId {
+    let forged = thief.forge(at.0, at.1, 100);
+    for &holder in holders {
+        let bodies = forged.batch.check_bodies(forged.body.clone().into()).unwrap();
+        let store = ring.engine(holder).tamper();
+        store.put_capsule(&forged.capsule).unwrap();
+        store.put(&forged.batch, Bodies::Small(bodies)).unwrap();
+    }
+    forged.batch.id()
+}
+
+#[test]
+fn every_archive_keeps_one_announcement_of_a_growing_run_and_a_gateway_that_does_not_wait_hears_of_none() {
+    let mut ring = with_a_gateway();
+    let heard = record(&mut ring);
+    for _ in 0..5 {
+        ring.save_quietly(GATEWAY);
+        ring.run_for(SECOND);
+    }
+    let held = runs(&mut ring, ARCHIVES[0], GATEWAY)[0];
+    assert_eq!(held.end - held.start, 5);
+    for archive in ARCHIVES {
+        assert_eq!(announced(&mut ring, archive, GATEWAY), [(held.start, held.end)]);
+    }
+    let is_of_a_wait = |it: &Message| matches!(it, Message::AwaitAnnounced(_) | Message::Announced { .. });
+    assert!(!heard.borrow().iter().any(|(_, it)| is_of_a_wait(it)));
+}
+
+#[test]
+fn a_batch_with_two_copies_is_not_announced_until_it_has_a_third() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    let before = announced(&mut ring, ARCHIVES[0], GATEWAY);
+    ARCHIVES[2..].iter().for_each(|&archive| ring.stop(archive));
+    ring.save(GATEWAY);
+    ring.run_for(60 * SECOND);
+    assert_eq!(runs(&mut ring, ARCHIVES[0], GATEWAY)[0].end, before[0].1 + 1);
+    assert_eq!(announced(&mut ring, ARCHIVES[0], GATEWAY), before);
+
+    ring.stop(GATEWAY);
+    ring.start(ARCHIVES[2], |_| {});
+    ring.run_for(20 * SECOND);
+    assert_eq!(announced(&mut ring, ARCHIVES[0], GATEWAY), [(before[0].0, before[0].1 + 1)]);
+}
+
+#[test]
+fn another_holder_announces_what_the_first_archive_has_not() {
+    let mut ring = with_a_gateway();
+    let mut first = None;
+    ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+        Some(Message::Vouch { .. }) if *first.get_or_insert(from) == from => Vec::new(),
+        _ => vec![sent],
+    });
+    let object = ring.save_quietly(GATEWAY);
+    ring.run_for(SECOND);
+    assert!(ring.replicated.contains(&object) && announced(&mut ring, ARCHIVES[0], GATEWAY).is_empty());
+    ring.run_for(5 * SECOND);
+    assert!(ARCHIVES.into_iter().all(|archive| announced(&mut ring, archive, GATEWAY).len() == 1));
+}
+
+#[test]
+fn both_sides_of_a_fork_and_of_a_hole_stay_announced_and_a_filled_hole_leaves_one_run() {
+    let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
+    let mut add = |ring: &mut Ring, at| {
+        let id = plant(ring, &ARCHIVES, &mut thief, at);
+        ring.run_for(10 * SECOND);
+        id
+    };
+    let trunk = add(&mut ring, (0, None));
+    let (short, long) = (add(&mut ring, (1, Some(trunk))), add(&mut ring, (1, Some(trunk))));
+    add(&mut ring, (2, Some(long)));
+    assert_eq!(announced(&mut ring, ARCHIVES[0], STOLEN_GATEWAY), [(0, 2), (0, 3)]);
+
+    let missing = Thief::of(STOLEN_GATEWAY).forge(2, Some(short), 100).batch.id();
+    add(&mut ring, (3, Some(missing)));
+    assert_eq!(announced(&mut ring, ARCHIVES[0], STOLEN_GATEWAY), [(0, 2), (0, 3), (3, 4)]);
+    assert_eq!(plant(&mut ring, &ARCHIVES, &mut Thief::of(STOLEN_GATEWAY), (2, Some(short))), missing);
+    ring.run_for(10 * SECOND);
+    assert_eq!(announced(&mut ring, ARCHIVES[0], STOLEN_GATEWAY), [(0, 3), (0, 4)]);
+}
+
+#[test]
+fn an_archive_with_no_room_for_the_batches_still_answers_and_keeps_only_the_latest_announcement() {
+    let (mut ring, small) = (with_a_gateway(), ARCHIVES[3]);
+    ring.disk(small).set_capacity(Some(4 << 20));
+    ring.run_for(5 * SECOND);
+    for _ in 0..4 {
+        (0..3).for_each(|_| (_, ()) = (ring.save_quietly(GATEWAY), ring.run_for(SECOND / 8)));
+        ring.run_for(5 * SECOND);
+    }
+    let held = runs(&mut ring, ARCHIVES[0], GATEWAY)[0];
+    assert_eq!(runs(&mut ring, small, GATEWAY), []);
+    assert_eq!(announced(&mut ring, small, GATEWAY), [(held.start, held.end)]);
+    ring.stop(ARCHIVES[0]);
+    assert_eq!(read(&mut ring).certainty, Certainty::Certain);
+}
+
+#[test]
+fn what_was_waited_for_outlasts_a_power_cut_of_every_archive() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    let disks = ARCHIVES.map(|archive| ring.disk(archive).snapshot());
+    ARCHIVES.into_iter().chain([GATEWAY]).for_each(|who| ring.stop(who));
+    let mut keepers = 0;
+    for (archive, disk) in ARCHIVES.into_iter().zip(&disks) {
+        ring.disk(archive).restore(disk);
+        ring.disk(archive).crash(0);
+        ring.boot(archive, |_| {});
+        keepers += announced(&mut ring, archive, GATEWAY).len();
+    }
+    assert!(keepers >= 3, "{keepers}");
+}
+
+#[test]
+fn a_wait_says_no_while_too_few_can_store_and_yes_once_they_can_even_after_a_restart() {
+    let mut ring = with_a_gateway();
+    ring.tap = Box::new(|from, sent| match message(sent.clone()) {
+        Some(Message::Called { .. }) if ARCHIVES[1..].contains(&from) => Vec::new(),
+        _ => vec![sent],
+    });
+    ring.save_quietly(GATEWAY);
+    ring.run_for(5 * SECOND);
+    ring.restart(GATEWAY);
+    let now = ring.now;
+    ring.engine(GATEWAY).await_announced(now);
+    ring.run_for(40 * SECOND);
+    assert_eq!(std::mem::take(&mut ring.announced), [false]);
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(70 * SECOND);
+    assert!(wait(&mut ring));
+}
+
+#[test]
+fn one_archives_signature_three_times_over_does_not_end_a_wait_with_yes() {
+    let mut ring = with_a_gateway();
+    ring.tap = Box::new(|_, sent| match message(sent.clone()) {
+        Some(Message::Announced { awaited, signatures }) => {
+            vec![frame(&Message::Announced { awaited, signatures: vec![signatures[0].clone(); 3] })]
+        }
+        _ => vec![sent],
+    });
+    assert!(!write_and_wait(&mut ring));
+}
+
+#[test]
+fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
+    let mut ring = with_a_gateway();
+    let heard = record(&mut ring);
+    assert!(write_and_wait(&mut ring));
+    let made = heard.borrow().iter().find_map(|(_, it)| match it {
+        Message::Announcements(made) => Some(made[0].clone()),
+        _ => None,
+    });
+    for change in 0..6 {
+        let (mut ring, mut sent) = (Ring::of([ARCHIVES[0]], |_| {}), made.clone().unwrap());
+        match change {
+            0 => sent.vouchers.iter_mut().for_each(|it| it.start -= 1),
+            1 => sent.vouchers[2] = sent.vouchers[1],
+            2 => sent.vouchers[2].signature = Signature::from_bytes([7; 64]),
+            3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
+            4 => sent.head = [&sent.head[..sent.head.len() - 1], &[sent.head[sent.head.len() - 1] ^ 1]].concat().into(),
+            _ => {}
+        }
+        let line = ring.break_in(ARCHIVES[1], ARCHIVES[0]);
+        ring.say(line, &Message::Announcements(vec![sent]));
+        ring.settle();
+        assert_eq!(announced(&mut ring, ARCHIVES[0], GATEWAY).len(), usize::from(change == 5), "{change}");
+    }
+}
+
+#[test]
+fn archives_that_cannot_be_dialled_answer_through_another_which_cannot_change_what_they_say() {
+    for is_changed in [false, true] {
+        let roster = roster_with_dial_only(&ARCHIVES[2..]);
+        let mut ring = Ring::under(roster, ARCHIVES.into_iter().chain([GATEWAY]), |_| {});
+        assert!(write_and_wait(&mut ring));
+        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+            Some(Message::Called { nonce, piece: Piece::Response(mut response, signature @ Some(_)) })
+                if is_changed && ARCHIVES[..2].contains(&from) =>
+            {
+                response.differing.clear();
+                vec![frame(&Message::Called { nonce, piece: Piece::Response(response, signature) })]
+            }
+            _ => vec![sent],
+        });
+        let roll = read(&mut ring);
+        assert_eq!((roll.certainty == Certainty::Certain, roll.answered.len() > 2), (!is_changed, !is_changed));
+        assert_eq!(roll.announced.len(), 1);
+    }
+}
+
+#[test]
+fn a_read_does_not_wait_for_an_archive_that_says_nothing() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring));
+    ring.tap = Box::new(|from, sent| Vec::from_iter((from != ARCHIVES[0]).then_some(sent)));
+    let began = ring.now;
+    assert_eq!(read(&mut ring).certainty, Certainty::Certain);
+    assert!(ring.now < began + blindmesh_sync::limits::QUERY_SILENCE);
+}
+
+#[test]
+fn a_book_of_many_pages_comes_from_one_archive_and_the_others_agree_by_digest() {
+    const RUNS: u64 = 1_500;
+    let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
+    (0..RUNS).for_each(|run| _ = plant(&mut ring, &ARCHIVES, &mut thief, (2 * run, None)));
+    while announced(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len() < RUNS as usize {
+        assert!(ring.now < 600 * SECOND, "they are never all announced");
+        ring.run_for(5 * SECOND);
+    }
+    let heard = record(&mut ring);
+    let roll = read(&mut ring);
+    assert_eq!((roll.certainty, roll.announced.values().flatten().count()), (Certainty::Certain, RUNS as usize));
+    let sent = |(_, it): &(Who, Message)| match it {
+        Message::Called { piece: Piece::Announcements(some), .. } => some.len(),
+        _ => 0,
+    };
+    assert_eq!(heard.borrow().iter().map(sent).sum::<usize>(), RUNS as usize);
+}
+
+#[test]
+fn an_archive_that_is_put_back_with_its_memory_is_unsure_once_it_notices_until_the_others_have_answered() {
+    let mut ring = with_a_gateway();
+    assert!(write_and_wait(&mut ring) && ring.engine(ARCHIVES[0]).is_sure());
+    ring.tap = Box::new(|_, _| Vec::new());
+    let now = ring.now;
+    ring.engine(ARCHIVES[0]).note_absence(now);
+    ring.run_for(60 * SECOND);
+    assert!(!ring.engine(ARCHIVES[0]).is_sure());
+    ring.tap = Box::new(|_, sent| vec![sent]);
+    ring.run_for(30 * SECOND);
+    assert!(ring.engine(ARCHIVES[0]).is_sure());
+}
