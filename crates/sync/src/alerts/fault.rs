@@ -72,7 +72,7 @@ faults! {
         "this machine has been shown a removal, and still lacks the changes to the roster before it, so to be safe it sends nothing",
         "Saving goes on, and this usually ends by itself. If it lasts, import a fresh courier's file here, or run `blindmesh recover restate` without any stolen laptop.";
     TooFewAnswer = 40, "too_few_answer",
-        "this machine did not stop cleanly, and no more than half of the archives have answered since. The rest could know of a removal, so to be safe it sends nothing",
+        "this machine did not stop cleanly, and too few of the archives have answered since. The rest could know of a removal, so to be safe it sends nothing",
         "Saving goes on. Bring back the archives that do not answer. If they are gone for good, run `blindmesh remove NAME` on an admin's laptop.";
     RosterFlooded = 45, "roster_flooded",
         "a stolen admin has made so many changes to the roster that a removal could be hidden among them, so nothing is sent",
@@ -101,6 +101,12 @@ faults! {
     NotifyFailed = 62, "notify_failed",
         "messages about alerts cannot be delivered",
         "Check the `notify` setting, and try it with `blindmesh test-notify`. The messages are kept, and are sent when it works.";
+    ListUnsettled = 57, "list_unsettled",
+        "the mesh cannot settle its list of archives",
+        "Bring back the archives that it waits for. If they are gone for good, run `blindmesh remove NAME --force` on an admin's laptop. If half are, run `blindmesh recover restate` without them.";
+    QuorumAtRisk = 58, "quorum_at_risk",
+        "dead archives count until they are removed, and removing them takes more than half",
+        "Bring them back. If one is gone for good, run `blindmesh remove NAME` on an admin's laptop while that still works.";
     HoldersDark = 18, "holders_dark",
         "these archives do not answer",
         "Look at each. The others make new copies if they can. If one is gone for good, admit another, and then run `blindmesh remove NAME`.";

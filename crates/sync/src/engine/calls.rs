@@ -135,8 +135,9 @@ impl Engine {
                 self.full_sync.stage = Stage::Fetching(began, self.announced_runs());
             }
             (Caller::Sync, _) => (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY),
+            (Caller::Inquiry | Caller::Clearance, _) => self.on_roster_read(roll.certainty),
             (Caller::HandOver, _) => {
-                self.hand_over.on_called(cx!(self), &mut self.roll_calls.knowledge.lists, roll.certainty);
+                self.list_keepers.hand_over.on_called(cx!(self), &mut self.roll_calls.knowledge.lists, roll.certainty);
                 self.out.wake_by(self.now);
             }
             (Caller::CatchUp | Caller::Comparison | Caller::Check, _) => {}

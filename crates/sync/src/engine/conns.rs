@@ -234,6 +234,7 @@ impl Engine {
         self.side.with_keys(|it| it.on_closed(id));
         self.queries.on_closed(cx!(self), id);
         self.roll_calls.on_closed(cx!(self), id);
+        self.list_keepers.inquiries.on_closed(id);
         if let Side::Archive { responder, challenges, .. } = &mut self.side {
             responder.on_closed(id);
             challenges.on_closed(id);

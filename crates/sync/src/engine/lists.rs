@@ -1,23 +1,223 @@
-//! Driving the hand-over from one list of archives to the next.
+//! Keeping the list of archives: driving its hand-over, the reads of the roster that others ask for, and its alerts.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
+use blindmesh_seal::MachineId;
 
-use crate::Engine;
-use crate::quorum::{Caller, Outlook, Purpose, Scope};
+use super::Side;
+use super::alerts::list;
+use crate::limits::SILENCE;
+use crate::quorum::{
+    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, at_best, is_small,
+};
+use crate::{Engine, Fault, Now};
+
+/// A hand-over takes a second or so. One that has taken this long waits for something.
+const SLOW_HAND_OVER: Duration = Duration::from_secs(60);
+/// With so few archives to spare, the next failures could leave too few to remove the dead.
+const FEW_TO_SPARE: usize = 2;
+
+/// The parts that look after the list.
+#[derive(Default)]
+pub(super) struct ListKeepers {
+    pub hand_over: HandOver,
+    pub inquiries: Inquiries,
+    absences: Absences,
+    unsettled_since: Option<Now>,
+}
+
+/// What stands in the way of removing some archives without force.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// Too few of those that stay are in reach. These are not.
+    Dark(Vec<MachineId>),
+    /// No more than half of a live list would stay.
+    HalfWouldGo,
+}
+
+/// What the driver may ask.
+impl Engine {
+    /// Why the mesh could not go on to a list without these archives, as things stand.
+    pub fn obstacle_to_removing(&mut self, now: Now, leaving: &[MachineId]) -> Option<Obstacle> {
+        self.now = now;
+        let leaving = BTreeSet::from_iter(leaving.iter().copied());
+        let (up, lists) = (&self.archives_in_reach() - &leaving, &self.roll_calls.knowledge.lists);
+        let staying = lists.members() - &leaving;
+        if !lists.lists().keep_most(&staying) && !lists.is_awaited() {
+            return Some(Obstacle::HalfWouldGo);
+        }
+        let tally = at_best(up.iter().copied());
+        // A small list has no margin, so any archive that leaves it is forced out.
+        let passes = |list: &BTreeSet<MachineId>| {
+            let alone = Lists::from_iter([list.clone()]);
+            alone.is_announced(&tally) || is_small(list.len()) && alone.is_forced(&staying, false, &tally)
+        };
+        (!lists.lists().iter().all(passes)).then(|| Obstacle::Dark(Vec::from_iter(&staying - &up)))
+    }
+
+    /// What the mesh waits for, if it has no first list, or can change its list only with the recovery phrase.
+    pub fn list_trouble(&self) -> Option<String> {
+        let lists = &self.roll_calls.knowledge.lists;
+        if !lists.is_awaited() {
+            let gone = lists.beyond_recall(&self.roster).into_iter().map(|id| self.name_of(id));
+            return Some(format!(
+                "half of the archives on its list are out of the mesh, so it takes `blindmesh recover restate` to go on without them: {}",
+                list(gone)?
+            ));
+        }
+        if self.roster.awaits_founder() {
+            let founder = self.name_of(self.roster.founder()?);
+            return Some(format!(
+                "{founder}, which founded the mesh, has yet to hear of its archives: import a courier's file there, and run `blindmesh sync`"
+            ));
+        }
+        let awaited = lists.not_upgraded(self.list_keepers.hand_over.upgraded());
+        let names = list(awaited.into_iter().map(|id| self.name_of(id))).map(|it| format!(": {it}"));
+        Some(format!(
+            "the mesh has been upgraded, and all but two archives must announce what they hold{}",
+            names.unwrap_or_default()
+        ))
+    }
+}
 
 impl Engine {
-    pub(super) fn tick_hand_over(&mut self) {
-        let lists = &self.roll_calls.knowledge.lists;
-        if self.role != Role::Archive || !lists.is_awaited() && !lists.is_changing(cx!(self)) {
+    pub(super) fn start_keeping_lists(&mut self) {
+        if self.role == Role::Archive {
+            self.list_keepers.hand_over.start(cx!(self));
+            self.list_keepers.absences = Absences::load(cx!(self));
+        }
+    }
+
+    pub(super) fn tick_lists(&mut self) {
+        match &mut self.side {
+            Side::Gateway { .. } => {}
+            Side::Analyst { .. } => self.sign_first_list(),
+            Side::Archive { responder, .. } => {
+                if responder.note_read(self.roll_calls.best_read()) {
+                    self.on_warmed();
+                }
+                self.tick_hand_over();
+                if self.list_keepers.inquiries.advance(cx!(self)) {
+                    self.read_roster(Caller::Inquiry);
+                }
+            }
+        }
+    }
+
+    pub(super) fn keep_lists_house(&mut self) {
+        if self.role == Role::Gateway {
             return;
         }
-        let mut in_reach = BTreeSet::from_iter(self.tally_of_the_live().into_keys());
-        in_reach.extend(self.conns.archives().map(|(_, open)| open.peer));
-        let outlook = Outlook { in_reach, has_announced_stored: self.roll_calls.has_announced_stored_runs(cx!(self)) };
-        if self.hand_over.advance(cx!(self), &mut self.roll_calls.knowledge.lists, &outlook) {
+        let since = self.list_keepers.unsettled_since.unwrap_or(self.now);
+        self.list_keepers.unsettled_since = self.is_list_unsettled().then_some(since);
+        if self.role == Role::Archive {
+            let (in_reach, dark) = (self.archives_in_reach(), self.dark_archives());
+            let long_dark = self.list_keepers.absences.review(cx!(self), &in_reach, &dark);
+            self.roll_calls.knowledge.lists.say_long_dark(cx!(self), long_dark);
+        }
+    }
+
+    /// Makes a read of the roster alone, for a publisher's start.
+    pub(super) fn read_roster(&mut self, caller: Caller) {
+        let scope = Scope::Producers(BTreeSet::new());
+        self.roll_calls.begin(cx!(self), caller, Purpose::Read, scope, Some(SILENCE));
+    }
+
+    pub(super) fn on_roster_read(&mut self, certainty: Certainty) {
+        match &mut self.side {
+            Side::Archive { .. } => self.list_keepers.inquiries.on_read(cx!(self), certainty != Certainty::Uncertain),
+            side => side.with_publisher(|it| it.on_roster_read(cx!(self), certainty != Certainty::Uncertain)),
+        }
+    }
+
+    fn tick_hand_over(&mut self) {
+        if !self.is_list_unsettled() {
+            return;
+        }
+        let has_announced_stored = self.roll_calls.has_announced_stored_runs(cx!(self));
+        let outlook = Outlook { in_reach: self.archives_in_reach(), has_announced_stored };
+        if self.list_keepers.hand_over.advance(cx!(self), &mut self.roll_calls.knowledge.lists, &outlook) {
             self.roll_calls.begin(cx!(self), Caller::HandOver, Purpose::HandOver, Scope::All, None);
         }
+    }
+
+    /// Another admin has admitted the first archives. A founder whose disk is old may have signed for others, so it syncs first.
+    fn sign_first_list(&mut self) {
+        let is_ours_to_sign = self.roll_calls.knowledge.lists.is_awaited()
+            && self.has_quorum()
+            && self.roster.founder() == Some(self.me())
+            && self.roster.is_admin(self.me())
+            && self.roster.awaits_founder();
+        if is_ours_to_sign {
+            let mut signed = self.roster_to_hand_out();
+            if let Err(error) = signed.acknowledge(&self.signer).and_then(|_| self.add_roster(self.now, &signed)) {
+                tracing::debug!(%error, "the first list of archives could not be signed");
+            }
+        }
+    }
+
+    fn is_list_unsettled(&mut self) -> bool {
+        let lists = &self.roll_calls.knowledge.lists;
+        lists.is_awaited() || lists.is_changing(cx!(self))
+    }
+
+    fn archives_in_reach(&mut self) -> BTreeSet<MachineId> {
+        let mut in_reach = BTreeSet::from_iter(self.tally_of_the_live().into_keys());
+        in_reach.extend(self.conns.archives().map(|(_, open)| open.peer));
+        in_reach.extend((self.role == Role::Archive).then(|| self.me()));
+        in_reach
+    }
+
+    fn dark_archives(&self) -> BTreeSet<MachineId> {
+        self.roster.archives().map(|archive| archive.id).filter(|&id| self.follower.calls_dark(self.now, id)).collect()
+    }
+}
+
+/// The alerts.
+impl Engine {
+    pub(super) fn list_unsettled(&mut self) -> Option<String> {
+        if !self.is_in_touch() {
+            return None;
+        }
+        let is_slow = self.list_keepers.unsettled_since.is_some_and(|since| self.now >= since + SLOW_HAND_OVER);
+        let is_upgrading = self.roll_calls.knowledge.lists.is_awaited() && !self.roster.awaits_founder();
+        let why = match self.list_trouble() {
+            Some(_) if is_upgrading && !is_slow => return None,
+            Some(trouble) => trouble,
+            None if is_slow => {
+                let dark = list(self.dark_archives().into_iter().map(|id| self.name_of(id)))?;
+                format!("it waits for archives that do not answer: {dark}")
+            }
+            None => return None,
+        };
+        Some(format!("{}: {why}", Fault::ListUnsettled.cause()))
+    }
+
+    pub(super) fn quorum_at_risk(&mut self) -> Option<String> {
+        if !self.is_in_touch() {
+            return None;
+        }
+        let (dark, lists) = (self.dark_archives(), &self.roll_calls.knowledge.lists);
+        let said = lists.said_to_be_long_dark(cx!(self));
+        let names = |archives: &BTreeSet<MachineId>| list(archives.iter().map(|&id| self.name_of(id)));
+        let long_dark = names(&(&said & &dark)).map(|names| format!("dark for over a week: {names}"));
+        // A small list never has more to spare, so `holders_dark` says it all.
+        let spare = lists.lists().spare_for_writes(&at_best(lists.members() - &dark));
+        let is_thin = !is_small(lists.members().len()) && spare <= Some(FEW_TO_SPARE);
+        let thin = names(&dark).filter(|_| is_thin).map(|names| match spare {
+            Some(0) => format!("no more can be spared, with these dark: {names}"),
+            Some(spare) => format!("only {spare} more can be spared, with these dark: {names}"),
+            None => format!("too few answer for new data to be announced, with these dark: {names}"),
+        });
+        let reasons = Vec::from_iter(thin.into_iter().chain(long_dark));
+        (!reasons.is_empty()).then(|| format!("{}: {}", Fault::QuorumAtRisk.cause(), reasons.join("; ")))
+    }
+
+    /// A laptop that reaches no archive cannot tell how the list stands.
+    fn is_in_touch(&self) -> bool {
+        let is_member = self.roster.member(self.me()).is_some();
+        is_member && (self.role == Role::Archive || self.role == Role::Analyst && self.conns.archives().next().is_some())
     }
 }

@@ -10,7 +10,7 @@ use blindmesh_seal::MachineId;
 
 use crate::cx::Cx;
 use crate::limits::{QUEUE_WAIT, SILENCE, WITNESSES};
-use crate::membership::quorum_of;
+use crate::membership::rosters_needed;
 use crate::news::News;
 use crate::peers::affinity;
 use crate::statement::key_prefix;
@@ -89,7 +89,7 @@ impl Gathering {
     /// Asks whom it should, and passes on what it should. False once there is nothing more to do.
     pub fn advance(&mut self, cx: &mut Cx) -> bool {
         // Our own welcome counts as one.
-        let missing = quorum_of(cx.roster).saturating_sub(self.answered.len() + 1);
+        let missing = rosters_needed(cx.roster).saturating_sub(self.answered.len() + 1);
         match self.asked_at {
             None => self.ask(cx, missing),
             Some(at) if missing > 0 && cx.now > at + ASK_MORE_AFTER => {

@@ -3,7 +3,7 @@
 //! - `exchange` sends each peer the records that it lacks, and takes those that we lack. `outgoing` paces them.
 //! - `pulls` fetches the long past of a restatement, and keeps what has come.
 //! - `awaited` stops a gateway that has been shown a removal whose past has yet to come.
-//! - `quorum` tells when enough archives have been heard for our roster to count as fresh.
+//! - `freshness` tells when enough archives have been heard for our roster to count as fresh.
 //! - `challenge` lets a machine hear archives that it cannot reach.
 //! - `versions` says whom we can talk to at all.
 //! - `storage` makes the roster durable, and remembers a removal that it could not.
@@ -15,7 +15,7 @@ mod challenge;
 mod exchange;
 mod outgoing;
 mod pulls;
-mod quorum;
+mod freshness;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -31,7 +31,7 @@ pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
 use self::pulls::Pulls;
-pub(crate) use self::quorum::{Quorum, quorum_of};
+pub(crate) use self::freshness::{Freshness, rosters_needed};
 use self::storage::Storage;
 
 use self::versions::OtherVersions;
@@ -66,7 +66,7 @@ pub(crate) struct Membership {
     exchanges: Exchanges,
     awaited: AwaitedRemovals,
     pulls: Pulls,
-    quorum: Quorum,
+    freshness: Freshness,
     storage: Storage,
     embargo: Option<Embargo>,
     was_full: bool,
@@ -90,12 +90,12 @@ impl Membership {
 
     /// Whether enough archives have answered since the start for the roster to count as fresh.
     pub fn has_quorum(&self) -> bool {
-        self.quorum.is_reached()
+        self.freshness.is_reached()
     }
 
     /// For a gateway, whose answers come through its session.
     pub fn set_quorum_reached(&mut self, cx: &Cx) {
-        self.quorum.set_reached();
+        self.freshness.set_reached();
         // It needs only one archive, and may never dial the others again. That one names any that are still old.
         if cx.role == Role::Gateway {
             self.other_versions = OtherVersions::default();
@@ -218,7 +218,7 @@ impl Membership {
     /// An archive has shown its heads since our start, in a `Hello` or in answer to a challenge.
     pub fn on_fresh_heads(&mut self, cx: &mut Cx, peer: MachineId, heads: Heads) {
         if cx.roster.machine(peer).is_some_and(|machine| machine.role == Role::Archive) {
-            self.quorum.add(peer, heads);
+            self.freshness.add(peer, heads);
             self.recount_quorum(cx);
         }
     }
@@ -278,11 +278,11 @@ impl Membership {
     }
 
     fn recount_quorum(&mut self, cx: &mut Cx) {
-        if cx.role == Role::Gateway || self.quorum.is_reached() {
+        if cx.role == Role::Gateway || self.freshness.is_reached() {
             return;
         }
-        self.quorum.add(cx.me(), cx.roster.heads().clone());
-        if self.quorum.recount(cx.roster) {
+        self.freshness.add(cx.me(), cx.roster.heads().clone());
+        if self.freshness.recount(cx.roster) {
             cx.tell(News::QuorumReached);
         }
     }

@@ -25,7 +25,7 @@ use super::witnesses::Answers;
 use crate::{ConnId, Now};
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE};
-use crate::membership::quorum_of;
+use crate::membership::rosters_needed;
 use crate::news::News;
 use crate::wire::Finding;
 
@@ -271,7 +271,7 @@ impl Clearance {
 
     /// Among few archives, a quorum is more than half anyway.
     fn has_heard_enough(&self, cx: &Cx) -> bool {
-        !self.is_in_doubt || 2 * quorum_of(cx.roster) > cx.roster.archives().len() || self.has_most(cx)
+        !self.is_in_doubt || 2 * rosters_needed(cx.roster) > cx.roster.archives().len() || self.has_most(cx)
     }
 
     fn has_most(&self, cx: &Cx) -> bool {

@@ -11,7 +11,7 @@ use super::pace::Pace;
 use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
-use crate::membership::Quorum;
+use crate::membership::Freshness;
 use crate::statement::key_prefix;
 use crate::wire::{Contents, Lane, Message, Report};
 use crate::{ConnId, Nonce, Now, Refusal};
@@ -35,7 +35,7 @@ pub(super) struct Session {
 
     /// That of the latest challenge.
     nonce: Nonce,
-    quorum: Quorum,
+    freshness: Freshness,
     /// Heads that an archive signed and we have not been given.
     withheld: Heads,
     /// Whether a gateway has yet to hear its witnesses, after its start.
@@ -80,7 +80,7 @@ impl Session {
             rtt,
             watch: Watch::new(cx.now, rtt, is_after_failure),
             nonce: Nonce([0; 16]),
-            quorum: Quorum::default(),
+            freshness: Freshness::default(),
             withheld: Heads::default(),
             is_held: true,
             visits: VecDeque::new(),
@@ -200,7 +200,7 @@ impl Session {
 
     /// Whether we have the roster of three archives, and of every signer since.
     pub fn has_fresh_roster(&self) -> bool {
-        self.is_welcomed() && self.quorum.is_reached() && !self.is_withholding()
+        self.is_welcomed() && self.freshness.is_reached() && !self.is_withholding()
     }
 
     fn is_withholding(&self) -> bool {
@@ -214,7 +214,7 @@ impl Session {
     /// An archive has just signed these heads, or declared them in this session.
     pub fn on_answer(&mut self, roster: &Roster, archive: MachineId, heads: Heads) {
         self.expect_heads(roster, &heads);
-        self.quorum.add(archive, heads);
+        self.freshness.add(archive, heads);
     }
 
     /// An archive signed these heads. Nothing more is published until we have them, and all before them:
@@ -227,14 +227,14 @@ impl Session {
     /// Says whether we have the roster of three archives.
     pub fn recount(&mut self, roster: &Roster) -> bool {
         self.expect_heads(roster, &Heads::default());
-        self.quorum.recount(roster)
+        self.freshness.recount(roster)
     }
 
     /// Makes do with this one archive's roster, if we have caught up since our start. Says whether we did.
     pub fn settle(&mut self, cx: &Cx) -> bool {
         let may_settle = cx.has_quorum && self.is_welcomed() && !self.is_withholding();
         if may_settle {
-            self.quorum.set_reached();
+            self.freshness.set_reached();
         }
         may_settle
     }
@@ -335,7 +335,7 @@ impl Session {
 
     /// What we wait for first, if our flights wait for this.
     pub fn pending(&self, for_flights: Option<Pending>) -> Option<Pending> {
-        let roster = (!self.quorum.is_reached() || self.is_withholding()).then_some(Pending::Roster);
+        let roster = (!self.freshness.is_reached() || self.is_withholding()).then_some(Pending::Roster);
         roster.or(for_flights.filter(|_| !self.is_held)).or(self.visits.front().copied().map(Pending::Reply))
     }
 

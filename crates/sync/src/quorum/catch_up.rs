@@ -25,6 +25,7 @@ pub(super) struct CatchUp {
     stage: Stage,
     /// The archives that did not answer the last read, if that was not certain.
     unheard: Option<BTreeSet<MachineId>>,
+    pub best_read: Option<Certainty>,
     to_compare: BTreeSet<MachineId>,
     is_comparing: bool,
     next_comparison: Now,
@@ -72,6 +73,7 @@ impl CatchUp {
         if !matches!(self.stage, Stage::Reading(ours) if ours == id) {
             return;
         }
+        self.best_read = self.best_read.max(Some(roll.certainty));
         (self.stage, self.unheard) = match roll.certainty {
             Certainty::Uncertain => (Stage::Due(cx.now + RETRY), Some(roll.dark)),
             Certainty::IfNobodyLies | Certainty::Certain => (Stage::Storing(knowledge.mark()), None),

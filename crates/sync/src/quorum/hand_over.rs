@@ -70,11 +70,8 @@ impl HandOver {
         self.upgraded = cx.load_state(UPGRADED_FILE);
     }
 
-    /// The archives that the first list of an upgraded mesh still waits for, if they are more than it can do without.
-    pub fn awaited(&self, cx: &Cx) -> Vec<MachineId> {
-        let all = cx.roster.archives().map(|archive| archive.id);
-        let awaited = Vec::from_iter(all.filter(|id| !self.upgraded.contains(id)));
-        if awaited.len() < COPIES { Vec::new() } else { awaited }
+    pub fn upgraded(&self) -> &BTreeSet<MachineId> {
+        &self.upgraded
     }
 
     /// Says whether to call the roll now, for [`Purpose::HandOver`].
@@ -126,7 +123,7 @@ impl HandOver {
         } else if !self.upgraded.contains(&cx.me()) {
             return outlook.has_announced_stored.then_some(Goal::AnnounceStored);
         } else {
-            self.awaited(cx).is_empty().then(|| cx.roster.heads())?
+            (lists.not_upgraded(&self.upgraded).len() < COPIES).then(|| cx.roster.heads())?
         };
         let goal = || Goal::Complete { roster: roster.clone(), stage: lists.stage().clone() };
         (!lists.has_voted(Step::Completion, roster)).then(goal)

@@ -9,7 +9,7 @@ use blindmesh_roster::{Edition, Role, Roster};
 use blindmesh_seal::{Heads, MachineId};
 
 use super::rule::{Certainty, Lists, Purpose, Tally};
-use super::succession::Succession;
+use super::succession::{List, Succession};
 use crate::cx::Cx;
 use crate::limits::{CHAIN_VOTES, COPIES, VOTES};
 use crate::news::News;
@@ -41,8 +41,8 @@ struct View {
 }
 
 /// The last bulletin each way. Of theirs, only the votes that can still matter are kept.
-#[derive(Default)]
 struct Peer {
+    id: MachineId,
     heard: Option<Bulletin>,
     told: Option<Bulletin>,
 }
@@ -162,6 +162,25 @@ impl LiveLists {
             || self.bulletins(cx).any(must_join)
     }
 
+    /// The archives that are not among these, and have not told us themselves that they have announced what they had stored.
+    pub fn not_upgraded(&self, known: &BTreeSet<MachineId>) -> BTreeSet<MachineId> {
+        let upgraded = self.peers.values().filter(|peer| peer.heard.as_ref().is_some_and(|it| it.has_upgraded));
+        &(self.members() - known) - &upgraded.map(|peer| peer.id).collect()
+    }
+
+    /// The archives that are out, of each live list that has lost half, and that no restatement has dealt with yet.
+    pub fn beyond_recall(&self, roster: &Roster) -> BTreeSet<MachineId> {
+        let ours = roster.edition(roster.heads());
+        let is_restated = |list: &&List| ours.as_ref().is_some_and(|ours| ours.restates(&list.edition));
+        let has_lost_half = |list: &&List| !Lists::from_iter([list.archives.clone()]).keep_most(self.members());
+        let stuck = self.succession.live().filter(has_lost_half).filter(|list| !is_restated(list));
+        stuck.flat_map(|list| &list.archives - self.members()).collect()
+    }
+
+    pub fn said_to_be_long_dark(&self, cx: &Cx) -> BTreeSet<MachineId> {
+        self.bulletins(cx).flat_map(|(_, it)| &it.long_dark).chain(&self.long_dark).copied().collect()
+    }
+
     pub(super) fn has_voted(&self, step: Step, roster: &Heads) -> bool {
         self.own_votes.iter().any(|vote| vote.is_for(step, roster))
     }
@@ -206,9 +225,8 @@ impl LiveLists {
 
     /// Our stage goes ahead of any roll call, so the votes that we lack come back ahead of its answer.
     pub fn on_opened(&mut self, cx: &mut Cx, conn: ConnId) {
-        let theirs = cx.conns.peer(conn).map(|peer| peer.role);
-        if cx.role != Role::Gateway && theirs.is_some_and(|role| role != Role::Gateway) {
-            self.peers.insert(conn, Peer::default());
+        if let Some(peer) = cx.conns.peer(conn).filter(|peer| ![peer.role, cx.role].contains(&Role::Gateway)) {
+            self.peers.insert(conn, Peer { id: peer.id, heard: None, told: None });
             self.tell(cx, conn);
         }
     }
@@ -295,7 +313,7 @@ impl LiveLists {
         let bulletin = Bulletin { stage, votes, has_upgraded: self.has_upgraded, long_dark };
         if peer.told.as_ref() != Some(&bulletin) {
             cx.send(conn, &Message::Lists(bulletin.clone()));
-            self.peers.entry(conn).or_default().told = Some(bulletin);
+            self.peers.entry(conn).and_modify(|peer| peer.told = Some(bulletin));
         }
     }
 }

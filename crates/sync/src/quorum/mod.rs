@@ -1,12 +1,14 @@
 //! Quorums that overlap: what makes a write announced, and a read certain.
 //!
-//! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those.
+//! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those,
+//!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
 //! - An `announcement` says that three archives hold a run. `vouch` makes them, and `sweep` finds what was left out.
 //! - The `book` keeps them, and `book_file` stores that. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
 
+mod absence;
 mod announcement;
 mod book;
 mod book_file;
@@ -14,6 +16,7 @@ mod call;
 mod catch_up;
 mod confirm;
 mod hand_over;
+mod inquiry;
 mod knowledge;
 mod line;
 mod lists;
@@ -39,14 +42,16 @@ use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub(crate) use self::confirm::Awaited;
 use self::confirm::Confirmations;
-pub(crate) use self::hand_over::{HandOver, Outlook};
+pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
+pub(crate) use self::absence::Absences;
+pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::lists::LiveLists;
 use self::roll::Aim;
 pub(crate) use self::knowledge::Knowledge;
 use self::respond::Responses;
 pub(crate) use self::roll::Caller;
 pub use self::roll::{Announced, CallId, Roll, Scope};
-pub use self::rule::{Certainty, Heard, Lists, Purpose, Tally, quorum_of};
+pub use self::rule::{Certainty, Heard, Lists, Purpose, Tally, is_small, quorum_of};
 use self::sweep::Sweep;
 use self::vouch::{Vouching, Wish};
 use crate::cx::Cx;
@@ -214,6 +219,11 @@ impl RollCalls {
     /// The archives that did not answer, if this archive has tried to catch up and could not.
     pub fn unheard(&self) -> Option<&BTreeSet<MachineId>> {
         self.catch_up.unheard()
+    }
+
+    /// What the best of this archive's reads since its start was worth, once one has ended.
+    pub fn best_read(&self) -> Option<Certainty> {
+        self.catch_up.best_read
     }
 
     pub fn is_calling(&self) -> bool {

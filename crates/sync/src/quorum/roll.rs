@@ -99,6 +99,10 @@ pub(crate) enum Caller {
     Check,
     /// This archive, to change the list.
     HandOver,
+    /// This archive, for gateways that have just started.
+    Inquiry,
+    /// This laptop, before its first page.
+    Clearance,
     /// This archive's `sync`.
     Sync,
 }

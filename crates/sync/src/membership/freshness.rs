@@ -1,7 +1,7 @@
-//! Catching up on the roster after a start.
+//! Whether a roster has been compared with those of three archives, which is all that replication waits for.
 //!
-//! A node cannot know that its disk was rolled back, so it waits until it has the roster of three
-//! archives. A `Hello` counts as an answer to a fresh challenge, since the TLS handshake was one.
+//! That is no certain read: it must work on the small side of a split, and before each session of a gateway. It keeps one
+//! or two archives from hiding a removal. A `Hello` counts as an answer to a fresh challenge, since the TLS handshake was one.
 
 use std::collections::BTreeMap;
 
@@ -12,20 +12,20 @@ use crate::limits::COPIES;
 
 /// The archives' answers to one challenge.
 #[derive(Default)]
-pub(crate) struct Quorum {
+pub(crate) struct Freshness {
     answers: BTreeMap<MachineId, Heads>,
     reached: bool,
 }
 
 /// Three archives, or a majority where that is fewer.
-pub(crate) fn quorum_of(roster: &Roster) -> usize {
+pub(crate) fn rosters_needed(roster: &Roster) -> usize {
     match roster.archives().count() {
         0 => 0,
         archives => COPIES.min(archives / 2 + 1),
     }
 }
 
-impl Quorum {
+impl Freshness {
     pub fn add(&mut self, archive: MachineId, heads: Heads) {
         if !self.reached {
             self.answers.insert(archive, heads);
@@ -36,7 +36,7 @@ impl Quorum {
     pub fn recount(&mut self, roster: &Roster) -> bool {
         let answered = |id| self.answers.get(&id).is_some_and(|heads| roster.has_caught_up_with(heads));
         self.reached =
-            self.reached || roster.archives().filter(|a| answered(a.id)).count() >= quorum_of(roster);
+            self.reached || roster.archives().filter(|a| answered(a.id)).count() >= rosters_needed(roster);
         self.reached
     }
 
