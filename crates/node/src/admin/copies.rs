@@ -1,85 +1,111 @@
-//! What a removal must leave: an admin, three archives, and three copies of each object.
+//! What a removal must leave: an admin, three archives, a quorum to hand the list over, and three copies of each object.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use blindmesh_roster::{Member, Role, Roster};
 use blindmesh_seal::MachineId;
-use blindmesh_sync::limits::{COPIES, UNKEYED_RUNS};
-use blindmesh_sync::{Engine, Now, Query, Reach, Reply};
-use futures_util::future::join_all;
+use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::quorum::{Certainty, Purpose, Roll, Scope};
+use blindmesh_sync::{Engine, Now, Obstacle, Reach};
 use tokio::time::{Instant, sleep};
 
-use super::{Admin, AdminError, LOOK};
+use super::{Admin, AdminError, LOOK, names_of};
 use crate::Result;
 
-/// An archive that is in reach has this long to say what it lacks, however short the command's timeout.
+/// Archives that are in reach have this long to answer a roll call, however short the command's timeout.
 const LEAST_WAIT: Duration = Duration::from_secs(10);
 
 impl Admin {
-    /// Checks a removal against the roster and the copies as they are now. `gone` archives have only just been removed.
+    /// Whether a quorum of the archives has this laptop's roster on their disks, so that every certain read will find it.
+    pub async fn announce_roster(&self, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let patience = deadline.saturating_duration_since(Instant::now());
+            let roll = self.driver.call_roll(Purpose::Announce, Scope::Producers(BTreeSet::new()), Some(patience)).await;
+            // The old list may be too few by now, and the archives be about to finish handing it over.
+            let may_change = self.driver.with_engine(|engine, now| engine.is_handing_over(now));
+            if roll.certainty == Certainty::Certain || !may_change || Instant::now() >= deadline {
+                return roll.certainty == Certainty::Certain;
+            }
+            sleep(LOOK).await;
+        }
+    }
+
+    /// Checks a removal against the roster and the copies as they are now.
     /// Returns the archives that leave and could be taking an upload, with any that did not answer first.
-    pub(super) async fn check_removal(
-        &self,
-        leaving: &[MachineId],
-        gone: usize,
-        timeout: Duration,
-    ) -> Result<Vec<MachineId>> {
-        let is_archive = |roster: &Roster, id| roster.member(id).is_some_and(|it| it.role == Role::Archive);
+    pub(super) async fn check_removal(&self, leaving: &[MachineId], timeout: Duration) -> Result<Vec<MachineId>> {
         let roster = self.driver.roster();
         self.check_what_is_left(&roster, leaving)?;
-        if let Some(&archive) = roster.ousted_archives(COPIES).iter().find(|id| leaving.contains(id)) {
-            return Err(AdminError::Ousted(roster.name_of(archive)).into());
-        }
-        let archives: Vec<_> = leaving.iter().copied().filter(|&id| is_archive(&roster, id)).collect();
-        if archives.is_empty() {
-            return Ok(archives);
+        // One that is void holds what it held, and can still be readmitted.
+        let is_archive = |&id: &MachineId| roster.machine(id).is_some_and(|it| it.role == Role::Archive);
+        let (members, void): (Vec<_>, Vec<_>) =
+            leaving.iter().copied().filter(is_archive).partition(|&id| roster.member(id).is_some());
+        if members.is_empty() {
+            return self.check_void(&void, timeout).await.map(|()| Vec::new());
         }
         if self.driver.with_engine(|engine, now| {
             engine.keeps_only_its_own() && engine.reach(now).iter().any(|(_, reach)| reach.can_be_asked())
         }) {
             return Err(AdminError::CountsNoCopies.into());
         }
-        let began = self.driver.with_engine(|_, now| now);
-        let (unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
-        // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
-        let staying: Vec<_> = roster.archives().map(|it| it.id).filter(|id| !leaving.contains(id)).collect();
-        let dark =
-            if unheard.is_empty() { Vec::new() } else { self.hear_whole_lists(&staying, timeout).await.0 };
-        // No exception is made for what may be a thief's: the honest archives of an admin that has left look the same.
-        if self.check_copies(&archives, timeout).await? == Counted::No
-            || !unheard.is_empty() && unheard.len() + dark.len() + gone >= COPIES
-        {
+        let (unheard, heard) = self.hear_from(&members, timeout).await;
+        let archives = [unheard, heard].concat();
+        let roll = self.read_all(timeout).await;
+        if roll.certainty == Certainty::Uncertain || self.check_copies(&archives, timeout).await? == Counted::No {
             return Err(AdminError::UncountedCopies.into());
         }
-        // What one that stays knows of may be on one that is unheard.
-        let mut witnesses = if unheard.is_empty() { archives } else { [archives, staying].concat() };
-        self.driver.with_engine(|engine, _| witnesses.retain(|&id| engine.is_heard_since(id, began)));
-        self.check_lacks(&witnesses, &unheard, timeout).await?;
+        self.check_last_copies(&roll, &[&archives[..], &void].concat(), timeout).await?;
+        self.check_quorum(&archives[..archives.len().min(COPIES - 1)], timeout).await?;
         self.check_what_is_left(&self.driver.roster(), leaving)?;
-        Ok([unheard, heard].concat())
+        Ok(archives)
     }
 
-    /// Refuses if one of these archives knows of objects that no live archive has. A disk that fails its reads may have
-    /// their last copy, and that archive's word is all that warns readers. For the `unheard`, that is what they last told these.
-    async fn check_lacks(
-        &self,
-        archives: &[MachineId],
-        unheard: &[MachineId],
-        timeout: Duration,
-    ) -> Result<(), AdminError> {
-        let ask = |archive| async move {
-            let reply = self.driver.ask(archive, Query::Runs(Vec::new(), None));
-            (archive, tokio::time::timeout(timeout.max(LEAST_WAIT), reply).await)
-        };
-        for (archive, reply) in join_all(archives.iter().copied().map(ask)).await {
-            let Ok(Some(Reply::Runs { lacking, others_lack, .. })) = reply else { continue };
-            let own = lacking.into_iter().flatten().take(UNKEYED_RUNS).map(|lack| (archive, lack));
-            let passed_on = others_lack.into_iter().flatten().take(UNKEYED_RUNS);
-            for (knower, (producer, band)) in own.chain(passed_on.filter(|(id, _)| unheard.contains(id))) {
-                if !self.driver.with_engine(|engine, _| engine.has_live_copies(producer, band)) {
-                    return Err(AdminError::LastToKnow(self.driver.roster().name_of(knower).to_string()));
-                }
+    /// A void archive that was never on a live list is as good as gone, as a thief's is. One that was may be needed back.
+    async fn check_void(&self, void: &[MachineId], timeout: Duration) -> Result<()> {
+        if void.is_empty() {
+            return Ok(());
+        }
+        let roll = self.read_all(timeout).await;
+        if self.driver.with_engine(|engine, _| void.iter().any(|&archive| engine.is_on_a_live_list(archive))) {
+            self.check_quorum(void, timeout).await?;
+        }
+        self.check_last_copies(&roll, void, timeout).await
+    }
+
+    async fn read_all(&self, timeout: Duration) -> Roll {
+        self.driver.call_roll(Purpose::Read, Scope::All, Some(timeout.max(LEAST_WAIT))).await
+    }
+
+    /// Refuses if one of these archives has signed for a run that no live archive has. Its disk may have the last copy.
+    async fn check_last_copies(&self, roll: &Roll, archives: &[MachineId], timeout: Duration) -> Result<()> {
+        let runs = roll.announced.iter().flat_map(|(&producer, runs)| runs.iter().map(move |it| (producer, it)));
+        let mut theirs = Vec::from_iter(runs.filter_map(|(producer, announced)| {
+            Some((*announced.holders.iter().find(|holder| archives.contains(holder))?, producer, announced.run))
+        }));
+        // An announcement can come ahead of the have-lists.
+        let deadline = Instant::now() + timeout;
+        loop {
+            self.driver.with_engine(|engine, _| theirs.retain(|(_, producer, run)| engine.is_held_nowhere(*producer, run)));
+            let Some(&(holder, ..)) = theirs.first() else { return Ok(()) };
+            if Instant::now() >= deadline {
+                return Err(AdminError::LastToHold(self.driver.roster().name_of(holder)).into());
             }
+            sleep(10 * LOOK).await;
+        }
+    }
+
+    /// Refuses if the others could not hand the list over. The hand-over of an earlier change may have to end first.
+    async fn check_quorum(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
+        let deadline = Instant::now() + timeout;
+        while let Some(obstacle) = self.driver.with_engine(|engine, now| engine.obstacle_to_removing(now, archives)) {
+            if Instant::now() >= deadline {
+                return Err(match obstacle {
+                    Obstacle::Dark(dark) => AdminError::NoQuorum(names_of(&self.driver.roster(), dark)),
+                    Obstacle::HalfWouldGo => AdminError::HalfWouldGo,
+                });
+            }
+            sleep(LOOK).await;
         }
         Ok(())
     }
@@ -95,26 +121,6 @@ impl Admin {
             return Err(AdminError::TooFewArchives(left));
         }
         Ok(())
-    }
-
-    /// As [`hear_from`](Self::hear_from), but one that is not whole counts as unheard, as it does for a reader.
-    /// It has until the timeout to become so, as each must after a start or a removal.
-    async fn hear_whole_lists(
-        &self,
-        archives: &[MachineId],
-        timeout: Duration,
-    ) -> (Vec<MachineId>, Vec<MachineId>) {
-        let deadline = Instant::now() + timeout;
-        let (unheard, heard) = self.hear_from(archives, timeout).await;
-        loop {
-            let (unsure, sure): (Vec<_>, _) =
-                self.driver.with_engine(|engine, _| heard.iter().partition(|&&id| engine.is_not_whole(id)));
-            if unsure.is_empty() || !self.driver.is_started() || Instant::now() >= deadline {
-                return ([unheard, unsure].concat(), sure);
-            }
-            sleep(10 * LOOK).await;
-            self.hear_from(&unsure, deadline.saturating_duration_since(Instant::now())).await;
-        }
     }
 
     /// Asks archives what they hold now. Returns those that did not answer in time, and those that did.

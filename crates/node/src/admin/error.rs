@@ -40,17 +40,22 @@ pub enum AdminError {
     )]
     TooFewCopies(u64),
     #[error(
-        "those archives cannot be reached, so their copies cannot be counted, and with any that are dark, have yet to catch up, or were removed before they could have all three: reach them first, or add --force"
+        "too few archives answer to tell what those hold, so their copies cannot be counted: reach more of them first, or add --force"
     )]
     UncountedCopies,
     #[error(
-        "{0} went out of the mesh together with other archives, and they could have the only copies of something: bring them back first if they are yours, or add --force"
+        "too few archives would be left answering to hand the list over, since these do not: {}. Bring them back, or remove them all with --force",
+        .0.join(", ")
     )]
-    Ousted(MachineName),
+    NoQuorum(Vec<String>),
     #[error(
-        "{0} knows of objects that no live archive has, and whose last copy could go with this removal: see `blindmesh status` there, or add --force"
+        "half of the archives on the list would be gone, and nothing could be read with certainty until `blindmesh recover restate`: start or readmit others first, or add --force"
     )]
-    LastToKnow(String),
+    HalfWouldGo,
+    #[error(
+        "{0} signed for objects that no live archive has, and their last copy could go with this removal: see `blindmesh status` there, or add --force"
+    )]
+    LastToHold(MachineName),
     #[error(
         "a laptop with --keep own does not count the archives' copies: remove an archive from one that keeps the catalog, or add --force"
     )]

@@ -99,7 +99,7 @@ impl Admin {
             return Err(name.map_or(AdminError::NothingLeft, AdminError::AlreadyRemoved).into());
         }
         if !removal.force {
-            self.check_removal(&leaving, 0, removal.timeout).await?;
+            self.check_removal(&leaving, removal.timeout).await?;
         }
 
         self.list_batches_of(&leaving).await;
@@ -203,7 +203,7 @@ impl Admin {
         gone: &[MachineId],
         timeout: Duration,
     ) -> Result<Option<Vec<MachineId>>> {
-        let archives = match self.check_removal(&plan.leaving(), gone.len(), timeout).await {
+        let archives = match self.check_removal(&plan.leaving(), timeout).await {
             Err(Error::Admin(why)) if !gone.is_empty() => {
                 let removed = names_of(&plan.roster, gone.iter().copied());
                 return Err(AdminError::PartlyRemoved { removed, why: Box::new(why) }.into());

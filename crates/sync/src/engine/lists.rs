@@ -57,6 +57,16 @@ impl Engine {
         (!lists.lists().iter().all(passes)).then(|| Obstacle::Dark(Vec::from_iter(&staying - &up)))
     }
 
+    /// Whether a read or an announcement must still pass in a list that has this archive.
+    pub fn is_on_a_live_list(&self, archive: MachineId) -> bool {
+        self.roll_calls.knowledge.lists.lists().contains(archive)
+    }
+
+    /// Whether the list is changing, and all that it takes are in reach.
+    pub fn is_handing_over(&mut self, now: Now) -> bool {
+        self.roll_calls.knowledge.lists.is_changing(cx!(self)) && self.obstacle_to_removing(now, &[]).is_none()
+    }
+
     /// What the mesh waits for, if it has no first list, or can change its list only with the recovery phrase.
     pub fn list_trouble(&self) -> Option<String> {
         let lists = &self.roll_calls.knowledge.lists;

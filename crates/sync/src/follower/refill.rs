@@ -86,6 +86,11 @@ impl Follower {
         self.can_fetch(cx, producer, run) || !is_given_up && self.claims.iter().any(|(_, it)| !it.is_live)
     }
 
+    /// Positions alone do not show that one side of a fork is gone. That nobody can give it to us does.
+    pub fn is_held_nowhere(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
+        !self.claims.has_live_copies(producer, &run.positions()) || self.lacks(cx, producer, run) && !self.can_fetch(cx, producer, run)
+    }
+
     fn lacks(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
         !self.has_all_we_would_take(cx, producer, &[*run])
     }

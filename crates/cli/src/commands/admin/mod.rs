@@ -55,6 +55,9 @@ pub struct Report<T> {
     #[serde(flatten)]
     what: T,
     synced: bool,
+    /// Whether a quorum of the archives has the change. A plan has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    announced: Option<bool>,
     /// A laptop that is out can no longer sync.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_out: bool,
@@ -121,7 +124,7 @@ struct Change<'a> {
 impl Change<'_> {
     /// Sends the plan, and returns only if the operator agrees to it.
     async fn await_consent<Plan: Serialize + Sync>(&self, caller: &mut Caller, what: Plan) -> Result<()> {
-        let plan = Report { what, synced: self.is_informed, is_out: false };
+        let plan = Report { what, synced: self.is_informed, announced: None, is_out: false };
         caller.output.message(&Step::<Plan, ()>::Planned(plan)).await?;
         caller.output.flush().await?;
         match caller.input.message().await? {
@@ -133,7 +136,8 @@ impl Change<'_> {
     /// Passes on what was done, unless the archives have only just proved to be out of reach.
     async fn deliver<T>(self, what: T) -> Report<T> {
         let synced = self.is_in_reach && self.syncing.sync(self.node).await;
-        Report { what, synced, is_out: self.node.roster().member(self.node.id()).is_none() }
+        let announced = synced && self.node.admin().announce_roster(self.syncing.sync_timeout).await;
+        Report { what, synced, announced: Some(announced), is_out: self.node.roster().member(self.node.id()).is_none() }
     }
 }
 
@@ -220,6 +224,12 @@ impl<T: Serialize> Report<T> {
             writeln!(
                 anstream::stderr(),
                 "{warning} The change is stored on this laptop, and is sent at the next {sync}"
+            )?;
+        } else if self.announced == Some(false) {
+            writeln!(
+                anstream::stderr(),
+                "{} Those that answered have it, and pass it on to the rest when they can.",
+                paint(WARN, "Too few archives have this yet for every machine to be sure of hearing of it.")
             )?;
         }
         Ok(())
