@@ -1,5 +1,6 @@
 //! The machines, which are the same in every run.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use blindmesh_roster::{Request, Role, Roster, Trust};
@@ -19,6 +20,10 @@ pub const GATEWAY: Who = 5;
 pub const STOLEN_GATEWAY: Who = 6;
 /// A key that was never admitted.
 pub const STRANGER: Who = 7;
+/// An analyst that a test may admit.
+pub const COLLEAGUE: Who = 8;
+/// Archives that a test may admit.
+pub const SPARES: Range<Who> = 9..100;
 
 /// Every key, and the roster that admits them.
 pub struct Cast {
@@ -49,15 +54,18 @@ fn cast(dial_only: &[Who], at_one_site: &[Who]) -> Cast {
     let mut entropy = SeededEntropy::new([1; 32]);
     let recovery = RecoveryKey::generate(&mut entropy);
     let (mut requests, mut signers) = (Vec::new(), Vec::new());
-    for who in ADMIN..=STRANGER {
+    // Their keys are drawn apart, so that the roster is the same however many there are.
+    let mut for_spares = SeededEntropy::new([3; 32]);
+    for who in ADMIN..SPARES.end {
+        let entropy = if who <= STRANGER { &mut entropy } else { &mut for_spares };
         let role = match who {
-            ADMIN => Role::Analyst,
-            GATEWAY.. => Role::Gateway,
+            ADMIN | COLLEAGUE => Role::Analyst,
+            GATEWAY..=STRANGER => Role::Gateway,
             _ => Role::Archive,
         };
-        let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{who}"));
+        let (key, name) = (MachineKey::generate(entropy), format!("{role}-{who}"));
         let address = (role == Role::Archive && !dial_only.contains(&who)).then(|| format!("{name}:1"));
-        let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
+        let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(entropy).sealing_key());
         let site = at_one_site.contains(&who).then_some("valley");
         requests.push(Request::new(&key, role, &name, address.as_deref(), site, sealing_key).unwrap());
         signers.push(Signer::new(key, recovery.mesh_id()));

@@ -43,7 +43,8 @@ pub struct Ring {
     /// How each wait for announcements has ended.
     pub announced: Vec<bool>,
     unanswered: Vec<(Who, Action)>,
-    roster: Roster,
+    /// What a machine starts with, as from its ticket.
+    pub roster: Roster,
     engines: BTreeMap<Who, Engine>,
     disks: BTreeMap<Who, MemDisk>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
@@ -108,6 +109,11 @@ impl Ring {
     /// Ends a machine's process, and starts another on the same disk, with the usual settings.
     pub fn restart(&mut self, who: Who) {
         self.stop(who);
+        self.resume(who);
+    }
+
+    /// Starts a machine that was stopped, on the same disk and with the usual settings.
+    pub fn resume(&mut self, who: Who) {
         self.boot(who, |_| {});
     }
 

@@ -41,7 +41,7 @@ pub fn deeds(input: &[u8]) -> bool {
             _ = roster.merge(&[record.bytes().clone()], true);
         }
     }
-    for id in CAST.signers.iter().map(|signer| signer.id()) {
+    for id in CAST.signers[..=crate::STRANGER].iter().map(|signer| signer.id()) {
         _ = (roster.trusted(id), roster.proof_for(id));
     }
     roster.heads() != CAST.roster.heads()

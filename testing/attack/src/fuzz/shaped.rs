@@ -119,7 +119,7 @@ fn consequences(roster: &Roster) -> String {
         let place = (roster.standing(id), roster.machine(id), roster.station_of(id));
         (place, roster.trusted(id), roster.allowance(id), roster.rests_on_former_admins(id))
     };
-    let machines = Vec::from_iter(CAST.signers.iter().map(Signer::id).map(of_machine));
+    let machines = Vec::from_iter(CAST.signers[..=crate::STRANGER].iter().map(Signer::id).map(of_machine));
     _ = roster.plan_restatement(admins[0], &admins[1..], &[]);
     let objects = (Vec::from_iter(roster.retracted()), roster.undecided());
     let keys = (roster.current_generation(), roster.suits_first_release());

@@ -8,6 +8,7 @@ mod disks;
 mod gateways;
 mod laptops;
 mod limits;
+mod lists;
 mod resuming;
 mod rosters;
 mod strangers;
