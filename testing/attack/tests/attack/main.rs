@@ -9,6 +9,7 @@ mod disks;
 mod gateways;
 mod laptops;
 mod limits;
+mod lists;
 mod resuming;
 mod rosters;
 mod strangers;
