@@ -324,7 +324,8 @@ impl Record {
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })
     }
 
-    /// Signs a removal that is a cut-off, a vouching that denies a theft, or a restatement under which a removal that it had not seen suspends any machine.
+    /// Signs a removal that is a cut-off, a vouching that denies a theft, a restatement under which a removal that it had
+    /// not seen suspends any machine, or the founding of a mesh whose founder signs its first list of archives.
     pub fn sign_wary(signer: &Signer, parents: Heads, deed: Deed) -> Result<Self, Error> {
         let sequel = Some(Sequel { deed: None, is_wary: Some(true), leaves_theft_open: None });
         Self::of(signer, Body { author: signer.id(), parents, deed, sequel })

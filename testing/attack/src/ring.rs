@@ -9,7 +9,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Chain, LARGE_OBJECT_BYTES, ObjectId, SeededEntropy};
 use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
 use blindmesh_sync::wire::{self, Frame, Message};
-use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now, SyncId};
+use blindmesh_sync::{Action, Config, ConnId, Engine, Event, Now, Roll, SyncId};
 use bytes::{Bytes, BytesMut};
 
 use crate::{CAST, Who, encrypt};
@@ -38,8 +38,13 @@ pub struct Ring {
     pub slow_dials: BTreeSet<(Who, Who)>,
     /// The calls to `sync` that have returned.
     pub synced: BTreeSet<(Who, SyncId)>,
+    /// What the roll calls of the tests have found.
+    pub rolls: Vec<Roll>,
+    /// How each wait for announcements has ended.
+    pub announced: Vec<bool>,
     unanswered: Vec<(Who, Action)>,
-    roster: Roster,
+    /// What a machine starts with, as from its ticket.
+    pub roster: Roster,
     engines: BTreeMap<Who, Engine>,
     disks: BTreeMap<Who, MemDisk>,
     outboxes: BTreeMap<Who, Arc<Outbox>>,
@@ -78,6 +83,8 @@ impl Ring {
             offline: None,
             slow_dials: BTreeSet::new(),
             synced: BTreeSet::new(),
+            rolls: Vec::new(),
+            announced: Vec::new(),
             unanswered: Vec::new(),
             roster,
             engines,
@@ -102,10 +109,16 @@ impl Ring {
     /// Ends a machine's process, and starts another on the same disk, with the usual settings.
     pub fn restart(&mut self, who: Who) {
         self.stop(who);
+        self.resume(who);
+    }
+
+    /// Starts a machine that was stopped, on the same disk and with the usual settings.
+    pub fn resume(&mut self, who: Who) {
         self.boot(who, |_| {});
     }
 
-    fn boot(&mut self, who: Who, configure: fn(&mut Config)) {
+    /// Starts a machine that is stopped, on the disk that it had.
+    pub fn boot(&mut self, who: Who, configure: fn(&mut Config)) {
         let (role, mesh) = (CAST.requests[who].role(), CAST.roster.mesh());
         let (mut config, disk) = (Config::for_role(role), Arc::new(self.disks[&who].clone()));
         configure(&mut config);
@@ -315,6 +328,8 @@ impl Ring {
             Action::Run(job) => self.engine(who).finished(now, job.run()),
             Action::Event(Event::Replicated { ids, .. }) => self.replicated.extend(ids),
             Action::Event(Event::Synced(id)) => _ = self.synced.insert((who, id)),
+            Action::Roll { roll, .. } => self.rolls.push(roll),
+            Action::Event(Event::Announced { is_announced, .. }) => self.announced.push(is_announced),
             Action::Event(_) | Action::Gather | Action::CancelDial(_) | Action::Reply { .. } => {}
         }
     }

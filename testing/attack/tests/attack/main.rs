@@ -1,5 +1,6 @@
 //! Attacks on real engines, in virtual time. Each must fail, while honest traffic goes on.
 
+mod announcing;
 mod archives;
 mod backstop;
 mod budgets;
@@ -8,6 +9,7 @@ mod disks;
 mod gateways;
 mod laptops;
 mod limits;
+mod lists;
 mod resuming;
 mod rosters;
 mod strangers;
