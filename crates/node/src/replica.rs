@@ -1,14 +1,16 @@
 //! The engine and its store, as an analyst's reader may use them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, Error, Layers, Outbox, Result, Run, Shelf};
+use blindmesh_store::{Cursor, Disk, Error, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Engine, Query, Reach, Reply, Unlisted};
+use blindmesh_sync::{Alerts, Engine, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -55,7 +57,7 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, now| engine.is_connecting(now))
     }
 
-    fn line_delay(&self) -> std::time::Duration {
+    fn line_delay(&self) -> Duration {
         self.driver.with_engine(|engine, now| engine.line_delay(now))
     }
 
@@ -63,8 +65,16 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, _| engine.holds_soundly(archive, batch))
     }
 
-    fn dial_if_alone(&self) {
-        self.driver.with_engine(|engine, now| engine.dial_if_alone(now));
+    fn call_roll(
+        &self,
+        producers: BTreeSet<MachineId>,
+        give_up_after: Option<Duration>,
+    ) -> BoxFuture<'_, Roll> {
+        Box::pin(self.driver.call_roll(Purpose::Read, Scope::Producers(producers), give_up_after))
+    }
+
+    fn list_trouble(&self) -> Option<String> {
+        self.driver.with_engine(|engine, _| engine.list_trouble())
     }
 
     fn sources(&self, batch: Option<&BatchRef>) -> Vec<MachineId> {
@@ -153,10 +163,6 @@ impl Store for ReaderHost {
 impl Logs for ReaderHost {
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run> {
         self.driver.with_engine(|engine, _| engine.trusted_runs(producer))
-    }
-
-    fn layers(&self, producer: MachineId) -> Layers {
-        self.store.look(|store| store.layers(Shelf::Listed, producer))
     }
 
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {

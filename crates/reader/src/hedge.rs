@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 use blindmesh_sync::limits::{COPIES, FRAME_BYTES, SLOWEST_REPLY_RATE};
-use blindmesh_sync::{Penalties, UsualWait};
+use blindmesh_sync::{Certainty, Penalties, Roll, UsualWait};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -67,6 +67,8 @@ pub(crate) struct Hedger {
     usual: Mutex<UsualWait>,
     /// The bytes a second at which answers have lately come, at best.
     rate: Mutex<f64>,
+    /// The archives that answered the last roll call.
+    awake: Mutex<BTreeSet<MachineId>>,
     /// Until when slowness is blamed on our own link.
     slow_until: Mutex<Option<Instant>>,
     received_from: Box<dyn Fn(MachineId) -> u64 + Send + Sync>,
@@ -87,12 +89,13 @@ impl Hedger {
         received_from: impl Fn(MachineId) -> u64 + Send + Sync + 'static,
         line_delay: impl Fn() -> Duration + Send + Sync + 'static,
     ) -> Self {
-        let (penalties, usual, rate, slow_until) = Default::default();
+        let (penalties, usual, rate, awake, slow_until) = Default::default();
         Self {
             started: Instant::now(),
             penalties,
             usual,
             rate,
+            awake,
             slow_until,
             received_from: Box::new(received_from),
             line_delay: Box::new(line_delay),
@@ -102,17 +105,7 @@ impl Hedger {
     /// Asks `archives`, best first, until `judge` has had enough. A silent archive is not given up
     /// on: the next is asked as well. False if all have answered or failed without that.
     /// The answer is expected to be about `bytes` long.
-    pub async fn ask<A, F: Future<Output = Option<A>>>(
-        &self,
-        bytes: u64,
-        archives: Vec<MachineId>,
-        ask: impl FnMut(MachineId) -> F,
-        judge: impl FnMut(A) -> Verdict,
-    ) -> bool {
-        self.ask_among(bytes, || archives.clone(), ask, judge).await
-    }
-
-    /// The same, with any archives that come within reach meanwhile. The first to connect may be the one that lies.
+    /// Archives that come within reach meanwhile are asked too, since the first to connect may be the one that lies.
     pub async fn ask_among<A, F: Future<Output = Option<A>>>(
         &self,
         bytes: u64,
@@ -126,8 +119,10 @@ impl Hedger {
         let mut is_next_due = true;
         loop {
             let untried = archives().into_iter().filter(|archive| !tried.contains(archive));
+            // A third of the archives may have just frozen. So once one is silent, the next is one that has just spoken.
+            let may_be_frozen = |archive| !silent.is_empty() && !self.awake.lock().contains(&archive);
             if std::mem::replace(&mut is_next_due, true)
-                && let Some(archive) = untried.min_by_key(|&archive| self.penalty_left(archive))
+                && let Some(archive) = untried.min_by_key(|&it| (self.penalty_left(it), may_be_frozen(it)))
             {
                 tried.insert(archive);
                 let answer = ask(archive);
@@ -231,16 +226,13 @@ impl Hedger {
         earned(if is_link_slow { sent.first() } else { sent.get(1) }, *self.rate.lock())
     }
 
-    /// Takes in how long each archive took to answer a roll call. If most were slow, it is our link that is full, and the
-    /// first bytes of the next answer will be as long in coming.
-    pub fn note_roll_call(&self, mut took: Vec<Duration>) {
-        took.sort_unstable();
-        if took.len() >= COPIES
-            && let median = took[(took.len() - 1) / 2]
-            && median > SLOW_ROLL_CALL
-        {
-            self.usual.lock().note(median);
-            *self.slow_until.lock() = Some(Instant::now() + median * SLOW_LINK_FACTOR);
+    /// Takes in who answered a roll call. If a certain one was slow, it is our link that is full, and the first bytes of
+    /// the next answer will be as long in coming.
+    pub fn note_roll_call(&self, roll: &Roll, took: Duration) {
+        self.awake.lock().clone_from(&roll.answered);
+        if roll.certainty == Certainty::Certain && took > SLOW_ROLL_CALL {
+            self.usual.lock().note(took);
+            *self.slow_until.lock() = Some(Instant::now() + took * SLOW_LINK_FACTOR);
         }
     }
 
@@ -263,10 +255,6 @@ impl Hedger {
     pub fn timeout(&self, unanswered: u32) -> Duration {
         let wait = self.usual.lock().timeout(MIN_TIMEOUT);
         wait.saturating_mul(unanswered.max(1)).min(MAX_TIMEOUT)
-    }
-
-    pub fn penalise_as_slow(&self, archive: MachineId) {
-        self.penalise(archive, SLOW_PENALTY);
     }
 
     fn penalise(&self, archive: MachineId, period: Duration) {
@@ -305,7 +293,7 @@ mod tests {
                 }
             }
         };
-        (hedger.ask(0, archives.to_vec(), ask, |verdict| verdict).await, asked)
+        (hedger.ask_among(0, || archives.to_vec(), ask, |verdict| verdict).await, asked)
     }
 
     #[tokio::test(start_paused = true)]
@@ -324,7 +312,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(500)).map(Some)
             };
             let hedger = Hedger::default();
-            hedger.ask(bytes, vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
+            hedger.ask_among(bytes, || vec![FROZEN, HONEST], ask, |()| Verdict::Enough).await;
             assert_eq!(queries, expected);
         }
     }
@@ -339,7 +327,7 @@ mod tests {
             queries += 1;
             tokio::time::sleep(Duration::from_secs(200_000 / rate_of(archive))).map(Some)
         };
-        assert!(hedger.ask(200_000, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+        assert!(hedger.ask_among(200_000, || vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         queries
     }
 
@@ -366,7 +354,7 @@ mod tests {
             tokio::time::sleep(2 * delay + Duration::from_secs(200_000 / SLOW)).map(Some)
         };
         let hedger = Hedger::new(received, move || delay);
-        assert!(hedger.ask(200_000, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+        assert!(hedger.ask_among(200_000, || vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         assert_eq!(queries, 1);
     }
 
@@ -406,16 +394,23 @@ mod tests {
                     Some(())
                 }
             };
-            assert!(hedger.ask(0, vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
+            assert!(hedger.ask_among(0, || vec![FROZEN, LIAR, HONEST], ask, |()| Verdict::Enough).await);
         }
         assert_eq!(queries, 1);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn once_an_archive_is_silent_one_that_answered_the_roll_call_is_asked_next() {
+        let hedger = Hedger::default();
+        hedger.note_roll_call(&Roll { answered: [HONEST].into(), ..Roll::default() }, Duration::ZERO);
+        assert_eq!(ask_in_turn(&hedger, &[FROZEN, DEAD, LIAR, HONEST]).await, (true, vec![FROZEN, HONEST]));
+    }
+
     #[test]
     fn a_second_archive_is_not_asked_sooner_than_most_answered_the_roll_call() {
-        for (took_s, is_patient) in [([0, 9, 9], true), ([0, 0, 9], false)] {
+        for (certainty, is_patient) in [(Certainty::Certain, true), (Certainty::Uncertain, false)] {
             let hedger = Hedger::default();
-            hedger.note_roll_call(took_s.map(Duration::from_secs).into());
+            hedger.note_roll_call(&Roll { certainty, ..Roll::default() }, Duration::from_secs(9));
             assert_eq!(hedger.timeout(1) > SOLE_TIMEOUT, is_patient);
         }
     }

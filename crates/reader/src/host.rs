@@ -1,13 +1,15 @@
 //! What the reader needs from the node that it runs in.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
 use blindmesh_store::{Cursor, Disk, Outbox, Result, Run};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Query, Reach, Reply, Unlisted};
+use blindmesh_sync::{Alerts, Query, Reach, Reply, Roll, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -31,15 +33,22 @@ pub trait Network: Member {
     fn is_online(&self) -> bool;
     /// How each archive can be asked now.
     fn reach(&self) -> Vec<(MachineId, Reach)>;
-    /// Dials every archive at once, unless one is connected already.
-    fn dial_if_alone(&self);
+    /// Learns what is announced of these producers. It ends at the first answers that make that certain, or when there
+    /// is nobody left to wait for.
+    fn call_roll(
+        &self,
+        producers: BTreeSet<MachineId>,
+        give_up_after: Option<Duration>,
+    ) -> BoxFuture<'_, Roll>;
+    /// What the list of archives awaits, if that may keep reads from being certain.
+    fn list_trouble(&self) -> Option<String>;
 
     /// Whether dials are slow, but are getting through.
     fn is_connecting(&self) -> bool {
         false
     }
     /// How long this node's own line has lately taken for a round trip.
-    fn line_delay(&self) -> std::time::Duration;
+    fn line_delay(&self) -> Duration;
     /// Whether an archive claims a batch, and has told us that nothing is wrong with its disk or its bucket.
     fn holds_soundly(&self, archive: MachineId, batch: &BatchRef) -> bool;
     /// The archives to ask about a batch, or about anything, best first.
@@ -90,8 +99,6 @@ pub trait Store: Member {
 pub trait Logs: Member {
     /// A producer's listed runs, less those that are suspect from end to end.
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
-    /// How many different objects are listed at each of its positions.
-    fn layers(&self, producer: MachineId) -> blindmesh_store::Layers;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
     /// The machines that are out, and of whose suspect data no more is taken.

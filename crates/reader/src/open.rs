@@ -219,6 +219,14 @@ impl Reader {
             folder => self.check(&folder.unwrap_or_default()).await?,
         };
         if located.places.is_empty() {
+            let is_listed = || async {
+                indexer.update("").await?;
+                Ok(!indexer.locate(id).await?.places.is_empty())
+            };
+            // An id comes from whoever saved the object, so it may be known before the object is announced.
+            if !known.is_cut_off() && !is_listed().await? {
+                self.list_claimed(is_listed).await?;
+            }
             located = indexer.locate(id).await?;
             if located.places.is_empty() {
                 let doubts = known.without(&Absence::SEALED).without(&Absence::UNSENT);

@@ -20,7 +20,7 @@ use crate::ranges::Ranges;
 use crate::repeats::Verdicts;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
-use crate::whole::{Checker, Followed};
+use crate::whole::{Checker, Followed, producers_under};
 use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
@@ -98,6 +98,14 @@ impl Reader {
         self.parts.checker.check(prefix, self.demand, &self.followed).await
     }
 
+    /// Lists what each archive in reach holds, whether or not it is announced, until `is_found`.
+    pub(crate) async fn list_claimed<F: Future<Output = Result<bool>>>(
+        &self,
+        is_found: impl Fn() -> F,
+    ) -> Result<()> {
+        self.parts.checker.list_claimed(producers_under(&self.parts.store.roster(), ""), is_found).await
+    }
+
     /// Notes that a user is shown these doubts, so that a `write-off` may accept the suspect data among them.
     pub fn note_told(&self, doubts: &Doubts) {
         self.parts.checker.note_told(doubts);
@@ -113,13 +121,12 @@ impl Reader {
         self.parts.capsules.copies_of(ids).await
     }
 
-    /// Lists all that is replicated, as far as any archive that is up has it.
-    /// Returns whether enough were dark to hide a replicated object.
+    /// Lists all that is announced. Returns whether too few archives answered to be certain of that.
     pub async fn list_all(&self) -> Result<bool> {
         self.parts.checker.list_all().await
     }
 
-    /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
+    /// The same, but a laptop that follows no archive calls the roll too, and lists nothing.
     pub async fn list_all_or_count(&self) -> Result<bool> {
         self.parts.checker.list_all_or_count().await
     }

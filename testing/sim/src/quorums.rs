@@ -56,7 +56,8 @@ pub struct Promises {
 pub fn run_quorums(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
-    let (recovery, mut machines) = cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
+    let (recovery, mut machines) =
+        cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);
     let changes = if world.dice.u8(..3) == 0 { world.dice.usize(1..=3) } else { 0 };
@@ -109,10 +110,16 @@ impl World {
             self.cut(|a, b| a < b && !is_kept(a, b));
             return Ok(());
         }
-        let ends = self.network.ends.iter().map(|(&(here, conn), end)| (here, conn, end.peer.0.0, end.is_cut));
-        let gone = Vec::from_iter(ends.filter(|&(here, _, there, is_cut)| is_cut || !is_kept(here.0.min(there), here.0.max(there))));
+        let ends =
+            self.network.ends.iter().map(|(&(here, conn), end)| (here, conn, end.peer.0.0, end.is_cut));
+        let gone =
+            Vec::from_iter(ends.filter(|&(here, _, there, is_cut)| {
+                is_cut || !is_kept(here.0.min(there), here.0.max(there))
+            }));
         for (process, conn, ..) in gone {
-            if self.network.ends.remove(&(process, conn)).is_some() && self.process(process.0) == Some(process) {
+            if self.network.ends.remove(&(process, conn)).is_some()
+                && self.process(process.0) == Some(process)
+            {
                 self.drive(process, |engine, now| engine.closed(now, conn))?;
             }
         }
@@ -130,7 +137,9 @@ impl World {
     /// Spares a run the wait for dials that hang.
     fn redial(&mut self) -> Result<(), Violation> {
         for machine in 0..self.machines.len() {
-            if let Some(process) = self.process(machine).filter(|_| self.machines[machine].role != Role::Gateway) {
+            if let Some(process) =
+                self.process(machine).filter(|_| self.machines[machine].role != Role::Gateway)
+            {
                 self.drive(process, |engine, now| _ = engine.replicate(now))?;
             }
         }
@@ -148,7 +157,8 @@ impl World {
         // The liar does most harm in both quorums.
         archives.sort_by_key(|&it| !self.is_liar(it));
         let quorum = quorum_of(archives.len());
-        let size = [3, quorum - 1, quorum, quorum, quorum, quorum + 1][self.dice.usize(..6)].clamp(3, archives.len());
+        let size = [3, quorum - 1, quorum, quorum, quorum, quorum + 1][self.dice.usize(..6)]
+            .clamp(3, archives.len());
         let (writers, others) = archives.split_at(size);
         self.write_among(writers)?;
 
@@ -225,7 +235,8 @@ impl World {
         let Some(process) = self.process(READER) else { return Ok(()) };
         let gateways = self.machines.iter().filter(|it| it.role == Role::Gateway).map(Machine::id).collect();
         let scope = if self.dice.bool() { Scope::All } else { Scope::Producers(gateways) };
-        let call = self.call(process, |engine, now| engine.call_roll(now, Purpose::Read, scope, Some(patience)));
+        let call =
+            self.call(process, |engine, now| engine.call_roll(now, Purpose::Read, scope, Some(patience)));
         self.promises.reads.insert((process, call), self.promises.announced.clone());
         self.carry_out(process)?;
         self.run_while(2 * patience, |world| world.promises.reads.contains_key(&(process, call)))
@@ -279,17 +290,22 @@ impl World {
                 let machine = self.machines[archive].id();
                 self.fault(admin, format!("removes {}", self.machines[archive].name));
                 self.ledger.removed.insert(machine);
-                roster.remove(&signer, vec![Trust { machine, tips: [].into() }]).expect("an admin may remove");
+                roster
+                    .remove(&signer, vec![Trust { machine, tips: [].into() }])
+                    .expect("an admin may remove");
             }
             None => self.admit_archive(&mut roster, &signer),
         }
-        self.drive(process, |engine, now| engine.add_roster(now, &roster).expect("its own records are valid"))?;
+        self.drive(process, |engine, now| {
+            engine.add_roster(now, &roster).expect("its own records are valid")
+        })?;
         let pause = Duration::from_millis([0, 100, 400, 1_000][self.dice.usize(..4)]);
         self.run_for(pause)
     }
 
     fn admit_archive(&mut self, roster: &mut Roster, admin: &Signer) {
-        let (key, name) = (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{}", self.machines.len()));
+        let (key, name) =
+            (MachineKey::generate(&mut entropy(&mut self.dice)), format!("new-{}", self.machines.len()));
         let request = Request::new(&key, Role::Archive, &name, Some(&format!("{name}:1")), None, None);
         roster.admit(admin, &[request.expect("a valid request")], false).expect("an admin may admit");
         let (signer, config) = (Signer::new(key, admin.mesh()), Config::for_role(Role::Archive));
@@ -304,16 +320,24 @@ impl World {
     /// publisher that its runs are announced, whatever the others have said. False if it says nothing.
     pub fn hide_announcements(&self, liar: usize, to: usize, message: &mut Message) -> bool {
         match message {
-            Message::Announcements(_) | Message::Called { piece: Piece::Announcements(_), .. } => return false,
+            Message::Announcements(_) | Message::Called { piece: Piece::Announcements(_), .. } => {
+                return false;
+            }
             Message::Called { piece: Piece::Response(response, _), .. } => {
                 (response.start_number, response.is_sure, response.is_kept) = (0, true, true);
                 response.differing.clear();
             }
             Message::Announced { signatures, .. } if signatures.is_empty() => {
                 let runs = self.promises.awaited.get(&to).map_or(&[][..], Vec::as_slice);
-                let (signer, awaited) = (&self.machines[liar].signer, Awaited::of(self.machines[to].id(), runs));
-                let prefix = u32::from_be_bytes(*signer.id().as_bytes().first_chunk().expect("a key is longer"));
-                *signatures = vec![Receipt { signer: prefix, signature: awaited.sign(signer), heads: None, life: None }; 3];
+                let (signer, awaited) =
+                    (&self.machines[liar].signer, Awaited::of(self.machines[to].id(), runs));
+                let prefix =
+                    u32::from_be_bytes(*signer.id().as_bytes().first_chunk().expect("a key is longer"));
+                *signatures =
+                    vec![
+                        Receipt { signer: prefix, signature: awaited.sign(signer), heads: None, life: None };
+                        3
+                    ];
             }
             _ => {}
         }
@@ -327,7 +351,12 @@ impl World {
         self.promises.replicated.entry(publisher).or_default().push(batch);
     }
 
-    pub fn on_announced(&mut self, process: Process, wait: SyncId, is_announced: bool) -> Result<(), Violation> {
+    pub fn on_announced(
+        &mut self,
+        process: Process,
+        wait: SyncId,
+        is_announced: bool,
+    ) -> Result<(), Violation> {
         let Some(&saved) = self.promises.waits.get(&(process, wait)) else { return Ok(()) };
         self.promises.waits.retain(|&(whose, id), _| whose != process || id > wait);
         let mut replicated = self.promises.replicated.get(&process.0).cloned().unwrap_or_default();
@@ -335,7 +364,10 @@ impl World {
         let first = replicated.first().map_or(0, |batch| batch.first);
         replicated.retain(|batch| batch.first < first + saved as u64);
         if replicated.last().is_none_or(|batch| batch.end() < first + saved as u64) {
-            return Err(Violation::Replicated(format!("a wait of {} ended early", self.machines[process.0].name)));
+            return Err(Violation::Replicated(format!(
+                "a wait of {} ended early",
+                self.machines[process.0].name
+            )));
         }
         if is_announced {
             self.tally.announced += 1;
@@ -357,20 +389,29 @@ impl World {
             runs.any(|it| it.run.start <= batch.first && self.is_behind(batch.id, it.run.tip))
         };
         match owed.iter().find(|batch| !has(batch)) {
-            Some(missed) => Err(Violation::Read(format!("a certain read lacks {missed:?}, which was announced"))),
+            Some(missed) => {
+                Err(Violation::Read(format!("a certain read lacks {missed:?}, which was announced")))
+            }
             None => Ok(()),
         }
     }
 
     fn is_behind(&self, batch: BatchId, tip: BatchId) -> bool {
-        std::iter::successors(Some(tip), |id| self.promises.parents.get(id).copied().flatten()).any(|id| id == batch)
+        std::iter::successors(Some(tip), |id| self.promises.parents.get(id).copied().flatten())
+            .any(|id| id == batch)
     }
 
     /// Once the faults have stopped, every archive becomes sure, and reads are certain.
     fn check_quorum_is_back(&mut self) -> Result<(), Violation> {
         for archive in self.archives() {
-            if !self.process(archive).is_some_and(|process| self.call(process, |engine: &mut Engine, _| engine.is_sure())) {
-                return Err(Violation::Converges(format!("{} never becomes sure", self.machines[archive].name)));
+            if !self
+                .process(archive)
+                .is_some_and(|process| self.call(process, |engine: &mut Engine, _| engine.is_sure()))
+            {
+                return Err(Violation::Converges(format!(
+                    "{} never becomes sure",
+                    self.machines[archive].name
+                )));
             }
         }
         let before = self.tally.certain_reads;

@@ -1,37 +1,63 @@
 //! `events`: what happens to a running node, as it happens.
 
 use std::io::{self, Write};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, Result, bail};
-use blindmesh_node::{Event, Node};
+use anyhow::{Context as _, Result};
+use blindmesh_node::{Event, Node, ObjectId};
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::local::{Call, Caller, Client};
 use crate::output::{BAD, BOLD, DIM, GOOD, WARN, count, paint, printable};
 
-#[derive(Serialize, Deserialize)]
-pub struct Follow;
+/// So many replicated objects are remembered until they are announced. That takes 2 MB.
+const MAX_UNANNOUNCED: usize = 1 << 16;
+/// The pauses before the archives are asked again, once they have said that no quorum is in reach.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Follow {
+    // Spares a gateway some 350 bytes of radio for each question, of which there is one after each burst of writes. Off,
+    // since a follower could not then tell when readers see an object. Give it to leave `events` going on a metered
+    // link. See journal/certain-reads.md.
+    /// Do not ask the archives whether what is replicated is announced, which costs a few hundred bytes each time
+    #[arg(long)]
+    no_announced: bool,
+}
+
+/// The objects that have been told of as replicated, and not yet as announced.
+struct Unannounced<'a> {
+    node: &'a Node,
+    ids: Vec<ObjectId>,
+    /// The question that is under way. It gives how many of `ids` it was about.
+    asking: Option<BoxFuture<'a, Result<usize>>>,
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Line {
     /// Always the first: nothing that happens from here on is missed.
     Following,
+    /// A quorum of the archives knows of these objects, so every certain read has them.
+    Announced { ids: Vec<ObjectId> },
     #[serde(untagged)]
     Event(Event),
 }
 
-pub fn run(context: &Context) -> Result<()> {
+pub fn run(follow: &Follow, context: &Context) -> Result<()> {
     let client =
         Client::running(&context.folder)?.context("no node is running: start it with `blindmesh run`")?;
-    client.call(&Follow)?.print(context.json, describe)
+    client.call(follow)?.print(context.json, describe)
 }
 
 fn describe(line: Line, out: &mut dyn Write) -> io::Result<()> {
     let (style, what, detail) = match line {
         Line::Following => (DIM, "following", "until interrupted".to_owned()),
+        Line::Announced { ids } => (GOOD, "announced", count(ids.len() as u64, "object")),
         Line::Event(event) => match event {
             Event::Replicated { ids, holders } => (
                 GOOD,
@@ -57,18 +83,59 @@ impl Call for Follow {
     type Reply = Line;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
-        let mut events = node.events();
+        let (mut events, mut unannounced) =
+            (node.events(), Unannounced { node, ids: Vec::new(), asking: None });
         caller.output.message(&Line::Following).await?;
         loop {
             caller.output.flush().await?;
-            let mut next = events.next().await;
-            if next.is_none() {
-                bail!("the node has stopped");
-            }
+            let mut next = tokio::select! {
+                event = events.next() => Some(event.context("the node has stopped")?),
+                Some(ids) = unannounced.next() => {
+                    caller.output.message(&Line::Announced { ids: ids? }).await?;
+                    None
+                }
+            };
             while let Some(event) = next {
                 caller.output.message(&event).await?;
+                if let Event::Replicated { ids, .. } = &event
+                    && !self.no_announced
+                    && !unannounced.add(ids)
+                {
+                    caller.output.message(&Event::Missed { events: 1 }).await?;
+                }
                 next = events.try_next();
             }
         }
     }
+}
+
+impl Unannounced<'_> {
+    /// False if there is no room for them, so that they will never be told of as announced.
+    fn add(&mut self, ids: &[ObjectId]) -> bool {
+        let has_room = self.ids.len() + ids.len() <= MAX_UNANNOUNCED;
+        if has_room {
+            self.ids.extend(ids);
+        }
+        has_room
+    }
+
+    /// The next that are announced, or `None` at once if none is awaited. Cancelling it loses nothing.
+    async fn next(&mut self) -> Option<Result<Vec<ObjectId>>> {
+        let (node, count) = (self.node, self.ids.len());
+        if self.asking.is_none() && count > 0 {
+            self.asking = Some(async move { until_announced(node).await.map(|()| count) }.boxed());
+        }
+        let announced = OptionFuture::from(self.asking.as_mut()).await?;
+        self.asking = None;
+        Some(announced.map(|count| self.ids.drain(..count).collect()))
+    }
+}
+
+async fn until_announced(node: &Node) -> Result<()> {
+    let mut pause = FIRST_PAUSE;
+    while !node.is_announced().await? {
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+    Ok(())
 }

@@ -58,7 +58,7 @@ pub enum Command {
     /// Say whether the data is safe, and what is wrong
     Status(status::Args),
     /// Follow the running node as things happen
-    Events,
+    Events(events::Follow),
     /// List the mesh's machines
     Members(members::Args),
     /// List the stations, and when each last sent data
@@ -137,7 +137,7 @@ impl Command {
             Self::Pin(args) => args.run(context),
             Self::Unpin(args) => args.run(context),
             Self::Status(args) => args.run(context),
-            Self::Events => events::run(context),
+            Self::Events(follow) => events::run(&follow, context),
             Self::Members(args) => args.run(context),
             #[cfg(feature = "full")]
             Self::Stations => monitor::stations(context),

@@ -136,6 +136,18 @@ fn print_objects(status: &Status) -> io::Result<()> {
     if is_running && !is_gateway {
         row("archives", format!("{} of {} live", status.holders.live, status.holders.total))?;
     }
+    if let Some(reads) = status.reads.filter(|_| is_running) {
+        row(
+            "reads",
+            match (reads.certain, reads.spare) {
+                (false, _) => "not certain, since too few archives answer".to_owned(),
+                (true, 0) => "certain, and no more archives can be spared".to_owned(),
+                (true, spare) => {
+                    format!("certain, and {} can be spared", count(spare as u64, "more archive"))
+                }
+            },
+        )?;
+    }
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! `sync`: the link-up nudge, and the wait for all to be replicated.
+//! `sync`: the link-up nudge, and the wait for all to be replicated and announced.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -8,7 +8,7 @@ use blindmesh_node::{Fault, Node, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
-use crate::local::{Call, Caller, Client};
+use crate::local::{Call, Caller, Client, Failure};
 use crate::output::{self, count};
 use crate::settings;
 
@@ -26,6 +26,21 @@ pub struct Args {
     pub follows_write: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Synced {
+    pub status: Status,
+    /// Whether every certain read has all that was saved.
+    pub is_announced: bool,
+}
+
+/// Fails with the exit code 3 for what is replicated, and not known to be announced.
+pub fn expect_announced(is_announced: bool) -> Result<()> {
+    let message = "the data is safe, since three archives have it, but readers may not see it yet: too few archives are in \
+                   reach to announce it. That ends by itself when they are back, and `blindmesh sync` then succeeds";
+    ensure!(is_announced, Failure { message: message.to_owned(), is_lack: true });
+    Ok(())
+}
+
 impl Args {
     pub fn run(self, context: &Context) -> Result<()> {
         let mut client = context.client()?;
@@ -36,7 +51,7 @@ impl Args {
         }
         let spinner = output::spinner("Syncing");
         let began = Instant::now();
-        let status = client.giving_way(&context.folder, |client| {
+        let Synced { status, is_announced } = client.giving_way(&context.folder, |client| {
             let spent = Duration::from_secs(began.elapsed().as_secs());
             Self { timeout: self.timeout.map(|timeout| timeout.saturating_sub(spent)), ..self }.wait(client)
         })?;
@@ -48,11 +63,11 @@ impl Args {
             "an object may have rotted on this disk before it was sent, and the rest are replicated: check the disk, \
              and then run `blindmesh write-off`"
         );
-        Ok(())
+        expect_announced(is_announced)
     }
 
     /// Returns once the node has caught up, and all that it has saved so far is replicated.
-    pub fn wait(&self, client: &Client) -> Result<Status> {
+    pub fn wait(&self, client: &Client) -> Result<Synced> {
         client.go_online()?;
         client.ask_within(self, self.reply_timeout())
     }
@@ -67,14 +82,14 @@ pub fn warn_of_endless_wait(status: &Status) -> io::Result<()> {
     status::too_few_archives(status).map_or(Ok(()), output::remark)
 }
 
-/// Three archives could hold a replicated object between them, so an archive waits for one of those.
+/// An archive knows that it has everything only after a certain read.
 fn warn_of_the_dark(status: &Status) -> io::Result<()> {
-    let is_dark = status.has_alert(Fault::HoldersDark) && status.holders.total >= status.holders.live + 3;
+    let is_dark = status.has_alert(Fault::HoldersDark) && status.reads.is_some_and(|reads| !reads.certain);
     if status.role != Role::Archive || !is_dark {
         return Ok(());
     }
     output::remark(
-        "Three or more archives are dark. This waits until fewer are, or an admin has removed them.",
+        "Too many archives are dark for a certain read. This waits until fewer are, or an admin has removed them.",
     )
 }
 
@@ -89,7 +104,7 @@ fn what_is_left(status: &Status) -> String {
 
 impl Call for Args {
     const NAME: &str = "sync";
-    type Reply = Status;
+    type Reply = Synced;
 
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
@@ -100,16 +115,21 @@ impl Call for Args {
                 node.sync_and_report().await
             }
         };
-        let status = tokio::select! {
-            biased;
-            synced = sync => synced?,
-            () = tokio::time::sleep(timeout) => {
+        // A sync that ends in time has left the data safe, even if the time runs out before that is announced.
+        let announcing = async {
+            let in_time = tokio::time::timeout(timeout, node.is_announced()).await;
+            anyhow::Ok(in_time.unwrap_or(Ok(false))?)
+        };
+        let syncing = async {
+            let Ok(synced) = tokio::time::timeout(timeout, sync).await else {
                 let status = node.status();
                 ensure!(status.state != State::Removed, blindmesh_node::Error::Removed);
                 let timeout = humantime::format_duration(timeout);
                 bail!("timed out after {timeout}, with {}: see `blindmesh status`", what_is_left(&status));
-            }
+            };
+            Ok(synced?)
         };
-        caller.output.message(&status).await
+        let (status, is_announced) = tokio::try_join!(syncing, announcing)?;
+        caller.output.message(&Synced { status, is_announced }).await
     }
 }

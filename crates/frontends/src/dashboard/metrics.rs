@@ -58,6 +58,19 @@ impl Metrics {
             status.holders.live,
         );
 
+        if let Some(reads) = status.reads {
+            self.one(
+                "reads_certain",
+                "Whether enough archives answer for a certain read.",
+                u8::from(reads.certain),
+            );
+            self.one(
+                "archives_spare",
+                "How many more archives could go dark, with reads still certain.",
+                reads.spare,
+            );
+        }
+
         let live = archives.iter().map(|archive| (&archive.name, u8::from(archive.is_live())));
         self.each("archive_live", "Whether an archive's copies count.", "archive", live);
         let lacks = |archive: &Archive| status.objects.known.saturating_sub(archive.held);

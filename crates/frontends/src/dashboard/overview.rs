@@ -144,6 +144,13 @@ impl Overview {
             (_, 0) => "Every object has at least three live copies.".to_owned(),
             (_, new) => format!("All has three live copies, but for {} still arriving.", number(new)),
         };
+        if status.reads.is_some_and(|reads| !reads.certain) {
+            return verdict(
+                Tone::Warn,
+                "Reads are refused",
+                &format!("Too few archives answer for a certain read. {reason}"),
+            );
+        }
         let overdue = self.stations_that_are(Flow::Overdue);
         if overdue > 0 {
             let headline = format!("No data lately from {}", count(overdue as u64, "station"));

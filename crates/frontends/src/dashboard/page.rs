@@ -99,6 +99,11 @@ fn verdict(overview: &Overview) -> Markup {
                     div { dt { "Known to be waiting" } dd { (size(waiting_bytes)) } }
                 }
                 div { dt { "Archives answering" (as_of) } dd { (share(status.holders.live, status.holders.total)) } }
+                @if let Some(reads) = status.reads {
+                    div #reads { dt { "Reads" } dd {
+                        @if reads.certain { "Certain" small { ", " (reads.spare) " to spare" } } @else { "Not certain" }
+                    } }
+                }
                 div { dt { "Objects" (as_of) } dd { (number(status.objects.known)) } }
             }
             @if !status.alerts.is_empty() {

@@ -69,7 +69,7 @@ impl Warnings {
         let cure = file.map(|file| format!(" To read the file as it is, ask for VersionId {}.", file.id));
         let message = explain(&self.grave, &cure.unwrap_or_default());
         let may_pass = |doubt: &Doubt| {
-            matches!(doubt, Doubt::Dark(_) | Doubt::Ousted(_) | Doubt::Flaw(_, Flaw::Unfinished))
+            matches!(doubt, Doubt::Uncertain(_) | Doubt::NoList(_) | Doubt::Flaw(_, Flaw::Unfinished))
         };
         if file.is_none() || self.grave.iter().any(may_pass) {
             return Some(S3Error::with_message(S3ErrorCode::ServiceUnavailable, message));

@@ -22,7 +22,10 @@ impl Admin {
         let deadline = Instant::now() + timeout;
         loop {
             let patience = deadline.saturating_duration_since(Instant::now());
-            let roll = self.driver.call_roll(Purpose::Announce, Scope::Producers(BTreeSet::new()), Some(patience)).await;
+            let roll = self
+                .driver
+                .call_roll(Purpose::Announce, Scope::Producers(BTreeSet::new()), Some(patience))
+                .await;
             // The old list may be too few by now, and the archives be about to finish handing it over.
             let may_change = self.driver.with_engine(|engine, now| engine.is_handing_over(now));
             if roll.certainty == Certainty::Certain || !may_change || Instant::now() >= deadline {
@@ -34,7 +37,11 @@ impl Admin {
 
     /// Checks a removal against the roster and the copies as they are now.
     /// Returns the archives that leave and could be taking an upload, with any that did not answer first.
-    pub(super) async fn check_removal(&self, leaving: &[MachineId], timeout: Duration) -> Result<Vec<MachineId>> {
+    pub(super) async fn check_removal(
+        &self,
+        leaving: &[MachineId],
+        timeout: Duration,
+    ) -> Result<Vec<MachineId>> {
         let roster = self.driver.roster();
         self.check_what_is_left(&roster, leaving)?;
         // One that is void holds what it held, and can still be readmitted.
@@ -52,7 +59,9 @@ impl Admin {
         let (unheard, heard) = self.hear_from(&members, timeout).await;
         let archives = [unheard, heard].concat();
         let roll = self.read_all(timeout).await;
-        if roll.certainty == Certainty::Uncertain || self.check_copies(&archives, timeout).await? == Counted::No {
+        if roll.certainty == Certainty::Uncertain
+            || self.check_copies(&archives, timeout).await? == Counted::No
+        {
             return Err(AdminError::UncountedCopies.into());
         }
         self.check_last_copies(&roll, &[&archives[..], &void].concat(), timeout).await?;
@@ -67,7 +76,8 @@ impl Admin {
             return Ok(());
         }
         let roll = self.read_all(timeout).await;
-        if self.driver.with_engine(|engine, _| void.iter().any(|&archive| engine.is_on_a_live_list(archive))) {
+        if self.driver.with_engine(|engine, _| void.iter().any(|&archive| engine.is_on_a_live_list(archive)))
+        {
             self.check_quorum(void, timeout).await?;
         }
         self.check_last_copies(&roll, void, timeout).await
@@ -79,14 +89,21 @@ impl Admin {
 
     /// Refuses if one of these archives has signed for a run that no live archive has. Its disk may have the last copy.
     async fn check_last_copies(&self, roll: &Roll, archives: &[MachineId], timeout: Duration) -> Result<()> {
-        let runs = roll.announced.iter().flat_map(|(&producer, runs)| runs.iter().map(move |it| (producer, it)));
+        let runs =
+            roll.announced.iter().flat_map(|(&producer, runs)| runs.iter().map(move |it| (producer, it)));
         let mut theirs = Vec::from_iter(runs.filter_map(|(producer, announced)| {
-            Some((*announced.holders.iter().find(|holder| archives.contains(holder))?, producer, announced.run))
+            Some((
+                *announced.holders.iter().find(|holder| archives.contains(holder))?,
+                producer,
+                announced.run,
+            ))
         }));
         // An announcement can come ahead of the have-lists.
         let deadline = Instant::now() + timeout;
         loop {
-            self.driver.with_engine(|engine, _| theirs.retain(|(_, producer, run)| engine.is_held_nowhere(*producer, run)));
+            self.driver.with_engine(|engine, _| {
+                theirs.retain(|(_, producer, run)| engine.is_held_nowhere(*producer, run))
+            });
             let Some(&(holder, ..)) = theirs.first() else { return Ok(()) };
             if Instant::now() >= deadline {
                 return Err(AdminError::LastToHold(self.driver.roster().name_of(holder)).into());
@@ -98,7 +115,9 @@ impl Admin {
     /// Refuses if the others could not hand the list over. The hand-over of an earlier change may have to end first.
     async fn check_quorum(&self, archives: &[MachineId], timeout: Duration) -> Result<(), AdminError> {
         let deadline = Instant::now() + timeout;
-        while let Some(obstacle) = self.driver.with_engine(|engine, now| engine.obstacle_to_removing(now, archives)) {
+        while let Some(obstacle) =
+            self.driver.with_engine(|engine, now| engine.obstacle_to_removing(now, archives))
+        {
             if Instant::now() >= deadline {
                 return Err(match obstacle {
                     Obstacle::Dark(dark) => AdminError::NoQuorum(names_of(&self.driver.roster(), dark)),

@@ -47,8 +47,7 @@ impl Doubt {
             | Self::Damaged(_) => Weight::Lack,
             // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
             Self::NoArchives => Weight::Accepted,
-            Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
-            Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
+            Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) => Weight::Note,
             // A gateway that names an object as lost has confirmed that it had saved it.
             Self::Absent(absent) if absent.why == Absence::Abandoned && absent.has_named() => Weight::Real,
@@ -82,13 +81,9 @@ impl Absence {
     fn weight(&self) -> Weight {
         match self {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
-            Self::OnTheirWay | Self::Abandoned | Self::NoCopy => Weight::Note,
+            Self::Abandoned | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
-            Self::OnAnEarlierDisk
-            | Self::Rumoured
-            | Self::KnownElsewhere(_)
-            | Self::SealedSuspect
-            | Self::Capped => Weight::Real,
+            Self::OnAnEarlierDisk | Self::Rumoured | Self::SealedSuspect | Self::Capped => Weight::Real,
             Self::HeldUp
             | Self::ReportedHeldUp
             | Self::Lost

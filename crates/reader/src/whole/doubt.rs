@@ -7,8 +7,8 @@ use std::ops::Range;
 use blindmesh_roster::{Roster, StationName};
 use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::Run;
-use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::wire::LostObject;
+use blindmesh_sync::{Certainty, Roll};
 
 use crate::{Conflict, Flaw};
 
@@ -26,10 +26,12 @@ pub enum Doubt {
     NoArchives,
     /// The user did not want to wait for any.
     Unasked,
-    /// These archives did not answer, or have yet to catch up. Three could hold a replicated object between them.
+    /// These archives of a small list did not answer. The read is certain unless one of the others lies.
     Dark(Vec<String>),
-    /// These archives have gone out of the mesh with no admin's word, and could have taken a replicated object along.
-    Ousted(Vec<String>),
+    /// Too few archives answered for a certain read. These did not, or have yet to catch up.
+    Uncertain(Vec<String>),
+    /// No read can be certain, since the mesh's list of archives awaits this.
+    NoList(String),
     /// The catalog could not take in all that the store has, for this reason.
     Unindexed(String),
     /// Some of one producer's objects are not among those that the answer was drawn from.
@@ -103,9 +105,7 @@ struct Span {
 /// Why objects are absent.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Absence {
-    /// Their producer has sent later ones first.
-    OnTheirWay,
-    /// The same, and it has since been removed or wiped. Had it sent in order, nothing would have shown that.
+    /// Their producer sent later ones first, and has since been removed or wiped. Had it sent in order, nothing would have shown that.
     Abandoned,
     /// Their producer's disk failed to read them, and it has not given them up.
     HeldUp,
@@ -121,11 +121,9 @@ pub enum Absence {
     Rumoured,
     /// Three archives had them, and none has now.
     Vanished,
-    /// These archives say that they once held them, or have declined them, and none in reach has handed them over.
-    KnownElsewhere(Vec<String>),
     /// They are lost, and this machine's operator has said that it is known.
     WrittenOff,
-    /// Archives claim them, and none of those has handed them over.
+    /// They are announced, and no archive in reach has handed them over.
     Unfetched,
     /// They came, and could not be stored here, for this reason.
     Unstored(String),
@@ -155,16 +153,21 @@ impl Absence {
 pub struct Doubts(Vec<Doubt>);
 
 impl Doubt {
-    /// The doubt about these archives, if there are any.
-    pub(super) fn dark(roster: &Roster, archives: impl Iterator<Item = MachineId>) -> Option<Self> {
-        let mut names: Vec<_> = archives.map(|id| roster.name_of(id).to_string()).collect();
+    /// The doubt that a roll call leaves. `list_trouble` says what the list of archives awaits.
+    pub(super) fn of_roll(
+        roster: &Roster,
+        roll: &Roll,
+        list_trouble: impl Fn() -> Option<String>,
+    ) -> Option<Self> {
+        let mut names =
+            Vec::from_iter(roll.dark.union(&roll.unsure).map(|&id| roster.name_of(id).to_string()));
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-        (!names.is_empty()).then_some(Self::Dark(names))
-    }
-
-    pub(crate) fn ousted(roster: &Roster) -> Option<Self> {
-        let names = roster.ousted_archives(COPIES).into_iter().map(|id| roster.name_of(id).to_string());
-        Some(Vec::from_iter(names)).filter(|names| !names.is_empty()).map(Self::Ousted)
+        match roll.certainty {
+            Certainty::Certain => None,
+            Certainty::IfNobodyLies => Some(Self::Dark(names)),
+            Certainty::Uncertain if roll.answered.is_empty() => Some(Self::Offline),
+            Certainty::Uncertain => Some(list_trouble().map_or(Self::Uncertain(names), Self::NoList)),
+        }
     }
 
     /// The only station that it bears on.
@@ -178,9 +181,7 @@ impl Doubt {
     /// Whether something that was saved for good could exist, and not have been found.
     pub fn may_hide_replicated(&self) -> bool {
         match self {
-            Self::Dark(dark) => dark.len() >= COPIES,
-            Self::NoArchives | Self::Ousted(_) => true,
-            Self::Absent(Absent { why: Absence::KnownElsewhere(_), .. }) => true,
+            Self::NoArchives | Self::Uncertain(_) | Self::NoList(_) => true,
             _ => self.is_lack(),
         }
     }
@@ -188,7 +189,7 @@ impl Doubt {
     /// Its words among other doubts. If one of those [may hide](Self::may_hide_replicated) something, it vouches for nothing.
     pub fn words(&self, may_hide_replicated: bool) -> String {
         match self {
-            Self::Dark(dark) if may_hide_replicated && dark.len() < COPIES => {
+            Self::Dark(dark) if may_hide_replicated => {
                 format!("Dark (not answering): {}. What is missing here may be there.", spell_out(dark, ", "))
             }
             _ => self.to_string(),
@@ -208,14 +209,15 @@ impl Doubt {
             | Self::Unasked
             | Self::NoArchives
             | Self::Dark(_)
-            | Self::Ousted(_)
+            | Self::Uncertain(_)
+            | Self::NoList(_)
             | Self::Unindexed(_) => "behind",
             Self::Contested { .. } | Self::Moved { .. } => "contested",
             Self::Flaw(_, flaw) => flaw.code(),
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
-                Absence::OnTheirWay | Absence::HeldUp | Absence::ReportedHeldUp | Absence::NoCopy => "unsent",
+                Absence::HeldUp | Absence::ReportedHeldUp | Absence::NoCopy => "unsent",
                 Absence::Abandoned
                 | Absence::Lost
                 | Absence::Reported
@@ -223,7 +225,7 @@ impl Doubt {
                 | Absence::Rumoured
                 | Absence::Vanished
                 | Absence::WrittenOff => "lost",
-                Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
+                Absence::Unfetched | Absence::Unstored(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
                 Absence::NotInFolder => "damaged",
@@ -372,9 +374,9 @@ impl Doubts {
         self.iter().any(Doubt::is_cut_off)
     }
 
-    /// Whether enough archives are dark to hold a replicated object between them.
-    pub(super) fn are_of_enough_dark(&self) -> bool {
-        self.iter().any(|doubt| matches!(doubt, Doubt::Dark(_)) && doubt.may_hide_replicated())
+    /// Whether some archives answered, and too few for a certain read.
+    pub(super) fn is_uncertain(&self) -> bool {
+        self.iter().any(|doubt| matches!(doubt, Doubt::Uncertain(_) | Doubt::NoList(_)))
     }
 
     /// Whether they tell already that this node lacks these positions, which archives have.
@@ -480,22 +482,20 @@ impl Display for Doubt {
             Self::NoArchives => f.write_str(
                 "This machine knows of no archive. Unless the mesh is new, it is behind, and needs a ticket from another admin.",
             ),
-            Self::Dark(dark) if dark.len() < COPIES => write!(
+            Self::Dark(dark) => write!(
                 f,
                 "Dark (not answering): {}. You still have all that was replicated, and can be behind only on newer data.",
                 spell_out(dark, ", ")
             ),
-            Self::Dark(dark) => write!(
+            Self::Uncertain(dark) => write!(
                 f,
-                "{} archives are dark (not answering, or yet to catch up): {}. This machine is behind on anything that only they hold, so read again when they are back. An admin should remove any that is gone for good.",
+                "{} archives are dark (not answering, or yet to catch up): {}. That leaves too few for a certain read, so this machine may be behind. Read again when they are back. An admin should remove any that is gone for good.",
                 dark.len(),
                 spell_out(dark, ", ")
             ),
-            Self::Ousted(archives) => write!(
-                f,
-                "These archives are out of the mesh, though no admin has removed them: {}. This machine is behind on anything that only they hold. If they are yours, an admin should `blindmesh readmit` them, or restate the roster with them if that has left them out. If not, it should remove them with --force.",
-                spell_out(archives, ", ")
-            ),
+            Self::NoList(awaited) => {
+                write!(f, "No read is certain yet, so this machine may be behind. The mesh waits: {awaited}.")
+            }
             Self::Unindexed(why) => {
                 write!(f, "The catalog of names is behind, and cannot be updated: {why}.")
             }
@@ -534,7 +534,6 @@ impl Display for Absent {
                 "either lost, or on archives that are not in reach. Any of its older files may be short, or an old \
                  version, so read again when those are back."
             }
-            Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
             Absence::HeldUp | Absence::ReportedHeldUp => {
                 "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \
                  its older files may be short, or an old version, so read again later. Only if that disk is beyond \
@@ -552,14 +551,6 @@ impl Display for Absent {
                 "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \
                  an old version. See `blindmesh status` on that machine."
             }
-            Absence::KnownElsewhere(archives) => {
-                return write!(
-                    f,
-                    "known to an archive ({}), which cannot read them or has not taken them, and no other in reach has \
-                     them. Files may be missing or out of date. See `blindmesh status` there.",
-                    spell_out(archives, ", ")
-                );
-            }
             Absence::Vanished => {
                 "lost: three archives had them, and no archive in reach has them now. Its files may be short, or an \
                  old version. If its gateway cannot send them again, run `blindmesh write-off` to accept that."
@@ -575,8 +566,8 @@ impl Display for Absent {
             }
             Absence::WrittenOff => "lost, and written off. Its older files may be short, or an old version.",
             Absence::Unfetched => {
-                "missing: this machine is behind, and no archive in reach sends them. Files may be missing or out \
-                 of date. See `blindmesh status`."
+                "missing: this machine is behind, and no archive in reach sends them, though three have signed for them. \
+                 Files may be missing or out of date, so read again when those are back. See `blindmesh status`."
             }
             Absence::Unstored(why) => return write!(f, "missing: this machine is behind, and cannot store more: {why}."),
             Absence::Sealed => {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId, ONE_OUTBOX};
-use blindmesh_store::{Band, Layers, Run, files};
+use blindmesh_store::{Run, files};
 use blindmesh_sync::wire::{LostObject, Takeover};
 use blindmesh_sync::{Account, SignedLoss, Vanished};
 
@@ -546,26 +546,27 @@ impl Losses {
                 self.log_of(producer, accounts.get(&producer).copied().unwrap_or_default());
             holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
             // A producer is also done with what it has replicated, and the dark archives may be all that have that.
-            if known.are_of_enough_dark() && !self.logs.account_of(producer).has_alert {
+            if known.is_uncertain() && !self.logs.account_of(producer).has_alert {
                 for hole in holes.iter_mut().filter(|hole| hole.is_only_passed()) {
                     hole.fate = Fate::Backlog;
                 }
             }
+            // No archive has confirmed a backlog, so an answer does without it, as it does without all that is unsent.
+            holes.retain(|hole| hole.fate != Fate::Backlog);
             let is_at_end = |hole: &Hole| {
                 let start = hole.positions.start;
                 runs.iter().all(|run| run.end <= start || run.start.saturating_sub(start) >= ONE_OUTBOX)
             };
             let why = |hole: &Hole| match hole.fate {
                 _ if written_off.has(producer, hole) => Absence::WrittenOff,
-                Fate::Backlog => Absence::OnTheirWay,
                 Fate::HeldUp if is_at_end(hole) => Absence::ReportedHeldUp,
                 Fate::HeldUp => Absence::HeldUp,
-                Fate::Abandoned | Fate::Alleged => Absence::Abandoned,
+                Fate::Backlog | Fate::Abandoned | Fate::Alleged => Absence::Abandoned,
                 Fate::Rumoured => Absence::Rumoured,
                 Fate::Lost if is_at_end(hole) => Absence::Reported,
                 Fate::Lost => Absence::Lost,
             };
-            if known.are_of_enough_dark() || known.is_cut_off() {
+            if known.is_uncertain() || known.is_cut_off() {
                 let is_called_lost =
                     |hole: &Hole| matches!(why(hole), Absence::Lost | Absence::Reported | Absence::Abandoned);
                 for hole in holes.iter_mut().filter(|hole| is_called_lost(hole)) {
@@ -601,33 +602,6 @@ impl Losses {
                 Absent::doubt(&roster, producer, why, lost.into_iter().filter(is_trusted), &runs)
             })
             .collect()
-    }
-
-    /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
-    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Band)]) -> Option<Doubt> {
-        let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
-        let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
-        known.extend(written_off);
-        // What a fork has put at the same positions does not stand for what is gone.
-        let mut listed = Layers::flat(&runs);
-        listed.extend(self.logs.layers(producer).bands().filter(|band| band.layer() > 0));
-        let mut unknown = known.clone();
-        unknown.clear();
-        // They are named, since one may have made it up, and then only its removal ends this.
-        let (mut tellers, mut is_forked) = (BTreeSet::new(), false);
-        for (archive, band) in lacking {
-            let unlisted = Vec::from_iter(listed.gaps(*band).iter().map(Band::positions));
-            let gaps = unlisted.iter().flat_map(|positions| known.gaps(positions));
-            for gap in gaps.filter(|lost| may_be_missed(&roster, producer, lost)) {
-                tellers.insert(*archive);
-                is_forked |= band.layer() > 0;
-                unknown.insert(gap);
-            }
-        }
-        let tellers = tellers.into_iter().map(|id| roster.name_of(id).to_string()).collect();
-        // The other side of a fork may be later than all that is listed, wherever it lies.
-        let runs = if is_forked { &[] } else { &runs[..] };
-        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, runs)
     }
 
     /// Returns how many objects were not written off before.

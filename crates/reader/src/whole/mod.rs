@@ -1,18 +1,19 @@
 //! The one test of whether an answer is whole. Every read by name and every listing goes through it.
 //!
-//! 1. `roll_call` asks the archives what they hold now.
-//! 2. `fetch` gets the batches of the producers in question that this node does not list.
+//! 1. `roll_call` learns what is announced, from the first archives whose answers make that certain.
+//! 2. `fetch` gets the announced batches of the producers in question that this node does not list.
 //! 3. The catalog takes those in.
-//! 4. `holes` looks at what the producers' logs still lack.
+//! 4. `missed` and `holes` look at what the producers' logs still lack.
 //!
-//! Whatever goes wrong on the way becomes a [`Doubt`]. `demand` decides which of those stop the read, and
-//! which only warn. [`Salvage`](crate::Salvage) has no archives to
-//! ask, and begins at step 4.
+//! Whatever goes wrong on the way becomes a [`Doubt`], and `demand` decides which of those stop the read.
+//! [`Salvage`](crate::Salvage) has no archives to ask, and begins at step 4.
 
+mod claims;
 mod demand;
 mod doubt;
 mod fetch;
 mod holes;
+mod missed;
 mod roll_call;
 
 use std::cell::LazyCell;
@@ -24,7 +25,8 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster, Standing, StationName};
 use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::files;
-use blindmesh_sync::Reach;
+use blindmesh_sync::{Certainty, Reach};
+use futures_util::StreamExt;
 use futures_util::future::join;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -34,8 +36,9 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
 use self::holes::{Accounts, Losses};
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
+use self::missed::MissedRuns;
+use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
-use self::roll_call::{Patience, RollCalls};
 use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
@@ -49,6 +52,8 @@ const WARNED_FILE: &str = "suspects-warned-of";
 
 /// How long a user who will take what is at hand is kept waiting for something better.
 const AT_HAND_TIMEOUT: Duration = Duration::from_secs(2);
+/// Its roll call ends sooner, which leaves time to fetch from those that have answered.
+const AT_HAND_CALL: Duration = Duration::from_millis(1200);
 
 /// How long a read waits for keys that may be on their way.
 const KEY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,7 +79,10 @@ pub(crate) struct Checker {
     logs: Arc<dyn Logs>,
     indexer: Arc<Indexer>,
     roll_calls: Arc<RollCalls>,
+    /// Those of users who will take what is at hand.
+    hasty_calls: Arc<RollCalls>,
     fetcher: Fetcher,
+    missed: MissedRuns,
     losses: Losses,
     /// How many rebuilds of the catalog any check has followed.
     rebuilds_checked: AtomicU64,
@@ -85,7 +93,9 @@ pub(crate) struct Checker {
 impl Checker {
     pub fn new(host: &Arc<impl Host>, hedger: Arc<Hedger>, indexer: Arc<Indexer>) -> Self {
         let (network, store, logs) = (host.clone(), host.clone(), host.clone());
-        let roll_calls = Arc::new(RollCalls::new(network.clone(), hedger.clone()));
+        let roll_calls = RollCalls::new(network.clone(), hedger.clone(), None);
+        let hasty_calls = RollCalls::new(network.clone(), hedger.clone(), Some(AT_HAND_CALL));
+        let missed = MissedRuns::new(store.clone(), logs.clone());
         let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
         let losses = Losses::new(host);
         Self {
@@ -94,7 +104,9 @@ impl Checker {
             logs,
             indexer,
             roll_calls,
+            hasty_calls,
             fetcher,
+            missed,
             losses,
             rebuilds_checked: AtomicU64::default(),
             suspect_files: Mutex::default(),
@@ -102,7 +114,7 @@ impl Checker {
     }
 
     pub async fn run(&self) {
-        self.roll_calls.run().await;
+        join(self.roll_calls.run(), self.hasty_calls.run()).await;
     }
 
     /// For a read that begins now.
@@ -182,42 +194,58 @@ impl Checker {
         let reach = self.network.reach();
         let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
         if is_any(Reach::Followed) && (is_any(Reach::Unfollowed) || is_any(Reach::Detour)) {
-            self.hear_archives("", Patience::Sync).await?;
+            self.hear_archives("", &self.roll_calls).await?;
         }
         Ok(())
     }
 
-    /// Lists what any archive has that is up. The follower does without those that are slow to answer, or to be dialled.
-    /// Returns whether enough were dark to hide a replicated object.
+    /// Lists all that is announced. The follower does without archives that are slow to answer, or to be dialled.
+    /// Returns whether too few answered to be certain of that.
     pub async fn list_all(&self) -> Result<bool> {
         let is_following = self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed);
-        Ok(is_following && self.hear_archives("", Patience::Sync).await?.are_of_enough_dark())
+        Ok(is_following && self.hear_archives("", &self.roll_calls).await?.is_uncertain())
     }
 
-    /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
+    /// The same, but a laptop that follows no archive calls the roll too, and lists nothing.
     pub async fn list_all_or_count(&self) -> Result<bool> {
         if self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed) {
             return self.list_all().await;
         }
-        let roll = self.roll_calls.call(BTreeSet::new(), Patience::Sync).await;
-        Ok(Doubts::from_iter(roll.doubt(&self.store.roster())).are_of_enough_dark())
+        Ok(self.roll_calls.call(BTreeSet::new()).await.certainty == Certainty::Uncertain)
     }
 
     /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
     pub async fn list_every_batch(&self) -> Result<Doubts> {
-        let doubts = self.hear_archives("", Patience::Full).await?;
-        Ok(doubts
-            .only(|doubt| doubt.is_lack() || matches!(doubt, Doubt::Dark(_)) && doubt.may_hide_replicated()))
+        let doubts = self.hear_archives("", &self.roll_calls).await?;
+        self.list_claimed(producers_under(&self.store.roster(), ""), || async { Ok(false) }).await?;
+        Ok(doubts.only(Doubt::may_hide_replicated))
     }
 
+    /// Lists all that has arrived from these producers, whether or not it is announced.
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
-        let roll = self.roll_calls.call(producers.clone(), Patience::Hurried).await;
-        self.fetcher.fetch_unlisted(&roll, &producers).await;
+        let roll = self.roll_calls.call(producers.clone()).await;
+        self.fetcher.fetch_announced(&roll, &producers).await;
+        self.fetcher.fetch_claimed(&self.archives(), &producers).count().await;
+    }
+
+    /// Lists what each archive in reach claims of these producers, until `is_found`.
+    pub async fn list_claimed<F: Future<Output = Result<bool>>>(
+        &self,
+        producers: BTreeSet<MachineId>,
+        is_found: impl Fn() -> F,
+    ) -> Result<()> {
+        let mut archives = self.fetcher.fetch_claimed(&self.archives(), &producers);
+        while archives.next().await.is_some() && !is_found().await? {}
+        Ok(())
+    }
+
+    fn archives(&self) -> BTreeSet<MachineId> {
+        self.store.roster().archives().map(|archive| archive.id).collect()
     }
 
     pub async fn write_off(&self) -> Result<u64> {
         self.indexer.forget_rotten();
-        Ok(self.losses.write_off()? + self.write_off_suspects().await?)
+        Ok(self.losses.write_off()? + self.missed.write_off()? + self.write_off_suspects().await?)
     }
 
     /// Notes that these doubts go to a user. A `write-off` may be meant for anything, and reads say no more of the suspect
@@ -273,42 +301,45 @@ impl Checker {
             return Ok(if analysts > 1 { Doubt::Offline } else { Doubt::NoArchives }.into());
         }
         match demand {
-            Demand::Whole | Demand::NoLack => self.hear_archives(prefix, Patience::Full).await,
+            Demand::Whole | Demand::NoLack => self.hear_archives(prefix, &self.roll_calls).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
-            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::AtHand))
+            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, &self.hasty_calls))
                 .await
                 .unwrap_or(Ok(Doubt::Offline.into())),
             Demand::AtOnce => Ok(Doubt::Unasked.into()),
         }
     }
 
-    async fn hear_archives(&self, prefix: &str, patience: Patience) -> Result<Doubts> {
+    async fn hear_archives(&self, prefix: &str, calls: &RollCalls) -> Result<Doubts> {
         loop {
-            let before = self.store.roster();
-            let asked = producers_under(&before, prefix);
+            let asked = producers_under(&self.store.roster(), prefix);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
-            let (roll, updated) =
-                join(self.roll_calls.call(asked.clone(), patience), self.indexer.update(prefix)).await;
+            let (roll, updated) = join(calls.call(asked.clone()), self.indexer.update(prefix)).await;
             updated?;
             let roster = self.store.roster();
             if roster.standing(self.indexer.own().id()) != Standing::Member {
                 return Ok(Doubt::Removed.into());
             }
             // The answers may have come behind the admission of a producer that we did not ask about.
-            // And those from before an archive's removal do not answer for it.
-            let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
-            if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
-                let mut doubts = Doubts::from_iter(roll.doubt(&roster));
-                doubts.extend(Doubt::ousted(&roster));
-                let unlisted = self.fetcher.fetch_unlisted(&roll, &asked).await;
-                let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
-                let is_news = |doubt: &Doubt| !matches!(doubt, Doubt::Absent(it) if it.why == Absence::Capped && accepted.contains(&it.producer()));
-                doubts.extend(unlisted.into_iter().filter(is_news));
-                let lacking = roll.lacking.iter().filter(|(producer, _)| asked.contains(producer));
-                doubts
-                    .extend(lacking.filter_map(|(&producer, it)| self.losses.known_elsewhere(producer, it)));
+            if !producers_under(&roster, prefix).is_subset(&asked) {
+                continue;
+            }
+            let mut doubts =
+                Doubts::from_iter(Doubt::of_roll(&roster, &roll, || self.network.list_trouble()));
+            if roll.certainty != Certainty::Certain {
+                // With so few archives, what they hold may never have been announced.
+                self.fetcher.fetch_claimed(&roll.answered, &asked).count().await;
+            }
+            if doubts.is_cut_off() {
                 return Ok(doubts);
             }
+            let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
+            for missed in self.fetcher.fetch_announced(&roll, &asked).await {
+                if missed.why != Absence::Capped || !accepted.contains(&missed.producer) {
+                    doubts.extend(self.missed.doubts(missed));
+                }
+            }
+            return Ok(doubts);
         }
     }
 

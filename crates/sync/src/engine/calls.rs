@@ -39,7 +39,13 @@ enum Stage {
 impl Engine {
     /// Asks the archives of every live list. [`Action::Roll`] always follows, at the first answers that are enough.
     /// A gateway has one connection, and cannot be certain.
-    pub fn call_roll(&mut self, now: Now, purpose: Purpose, scope: Scope, give_up_after: Option<Duration>) -> CallId {
+    pub fn call_roll(
+        &mut self,
+        now: Now,
+        purpose: Purpose,
+        scope: Scope,
+        give_up_after: Option<Duration>,
+    ) -> CallId {
         self.begin_activity(now);
         let id = self.roll_calls.begin(cx!(self), Caller::Driver, purpose, scope, give_up_after);
         self.roll_calls.advance(cx!(self), quorum_view!(self), id);
@@ -102,7 +108,10 @@ impl Engine {
             holder.is_live || !has_heartbeats && self.conns.to_archive(archive).is_some()
         });
         let is_sure = |archive, is_unsure: bool| if archive == me { self.is_sure() } else { !is_unsure };
-        live.map(|(archive, it)| (archive, Heard { is_sure: is_sure(archive, it.is_unsure), is_steady: true })).collect()
+        live.map(|(archive, it)| {
+            (archive, Heard { is_sure: is_sure(archive, it.is_unsure), is_steady: true })
+        })
+        .collect()
     }
 
     /// Whether this archive has all that was announced before `since`. The first call sets about finding out.
@@ -117,7 +126,10 @@ impl Engine {
                 }
                 Stage::Idle | Stage::Reading(_) => return false,
                 Stage::Fetching(began, owed) => {
-                    while owed.pop_if(|(producer, run)| !self.follower.must_wait_for(cx!(self), *producer, run)).is_some() {}
+                    while owed
+                        .pop_if(|(producer, run)| !self.follower.must_wait_for(cx!(self), *producer, run))
+                        .is_some()
+                    {}
                     if !owed.is_empty() {
                         return false;
                     }
@@ -134,10 +146,16 @@ impl Engine {
             (Caller::Sync, &Stage::Reading(began)) if roll.certainty > Certainty::Uncertain => {
                 self.full_sync.stage = Stage::Fetching(began, self.announced_runs());
             }
-            (Caller::Sync, _) => (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY),
+            (Caller::Sync, _) => {
+                (self.full_sync.stage, self.full_sync.not_before) = (Stage::Idle, self.now + RETRY)
+            }
             (Caller::Inquiry | Caller::Clearance, _) => self.on_roster_read(roll.certainty),
             (Caller::HandOver, _) => {
-                self.list_keepers.hand_over.on_called(cx!(self), &mut self.roll_calls.knowledge.lists, roll.certainty);
+                self.list_keepers.hand_over.on_called(
+                    cx!(self),
+                    &mut self.roll_calls.knowledge.lists,
+                    roll.certainty,
+                );
                 self.out.wake_by(self.now);
             }
             (Caller::CatchUp | Caller::Comparison | Caller::Check, _) => {}

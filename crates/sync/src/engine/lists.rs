@@ -64,7 +64,8 @@ impl Engine {
 
     /// Whether the list is changing, and all that it takes are in reach.
     pub fn is_handing_over(&mut self, now: Now) -> bool {
-        self.roll_calls.knowledge.lists.is_changing(cx!(self)) && self.obstacle_to_removing(now, &[]).is_none()
+        self.roll_calls.knowledge.lists.is_changing(cx!(self))
+            && self.obstacle_to_removing(now, &[]).is_none()
     }
 
     /// What the mesh waits for, if it has no first list, or can change its list only with the recovery phrase.
@@ -137,7 +138,9 @@ impl Engine {
 
     pub(super) fn on_roster_read(&mut self, certainty: Certainty) {
         match &mut self.side {
-            Side::Archive { .. } => self.list_keepers.inquiries.on_read(cx!(self), certainty != Certainty::Uncertain),
+            Side::Archive { .. } => {
+                self.list_keepers.inquiries.on_read(cx!(self), certainty != Certainty::Uncertain)
+            }
             side => side.with_publisher(|it| it.on_roster_read(cx!(self), certainty != Certainty::Uncertain)),
         }
     }
@@ -162,7 +165,9 @@ impl Engine {
             && self.roster.awaits_founder();
         if is_ours_to_sign {
             let mut signed = self.roster_to_hand_out();
-            if let Err(error) = signed.acknowledge(&self.signer).and_then(|_| self.add_roster(self.now, &signed)) {
+            if let Err(error) =
+                signed.acknowledge(&self.signer).and_then(|_| self.add_roster(self.now, &signed))
+            {
                 tracing::debug!(%error, "the first list of archives could not be signed");
             }
         }
@@ -181,7 +186,11 @@ impl Engine {
     }
 
     fn dark_archives(&self) -> BTreeSet<MachineId> {
-        self.roster.archives().map(|archive| archive.id).filter(|&id| self.follower.calls_dark(self.now, id)).collect()
+        self.roster
+            .archives()
+            .map(|archive| archive.id)
+            .filter(|&id| self.follower.calls_dark(self.now, id))
+            .collect()
     }
 }
 
@@ -191,7 +200,8 @@ impl Engine {
         if !self.is_in_touch() {
             return None;
         }
-        let is_slow = self.list_keepers.unsettled_since.is_some_and(|since| self.now >= since + SLOW_HAND_OVER);
+        let is_slow =
+            self.list_keepers.unsettled_since.is_some_and(|since| self.now >= since + SLOW_HAND_OVER);
         let is_upgrading = self.roll_calls.knowledge.lists.is_awaited() && !self.roster.awaits_founder();
         let why = match self.list_trouble() {
             Some(_) if is_upgrading && !is_slow => return None,
@@ -228,6 +238,8 @@ impl Engine {
     /// A laptop that reaches no archive cannot tell how the list stands.
     fn is_in_touch(&self) -> bool {
         let is_member = self.roster.member(self.me()).is_some();
-        is_member && (self.role == Role::Archive || self.role == Role::Analyst && self.conns.archives().next().is_some())
+        is_member
+            && (self.role == Role::Archive
+                || self.role == Role::Analyst && self.conns.archives().next().is_some())
     }
 }

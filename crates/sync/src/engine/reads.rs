@@ -162,14 +162,6 @@ impl Engine {
         is_sound && claims.counts(archive) && claims.covers(archive, batch)
     }
 
-    /// Dials every archive at once, unless one is connected already. The link may just have come back.
-    pub fn dial_if_alone(&mut self, now: Now) {
-        self.now = now;
-        if self.conns.archives().next().is_none() {
-            self.dialler.redial_now(cx!(self));
-        }
-    }
-
     /// The runs of a producer that an archive itself last told us of, however long ago.
     pub fn claimed(&self, archive: MachineId, producer: MachineId) -> &[Run] {
         self.follower.claims().get(archive).map_or(&[], |holder| holder.first_hand(producer))

@@ -177,7 +177,10 @@ impl Audits {
 
     /// Whether an archive has lately been asked for something that it claims of a producer, and has not handed it over.
     pub fn has_left_unserved(&self, archive: MachineId, producer: MachineId) -> bool {
-        self.archives.get(&archive).and_then(|state| state.unserved.as_ref()).is_some_and(|it| it.producer == producer)
+        self.archives
+            .get(&archive)
+            .and_then(|state| state.unserved.as_ref())
+            .is_some_and(|it| it.producer == producer)
     }
 
     pub(super) fn of<'a>(

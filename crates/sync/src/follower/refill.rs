@@ -56,7 +56,9 @@ impl Follower {
     /// Whether a live archive has something announced that we have lacked since we became sure.
     pub fn is_refilling(&self, cx: &Cx) -> bool {
         let Refill::Fetching(owed) = &self.refill else { return false };
-        owed.iter().rev().any(|(producer, run)| self.lacks(cx, *producer, run) && self.can_fetch(cx, *producer, run))
+        owed.iter()
+            .rev()
+            .any(|(producer, run)| self.lacks(cx, *producer, run) && self.can_fetch(cx, *producer, run))
     }
 
     /// Whether the archives in reach may have something replicated that we lack, so that a gateway must not go by our list alone.
@@ -82,13 +84,15 @@ impl Follower {
         }
         let snapshot = Snapshot::of(cx, &self.claims, &self.lost);
         let gaps = Ours::of(cx, producer).gaps(&[*run]);
-        let is_given_up = !gaps.is_empty() && gaps.iter().all(|gap| snapshot.is_given_up(producer, &gap.clone().into()));
+        let is_given_up =
+            !gaps.is_empty() && gaps.iter().all(|gap| snapshot.is_given_up(producer, &gap.clone().into()));
         self.can_fetch(cx, producer, run) || !is_given_up && self.claims.iter().any(|(_, it)| !it.is_live)
     }
 
     /// Positions alone do not show that one side of a fork is gone. That nobody can give it to us does.
     pub fn is_held_nowhere(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
-        !self.claims.has_live_copies(producer, &run.positions()) || self.lacks(cx, producer, run) && !self.can_fetch(cx, producer, run)
+        !self.claims.has_live_copies(producer, &run.positions())
+            || self.lacks(cx, producer, run) && !self.can_fetch(cx, producer, run)
     }
 
     fn lacks(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
@@ -97,7 +101,12 @@ impl Follower {
 
     fn can_fetch(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
         let gaps = Ours::of(cx, producer).gaps(&[*run]);
-        let mut claimed = self.claims.live_runs(producer).filter(|&(archive, _)| archive != cx.me()).flat_map(|(_, runs)| runs);
-        claimed.any(|it| gaps.overlaps(&it.positions())) || gaps.is_empty() && self.is_unsettled_at(producer, run.end - 1)
+        let mut claimed = self
+            .claims
+            .live_runs(producer)
+            .filter(|&(archive, _)| archive != cx.me())
+            .flat_map(|(_, runs)| runs);
+        claimed.any(|it| gaps.overlaps(&it.positions()))
+            || gaps.is_empty() && self.is_unsettled_at(producer, run.end - 1)
     }
 }

@@ -157,7 +157,9 @@ impl Scene {
             for (peer, &conn) in self.peers.iter().enumerate() {
                 for message in self.kit.sent(conn) {
                     match message {
-                        Message::Ping(n) => self.follower.on_pong(&mut self.kit.cx(), conn, n, false).unwrap(),
+                        Message::Ping(n) => {
+                            self.follower.on_pong(&mut self.kit.cx(), conn, n, false).unwrap()
+                        }
                         other => sent.push((peer, other)),
                     }
                 }

@@ -13,9 +13,9 @@
 mod awaited;
 mod challenge;
 mod exchange;
+mod freshness;
 mod outgoing;
 mod pulls;
-mod freshness;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -30,8 +30,8 @@ pub(crate) use self::awaited::reserve_for_awaited;
 pub(crate) use self::challenge::Challenges;
 use self::exchange::Exchanges;
 pub(crate) use self::exchange::Share;
-use self::pulls::Pulls;
 pub(crate) use self::freshness::{Freshness, rosters_needed};
+use self::pulls::Pulls;
 use self::storage::Storage;
 
 use self::versions::OtherVersions;

@@ -112,7 +112,8 @@ impl Publisher {
     pub fn await_announced(&mut self, cx: &mut Cx, wait: SyncId) {
         let announcing = self.flights.announcing_mut();
         announcing.wait = Some(wait);
-        if let Some(archive) = announcing.denied_by.take().filter(|_| !announcing.unconfirmed.runs.is_empty()) {
+        if let Some(archive) = announcing.denied_by.take().filter(|_| !announcing.unconfirmed.runs.is_empty())
+        {
             self.move_on_from(cx, archive);
         }
         cx.wake_by(cx.now);
@@ -133,7 +134,9 @@ impl Publisher {
                 }
             }
             (Some((conn, _, true)), None) => {
-                let runs = Vec::from_iter(announcing.unconfirmed.runs.iter().map(|&(run, _)| Run { base: None, ..run }));
+                let runs = Vec::from_iter(
+                    announcing.unconfirmed.runs.iter().map(|&(run, _)| Run { base: None, ..run }),
+                );
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
                 announcing.asked = Some(Asked { conn, wait, runs, at: cx.now });
                 cx.wake_by(cx.now + 2 * ANNOUNCING);
@@ -147,7 +150,13 @@ impl Publisher {
         self.flights.announcing().asked.as_ref().is_some_and(|asked| asked.conn == conn)
     }
 
-    pub fn on_announced(&mut self, cx: &mut Cx, conn: ConnId, prefix: u64, signatures: &[Receipt]) -> Handled {
+    pub fn on_announced(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        prefix: u64,
+        signatures: &[Receipt],
+    ) -> Handled {
         if signatures.len() > COPIES {
             return Err(Refusal::TooMuch);
         }

@@ -22,12 +22,12 @@ use blindmesh_store::files;
 use super::calls::Calls;
 use super::findings::Findings;
 use super::witnesses::Answers;
-use crate::{ConnId, Now};
 use crate::cx::Cx;
 use crate::limits::{SENIOR_ADDRESSES, SILENCE};
 use crate::membership::rosters_needed;
 use crate::news::News;
 use crate::wire::Finding;
+use crate::{ConnId, Now};
 
 /// An empty file, which a full card takes too.
 const MARK: &str = "unfinished-run";
@@ -83,7 +83,8 @@ impl Clearance {
 
     /// For a clean shutdown. A doubt outlasts that, and a removal that stops us may not have reached the disk.
     pub fn flush(&self, cx: &Cx) {
-        let is_settled = !self.is_in_doubt || self.is_granted || self.has_heard_enough(cx) && self.has_read(cx);
+        let is_settled =
+            !self.is_in_doubt || self.is_granted || self.has_heard_enough(cx) && self.has_read(cx);
         if cx.embargo.is_none() && is_settled {
             // A mark that stays costs only a wait.
             files::remove(&**cx.store.disk(), MARK).ok();

@@ -70,6 +70,7 @@ impl Findings {
             let found = self.found.get(&archive).filter(|(is_certain, _)| *is_certain || !must_be_certain);
             found.is_some_and(|(_, heads)| cx.roster.has_caught_up_with(heads))
         };
-        is_small(cx.roster.archives().len()) || cx.roster.archives().filter(|it| counts(it.id)).count() >= COPIES
+        is_small(cx.roster.archives().len())
+            || cx.roster.archives().filter(|it| counts(it.id)).count() >= COPIES
     }
 }

@@ -257,7 +257,9 @@ mod tests {
             tip: blindmesh_seal::BatchId::from_bytes([0; 32]),
         };
         let reply = |kind, signed| Reply::Runs {
-            runs: Vec::from_iter((kind == 2).then(|| crate::wire::ProducerRuns { producer: id(ADMIN), runs: vec![run] })),
+            runs: Vec::from_iter(
+                (kind == 2).then(|| crate::wire::ProducerRuns { producer: id(ADMIN), runs: vec![run] }),
+            ),
             is_indexing: kind == 3,
             signed,
             unkeyed: (kind == 1).then(|| vec![(id(ADMIN), run)]),

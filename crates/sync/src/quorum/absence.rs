@@ -22,7 +22,12 @@ impl Absences {
     }
 
     /// Gives those that have been dark for a week. One that is neither `in_reach` nor `dark` is still being dialled.
-    pub fn review(&mut self, cx: &mut Cx, in_reach: &BTreeSet<MachineId>, dark: &BTreeSet<MachineId>) -> Vec<MachineId> {
+    pub fn review(
+        &mut self,
+        cx: &mut Cx,
+        in_reach: &BTreeSet<MachineId>,
+        dark: &BTreeSet<MachineId>,
+    ) -> Vec<MachineId> {
         let Some(now_s) = (cx.config.clock)() else { return Vec::new() };
         self.0.retain(|&archive, _| cx.roster.member(archive).is_some() && !in_reach.contains(&archive));
         for &archive in dark {

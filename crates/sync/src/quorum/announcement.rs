@@ -50,7 +50,8 @@ impl Announcement {
     }
 
     pub fn verify(self, mesh: MeshId) -> Option<Verified> {
-        let is_vouched = self.sent.vouchers.iter().all(|it| it.is_for(mesh, self.batch.id, &self.sent.passes));
+        let is_vouched =
+            self.sent.vouchers.iter().all(|it| it.is_for(mesh, self.batch.id, &self.sent.passes));
         (is_vouched && Head::verify(mesh, self.sent.head.clone()).is_ok()).then_some(Verified(self))
     }
 

@@ -48,7 +48,9 @@ impl Parts {
     /// `None` if a call's fields do not go together.
     pub fn of_call(producers: Option<Vec<MachineId>>, count: usize) -> Option<Self> {
         match producers {
-            Some(named) => (named.len() == count && named.is_sorted_by(|a, b| a < b)).then_some(Self::Named(named)),
+            Some(named) => {
+                (named.len() == count && named.is_sorted_by(|a, b| a < b)).then_some(Self::Named(named))
+            }
             None => (1..=PARTS_PER_CALL).contains(&count).then_some(Self::Ranges(count)),
         }
     }
@@ -88,7 +90,9 @@ impl Parts {
     pub fn digests_of(&self, runs: impl Iterator<Item = (MachineId, Run)>) -> Vec<PartDigest> {
         let mut pages = BTreeMap::<_, Vec<_>>::new();
         runs.for_each(|(producer, run)| pages.entry(producer).or_default().push(run));
-        self.digests(pages.into_iter().map(|(producer, runs)| (producer, page_digest(producer, runs.into_iter()))))
+        self.digests(
+            pages.into_iter().map(|(producer, runs)| (producer, page_digest(producer, runs.into_iter()))),
+        )
     }
 }
 
@@ -116,8 +120,10 @@ impl Book {
     /// Whether to add this one would change nothing. A run that members vouch for afresh is worth having, since a
     /// newcomer may not know the keys of archives that left long ago.
     pub(super) fn has(&self, new: &super::Announcement, roster: &Roster, store: &Store) -> bool {
-        let is_renewal = |old: &Verified| old.run() == new.run() && !old.is_current(roster) && new.is_current(roster);
-        !self.of(new.producer()).iter().any(is_renewal) && self.covers(new.producer(), &new.run(), roster, store)
+        let is_renewal =
+            |old: &Verified| old.run() == new.run() && !old.is_current(roster) && new.is_current(roster);
+        !self.of(new.producer()).iter().any(is_renewal)
+            && self.covers(new.producer(), &new.run(), roster, store)
     }
 
     pub(super) fn add(&mut self, new: Verified, roster: &Roster, store: &Store) -> Added {
@@ -170,7 +176,9 @@ impl Book {
 
     fn pages_in<'a>(&'a self, parts: &Parts) -> impl Iterator<Item = (MachineId, &'a Page)> {
         let pages: Vec<_> = match parts {
-            Parts::Named(producers) => producers.iter().filter_map(|id| self.pages.get_key_value(id)).collect(),
+            Parts::Named(producers) => {
+                producers.iter().filter_map(|id| self.pages.get_key_value(id)).collect()
+            }
             Parts::Ranges(_) => self.pages.iter().collect(),
         };
         pages.into_iter().map(|(&producer, page)| (producer, page))

@@ -59,8 +59,12 @@ impl BookFile {
         for name in LogName::list(disk, FOLDER).unwrap_or_default() {
             let Ok(log) = Log::open(disk, FOLDER, name) else { continue };
             let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
-            let sent = records.filter(|it| it.kind == ANNOUNCEMENT).filter_map(|it| minicbor::decode(&it.payload).ok());
-            announcements.extend(sent.filter_map(|it| Announcement::parse(cx.roster.mesh(), it)).map(Announcement::trust));
+            let sent = records
+                .filter(|it| it.kind == ANNOUNCEMENT)
+                .filter_map(|it| minicbor::decode(&it.payload).ok());
+            announcements.extend(
+                sent.filter_map(|it| Announcement::parse(cx.roster.mesh(), it)).map(Announcement::trust),
+            );
         }
         announcements
     }
@@ -107,7 +111,8 @@ impl BookFile {
     }
 
     pub fn tick(&mut self, cx: &mut Cx, book: &Book) {
-        if self.saving.is_none() && self.due.is_some_and(|at| cx.is_due(at.max(self.retry_at.unwrap_or(at)))) {
+        if self.saving.is_none() && self.due.is_some_and(|at| cx.is_due(at.max(self.retry_at.unwrap_or(at))))
+        {
             let save = self.begin_save(cx, book);
             cx.run(Effort::Disk, || Outcome::Quorum(Finished::Saved(save())));
         }
@@ -146,11 +151,7 @@ impl BookFile {
     }
 }
 
-fn save(
-    disk: &Arc<dyn Disk>,
-    open: Option<OpenLog>,
-    announcements: &[Verified],
-) -> Result<OpenLog> {
+fn save(disk: &Arc<dyn Disk>, open: Option<OpenLog>, announcements: &[Verified]) -> Result<OpenLog> {
     let encode = |it: &Verified| minicbor::to_vec(it.to_wire()).expect("a Vec takes any write");
     let encoded = Vec::from_iter(announcements.iter().map(encode));
     let records = Vec::from_iter(encoded.iter().map(|bytes| (ANNOUNCEMENT, &bytes[..])));

@@ -90,7 +90,9 @@ impl Call {
         let Some(line) = self.lines.get_mut(&archive) else { return };
         match piece {
             Piece::Announcements(sent) => line.on_announcements(cx, conn, sent),
-            Piece::Response(response, signature) => line.on_response(cx, (archive, conn), *response, signature),
+            Piece::Response(response, signature) => {
+                line.on_response(cx, (archive, conn), *response, signature)
+            }
             Piece::Unreached => line.on_lost(conn),
         }
     }
@@ -126,7 +128,8 @@ impl Call {
         let counts_us = cx.role == Role::Archive && archives.remove(&cx.me());
         let is_storing = counts_us && !self.count_ourselves(cx, view, knowledge);
         let mut certainty = self.rounds.judge(self.aim, &knowledge.lists);
-        let mut wants_cut = certainty != Certainty::Certain && self.rounds.is_worth_a_cut(self.aim, &knowledge.lists);
+        let mut wants_cut =
+            certainty != Certainty::Certain && self.rounds.is_worth_a_cut(self.aim, &knowledge.lists);
         if wants_cut && self.is_round_over(cx) {
             self.rounds.cut();
             (self.cut_at, wants_cut) = (Some(cx.now), false);
@@ -160,7 +163,8 @@ impl Call {
             }
         }
         let mut ours = Ours::new(&self.subject, knowledge);
-        let mut is_paging = self.lines.values().filter_map(Line::paging_since).any(|at| !cx.is_due(at + HEDGE));
+        let mut is_paging =
+            self.lines.values().filter_map(Line::paging_since).any(|at| !cx.is_due(at + HEDGE));
         for (&archive, line) in &mut self.lines {
             match line.unlearnt(&mut ours, &mut self.learnt) {
                 Some(0) => {
@@ -203,12 +207,19 @@ impl Call {
     /// A round that is under way gets as long as the call had taken before it.
     fn is_round_over(&self, cx: &mut Cx) -> bool {
         let Some(cut_at) = self.cut_at else { return true };
-        let is_awaited = self.lines.iter().any(|(&archive, line)| line.is_busy() && self.rounds.awaits_again(archive));
+        let is_awaited =
+            self.lines.iter().any(|(&archive, line)| line.is_busy() && self.rounds.awaits_again(archive));
         !is_awaited || cx.is_due(cut_at + (cut_at - self.began).max(LEAST_ROUND))
     }
 
     /// Asks each archive whose answer is due, and that can be asked. Says whether any is worth waiting for.
-    fn ask_all(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge, archives: &BTreeSet<MachineId>) -> bool {
+    fn ask_all(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &Knowledge,
+        archives: &BTreeSet<MachineId>,
+    ) -> bool {
         let (mut ours, mut unasked) = (Ours::new(&self.subject, knowledge), Vec::new());
         for &archive in archives.iter().filter(|&&it| self.rounds.awaits(it)).collect::<Vec<_>>() {
             let line = self.lines.entry(archive).or_default();
@@ -219,7 +230,8 @@ impl Call {
                 }
             }
         }
-        let is_busy = |lines: &BTreeMap<_, Line>| archives.iter().any(|it| lines.get(it).is_some_and(Line::is_busy));
+        let is_busy =
+            |lines: &BTreeMap<_, Line>| archives.iter().any(|it| lines.get(it).is_some_and(Line::is_busy));
         if unasked.is_empty() {
             return is_busy(&self.lines);
         }
@@ -254,11 +266,14 @@ impl Call {
 
     fn roll(&self, knowledge: &Knowledge, certainty: Certainty, mut dark: BTreeSet<MachineId>) -> Roll {
         let answered = BTreeSet::from_iter(self.rounds.answered().map(|(archive, _)| archive));
-        let unsure = self.rounds.answered().filter(|(_, is_sure)| !is_sure).map(|(archive, _)| archive).collect();
+        let unsure =
+            self.rounds.answered().filter(|(_, is_sure)| !is_sure).map(|(archive, _)| archive).collect();
         dark.retain(|archive| !answered.contains(archive));
         let found: Vec<&Verified> = match (&self.scope, self.caller) {
             (Scope::All, Caller::Driver) => knowledge.book.iter().collect(),
-            (Scope::Producers(some), Caller::Driver) => some.iter().flat_map(|&it| knowledge.book.of(it)).collect(),
+            (Scope::Producers(some), Caller::Driver) => {
+                some.iter().flat_map(|&it| knowledge.book.of(it)).collect()
+            }
             _ => Vec::new(),
         };
         let mut announced = BTreeMap::<_, Vec<_>>::new();

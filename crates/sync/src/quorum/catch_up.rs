@@ -104,7 +104,8 @@ impl CatchUp {
             let connected = Vec::from_iter(cx.conns.archives().map(|(_, open)| open.peer));
             self.to_compare.extend(cx.random_choice(&connected));
         }
-        let archive = std::iter::from_fn(|| self.to_compare.pop_first()).find(|&it| cx.conns.to_archive(it).is_some())?;
+        let archive = std::iter::from_fn(|| self.to_compare.pop_first())
+            .find(|&it| cx.conns.to_archive(it).is_some())?;
         self.is_comparing = true;
         Some(archive)
     }

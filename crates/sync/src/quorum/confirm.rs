@@ -82,7 +82,14 @@ struct Check {
 }
 
 impl Confirmations {
-    pub fn on_await(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, publisher: Peer, runs: Vec<Run>) -> Handled {
+    pub fn on_await(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        vouching: &mut Vouching,
+        publisher: Peer,
+        runs: Vec<Run>,
+    ) -> Handled {
         self.checks.retain(|check| check.asker.conn != publisher.conn);
         self.add_check(cx, publisher, publisher.id, runs.clone())?;
         if !vouching.is_busy_with(publisher.id) {
@@ -100,9 +107,19 @@ impl Confirmations {
             return Err(Refusal::Malformed);
         }
         if self.checks.iter().filter(|check| check.asker.conn == asker.conn).count() < 16 * CALLS_PER_CONN {
-            self.checks.push(Check { asker, producer, runs, since: cx.now, next_search: cx.now + PAUSE, call: None });
+            self.checks.push(Check {
+                asker,
+                producer,
+                runs,
+                since: cx.now,
+                next_search: cx.now + PAUSE,
+                call: None,
+            });
         } else {
-            cx.send(asker.conn, &Message::Checked { awaited: Awaited::of(producer, &runs).prefix(), signature: None });
+            cx.send(
+                asker.conn,
+                &Message::Checked { awaited: Awaited::of(producer, &runs).prefix(), signature: None },
+            );
         }
         cx.wake_by(cx.now);
         Ok(())
@@ -127,7 +144,9 @@ impl Confirmations {
 
     pub fn on_called(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, id: CallId, roll: &Roll) {
         let has_quorum = roll.certainty == Certainty::Certain;
-        for mut check in Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id))) {
+        for mut check in
+            Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
+        {
             let was_covered = check.call.take().is_some_and(|(_, was_covered)| was_covered);
             if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
                 if !check.asker.is_archive() && !vouching.is_busy_with(check.producer) {
@@ -151,7 +170,13 @@ impl Confirmations {
         cx.wake_by(cx.now);
     }
 
-    pub fn on_checked(&mut self, cx: &mut Cx, archive: Peer, prefix: u64, signature: Option<Signature>) -> Handled {
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Cx,
+        archive: Peer,
+        prefix: u64,
+        signature: Option<Signature>,
+    ) -> Handled {
         for wait in self.waits.values_mut().filter(|wait| wait.pending.contains(&archive.conn)) {
             let awaited = Awaited::of(wait.producer, &wait.runs);
             if awaited.prefix() == prefix {
@@ -169,10 +194,13 @@ impl Confirmations {
     /// Asks other archives to check too, and tells each publisher whose wait is over.
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge) {
         self.waits.retain(|&conn, wait| {
-            if wait.signatures.len() < COPIES && (!wait.asked.is_empty() || are_covered(cx, knowledge, wait.producer, &wait.runs)) {
+            if wait.signatures.len() < COPIES
+                && (!wait.asked.is_empty() || are_covered(cx, knowledge, wait.producer, &wait.runs))
+            {
                 wait.ask_others(cx, view, knowledge);
             }
-            let is_hopeless = wait.hedge.is_some() && (wait.pending.is_empty() || cx.is_due(wait.since + 2 * ANNOUNCING));
+            let is_hopeless =
+                wait.hedge.is_some() && (wait.pending.is_empty() || cx.is_due(wait.since + 2 * ANNOUNCING));
             let is_over = wait.signatures.len() >= COPIES || is_hopeless;
             if is_over {
                 wait.tell(cx, conn);
@@ -200,14 +228,20 @@ impl Wait {
         if let Some((_, at)) = &mut self.hedge
             && cx.is_due(*at)
         {
-            (*at, wanted) = (cx.now + (cx.now - self.since).max(FIRST_WORD), (COPIES - 1).saturating_sub(signed));
+            (*at, wanted) =
+                (cx.now + (cx.now - self.since).max(FIRST_WORD), (COPIES - 1).saturating_sub(signed));
             cx.wake_by(*at);
         }
         if wanted == 0 {
             return;
         }
         // Those that vouched have just been heard from, and hold the batches that link the runs to their announcements.
-        let latest = knowledge.book.of(self.producer).iter().rev().find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
+        let latest = knowledge
+            .book
+            .of(self.producer)
+            .iter()
+            .rev()
+            .find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
         let holders = latest.map(|it| it.announced().holders);
         let unasked = cx.conns.archives().filter(|(conn, _)| !self.asked.contains(conn));
         let ranked = BTreeSet::from_iter(unasked.map(|(conn, open)| {
@@ -225,9 +259,17 @@ impl Wait {
     /// Fewer than three signatures are worth nothing, and would only cost radio.
     fn tell(&self, cx: &mut Cx, publisher: ConnId) {
         let count = if self.signatures.len() >= COPIES { COPIES } else { 0 };
-        let brief = |(&signer, &signature)| Receipt { signer: key_prefix(signer), signature, heads: None, life: None };
+        let brief = |(&signer, &signature)| Receipt {
+            signer: key_prefix(signer),
+            signature,
+            heads: None,
+            life: None,
+        };
         let signatures = self.signatures.iter().take(count).map(brief).collect();
-        cx.send(publisher, &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures });
+        cx.send(
+            publisher,
+            &Message::Announced { awaited: Awaited::of(self.producer, &self.runs).prefix(), signatures },
+        );
     }
 }
 

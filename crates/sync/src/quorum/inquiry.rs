@@ -79,7 +79,8 @@ impl Inquiries {
     pub fn on_found(&mut self, cx: &mut Cx, archive: MachineId, nonce: Nonce, finding: Finding) {
         if let Some(gathering) = self.gatherings.get_mut(&nonce).filter(|it| it.asked.contains(&archive))
             && !gathering.found.contains_key(&archive)
-            && let Some((_, heads)) = finding.verify(nonce, &Heads::default(), cx.roster).filter(|it| it.0 == archive)
+            && let Some((_, heads)) =
+                finding.verify(nonce, &Heads::default(), cx.roster).filter(|it| it.0 == archive)
         {
             gathering.found.insert(archive, (finding, heads));
             cx.wake_by(cx.now);
@@ -99,7 +100,8 @@ impl Gathering {
         // If our own read was certain, an archive that says otherwise must not cost the gateway its start, unless all do.
         let is_choosy = ours == Some(true) && cx.now < self.since + 2 * SILENCE;
         // Heads that we cannot supply would make the gateway take us for the one who withholds them.
-        let is_usable = |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
+        let is_usable =
+            |(it, heads): &&(Finding, Heads)| cx.roster.knows(heads) && (it.is_certain || !is_choosy);
         let mut usable = Vec::from_iter(self.found.values().filter(is_usable).map(|(finding, _)| finding));
         if ours.is_some() && usable.len() >= COPIES {
             usable.sort_by_key(|finding| !finding.is_certain);
@@ -115,8 +117,11 @@ impl Gathering {
 
     /// Asks a spare too, since any may have failed unnoticed.
     fn ask_more(&mut self, cx: &mut Cx, nonce: Nonce) {
-        let mut others = Vec::from_iter(cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer)));
-        others.sort_by_cached_key(|(_, it)| (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer)));
+        let mut others =
+            Vec::from_iter(cx.conns.archives().filter(|(_, open)| !self.asked.contains(&open.peer)));
+        others.sort_by_cached_key(|(_, it)| {
+            (cx.conns.is_unreliable(it, cx.now), affinity(self.gateway.id, it.peer))
+        });
         for (conn, open) in others.into_iter().take(COPIES) {
             self.asked.insert(open.peer);
             cx.send(conn, &Message::Inquiry(nonce));

@@ -16,7 +16,8 @@ use super::rounds::Moment;
 use super::{Knowledge, View};
 use crate::cx::Cx;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, FRAME_BYTES, HEDGE, QUERY_SILENCE, QUERY_TIMEOUT, SLOWEST_REPLY_RATE,
+    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, FRAME_BYTES, HEDGE, QUERY_SILENCE, QUERY_TIMEOUT,
+    SLOWEST_REPLY_RATE,
 };
 use crate::wire::{self, Call, Gift, Message, PartDigest, Response};
 use crate::{ConnId, Nonce, Now};
@@ -125,7 +126,9 @@ impl Line {
 
     /// Since when a whole page has been on its way.
     pub fn paging_since(&self) -> Option<Now> {
-        self.question().filter(|it| it.wants_page && !matches!(self.state, State::Unlearnt(..))).map(|it| it.heard_at)
+        self.question()
+            .filter(|it| it.wants_page && !matches!(self.state, State::Unlearnt(..)))
+            .map(|it| it.heard_at)
     }
 
     pub fn has_nonce(&self, nonce: Nonce) -> bool {
@@ -134,7 +137,9 @@ impl Line {
 
     fn question(&self) -> Option<&Question> {
         match &self.state {
-            State::Asked(it) | State::Answered(it, _) | State::Checking(it, _) | State::Unlearnt(it, _) => Some(it),
+            State::Asked(it) | State::Answered(it, _) | State::Checking(it, _) | State::Unlearnt(it, _) => {
+                Some(it)
+            }
             State::Idle | State::Useless => None,
         }
     }
@@ -159,7 +164,8 @@ impl Line {
             let is_fit = cx.conns.get(conn).is_some_and(|it| it.peer != archive && it.their_heads.is_some());
             is_fit && !self.failed.contains(&Way::Through(conn))
         });
-        let is_reliable = |conn: &ConnId| cx.conns.get(*conn).is_some_and(|it| !cx.conns.is_unreliable(it, cx.now));
+        let is_reliable =
+            |conn: &ConnId| cx.conns.get(*conn).is_some_and(|it| !cx.conns.is_unreliable(it, cx.now));
         if go_betweens.iter().any(is_reliable) {
             go_betweens.retain(is_reliable);
         }
@@ -167,7 +173,14 @@ impl Line {
     }
 
     /// Puts a question. `have` are the digests of our own parts.
-    pub fn ask(&mut self, cx: &mut Cx, to: (MachineId, Way), moment: Moment, ours: &mut Ours, wants_page: bool) {
+    pub fn ask(
+        &mut self,
+        cx: &mut Cx,
+        to: (MachineId, Way),
+        moment: Moment,
+        ours: &mut Ours,
+        wants_page: bool,
+    ) {
         let ((archive, way), mut have) = (to, ours.digests().to_vec());
         // An archive that is behind would send the same old parts again and again.
         if wants_page {
@@ -279,7 +292,12 @@ impl Line {
 
     /// Once we know the roster and the lists that a response names, gives the announcements that are new to us.
     /// [`Self::on_checked`] is then due.
-    pub fn take_news(&mut self, cx: &mut Cx, aim: Aim, knowledge: &Knowledge) -> Option<(Nonce, Vec<Announcement>)> {
+    pub fn take_news(
+        &mut self,
+        cx: &mut Cx,
+        aim: Aim,
+        knowledge: &Knowledge,
+    ) -> Option<(Nonce, Vec<Announcement>)> {
         let State::Answered(question, response) = &self.state else { return None };
         if !cx.roster.has_caught_up_with(&response.heads) {
             return None;
@@ -306,7 +324,11 @@ impl Line {
             self.failed.insert(question.way);
             return;
         }
-        if self.start_number.replace(response.start_number).is_some_and(|earlier| earlier != response.start_number) {
+        if self
+            .start_number
+            .replace(response.start_number)
+            .is_some_and(|earlier| earlier != response.start_number)
+        {
             // It may have lost what it was given, and this question did not ask about all of that.
             (self.owed, self.its_parts) = Default::default();
             if ours.subject.gift.is_some() || question.wants_page {
@@ -351,11 +373,22 @@ impl Line {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return None };
         self.its_parts.clear();
         let Response { start_number, is_sure, .. } = response;
-        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted { asked: question.moment, start_number, is_sure })
+        (!gives || matches!(self.owed, Owed::Nothing)).then_some(Counted {
+            asked: question.moment,
+            start_number,
+            is_sure,
+        })
     }
 
     /// Asks again, for a whole page of what we have yet to learn.
-    pub fn ask_for_page(&mut self, cx: &mut Cx, archive: MachineId, moment: Moment, ours: &mut Ours, learnt: &Learnt) {
+    pub fn ask_for_page(
+        &mut self,
+        cx: &mut Cx,
+        archive: MachineId,
+        moment: Moment,
+        ours: &mut Ours,
+        learnt: &Learnt,
+    ) {
         let State::Unlearnt(question, response) = std::mem::take(&mut self.state) else { return };
         let its_parts = Learnt::from_iter(differing(&response));
         self.its_parts.retain(|(part, _)| differing(&response).all(|(other, _)| other != *part));

@@ -70,7 +70,8 @@ impl LiveLists {
         if theirs == ours {
             return true;
         }
-        let is_news = |heads: &Heads| !ours.proposed.contains(heads) && self.succession.could_follow(roster, heads);
+        let is_news =
+            |heads: &Heads| !ours.proposed.contains(heads) && self.succession.could_follow(roster, heads);
         if theirs.completed.iter().chain(&theirs.proposed).any(is_news) {
             return false;
         }
@@ -80,7 +81,9 @@ impl LiveLists {
             // A hand-over is what joins a fork again.
             Purpose::HandOver => {
                 let target = self.succession.target(roster);
-                is_on_a_fork && theirs.is_firm && target.is_some_and(|it| theirs.proposed.contains(it.heads()))
+                is_on_a_fork
+                    && theirs.is_firm
+                    && target.is_some_and(|it| theirs.proposed.contains(it.heads()))
             }
         }
     }
@@ -121,7 +124,9 @@ impl LiveLists {
 
     /// Whether its completion neither follows ours nor comes before it. That takes more faults than the design allows.
     fn is_on_a_fork(&self, roster: &Roster, theirs: &Stage) -> bool {
-        let (Some(ours), Some(heads)) = (self.succession.completed(), &theirs.completed) else { return false };
+        let (Some(ours), Some(heads)) = (self.succession.completed(), &theirs.completed) else {
+            return false;
+        };
         let is_beside = |it: Edition| !it.is_later_than(&ours.edition) && !ours.edition.is_later_than(&it);
         heads != ours.heads() && roster.edition(heads).is_some_and(is_beside)
     }
@@ -139,7 +144,10 @@ impl LiveLists {
     }
 
     /// The latest bulletin of each archive that is connected.
-    pub fn bulletins<'a, 'b>(&'a self, cx: &Cx<'b>) -> impl Iterator<Item = (MachineId, &'a Bulletin)> + use<'a, 'b> {
+    pub fn bulletins<'a, 'b>(
+        &'a self,
+        cx: &Cx<'b>,
+    ) -> impl Iterator<Item = (MachineId, &'a Bulletin)> + use<'a, 'b> {
         let heard = |conn| self.peers.get(&conn)?.heard.as_ref();
         cx.conns.archives().filter_map(move |(conn, open)| Some((open.peer, heard(conn)?)))
     }
@@ -152,10 +160,12 @@ impl LiveLists {
     /// Whether no live list is the one to end on.
     pub(super) fn needs_proposal(&self, cx: &Cx) -> bool {
         let Some(latest) = self.succession.latest() else { return self.succession.completed().is_some() };
-        let is_restated = || cx.roster.edition(cx.roster.heads()).is_some_and(|it| it.restates(&latest.edition));
+        let is_restated =
+            || cx.roster.edition(cx.roster.heads()).is_some_and(|it| it.restates(&latest.edition));
         let must_join = |(_, it): (_, &Bulletin)| {
             let theirs = || cx.roster.edition(it.stage.completed.as_ref()?);
-            self.is_on_a_fork(cx.roster, &it.stage) && theirs().is_some_and(|it| !latest.edition.is_later_than(&it))
+            self.is_on_a_fork(cx.roster, &it.stage)
+                && theirs().is_some_and(|it| !latest.edition.is_later_than(&it))
         };
         !latest.archives.iter().copied().eq(cx.roster.archives().map(|archive| archive.id))
             || is_restated()
@@ -164,7 +174,8 @@ impl LiveLists {
 
     /// The archives that are not among these, and have not told us themselves that they have announced what they had stored.
     pub fn not_upgraded(&self, known: &BTreeSet<MachineId>) -> BTreeSet<MachineId> {
-        let upgraded = self.peers.values().filter(|peer| peer.heard.as_ref().is_some_and(|it| it.has_upgraded));
+        let upgraded =
+            self.peers.values().filter(|peer| peer.heard.as_ref().is_some_and(|it| it.has_upgraded));
         &(self.members() - known) - &upgraded.map(|peer| peer.id).collect()
     }
 
@@ -172,7 +183,8 @@ impl LiveLists {
     pub fn beyond_recall(&self, roster: &Roster) -> BTreeSet<MachineId> {
         let ours = roster.edition(roster.heads());
         let is_restated = |list: &&List| ours.as_ref().is_some_and(|ours| ours.restates(&list.edition));
-        let has_lost_half = |list: &&List| !Lists::from_iter([list.archives.clone()]).keep_most(self.members());
+        let has_lost_half =
+            |list: &&List| !Lists::from_iter([list.archives.clone()]).keep_most(self.members());
         let stuck = self.succession.live().filter(has_lost_half).filter(|list| !is_restated(list));
         stuck.flat_map(|list| &list.archives - self.members()).collect()
     }
@@ -225,7 +237,8 @@ impl LiveLists {
 
     /// Our stage goes ahead of any roll call, so the votes that we lack come back ahead of its answer.
     pub fn on_opened(&mut self, cx: &mut Cx, conn: ConnId) {
-        if let Some(peer) = cx.conns.peer(conn).filter(|peer| ![peer.role, cx.role].contains(&Role::Gateway)) {
+        if let Some(peer) = cx.conns.peer(conn).filter(|peer| ![peer.role, cx.role].contains(&Role::Gateway))
+        {
             self.peers.insert(conn, Peer { id: peer.id, heard: None, told: None });
             self.tell(cx, conn);
         }
@@ -274,8 +287,12 @@ impl LiveLists {
     /// A proposal needs votes from every older live list before it is handed over to. Says whether we have just added ours.
     fn second_latest_proposal(&mut self, cx: &mut Cx) -> bool {
         let latest = self.succession.latest().map(|list| list.heads().clone());
-        let latest = latest.filter(|it| self.stage().proposed.contains(it) && !self.has_voted(Step::Proposal, it));
-        latest.filter(|_| cx.role == Role::Archive).inspect(|heads| self.sign(cx, Step::Proposal, heads)).is_some()
+        let latest =
+            latest.filter(|it| self.stage().proposed.contains(it) && !self.has_voted(Step::Proposal, it));
+        latest
+            .filter(|_| cx.role == Role::Archive)
+            .inspect(|heads| self.sign(cx, Step::Proposal, heads))
+            .is_some()
     }
 
     /// A vote replaces our last for its step, unless that was for a live list.
@@ -286,7 +303,8 @@ impl LiveLists {
     }
 
     fn drop_spent_votes(&mut self, roster: &Roster) {
-        let heard = self.peers.values_mut().flat_map(|peer| &mut peer.heard).map(|bulletin| &mut bulletin.votes);
+        let heard =
+            self.peers.values_mut().flat_map(|peer| &mut peer.heard).map(|bulletin| &mut bulletin.votes);
         for votes in heard.chain([&mut self.own_votes]) {
             votes.retain(|vote| self.succession.could_follow(roster, &vote.roster));
         }

@@ -35,6 +35,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{BatchRef, MachineId, Signature};
 use blindmesh_store::Run;
 
+pub(crate) use self::absence::Absences;
 use self::announcement::{Announcement, Verified};
 pub(crate) use self::book::Book;
 use self::book_file::Saved;
@@ -43,12 +44,11 @@ use self::catch_up::CatchUp;
 pub use self::confirm::Awaited;
 use self::confirm::Confirmations;
 pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
-pub(crate) use self::absence::Absences;
 pub(crate) use self::inquiry::Inquiries;
-pub(crate) use self::lists::LiveLists;
-use self::roll::Aim;
 pub(crate) use self::knowledge::Knowledge;
+pub(crate) use self::lists::LiveLists;
 use self::respond::Responses;
+use self::roll::Aim;
 pub(crate) use self::roll::Caller;
 pub use self::roll::{Announced, CallId, Roll, Scope};
 pub use self::rule::{Certainty, Heard, Lists, Purpose, Tally, is_small, quorum_of};
@@ -245,7 +245,13 @@ impl RollCalls {
         id
     }
 
-    fn begin_as(&mut self, cx: &mut Cx, who: (CallId, Caller), what: (Aim, Scope), give_up_after: Option<Duration>) {
+    fn begin_as(
+        &mut self,
+        cx: &mut Cx,
+        who: (CallId, Caller),
+        what: (Aim, Scope),
+        give_up_after: Option<Duration>,
+    ) {
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
@@ -255,10 +261,20 @@ impl RollCalls {
         }
         if let Some(archive) = self.catch_up.next_comparison(cx) {
             let id = CallId(cx.next_number());
-            self.begin_as(cx, (id, Caller::Comparison), (Aim::Compare(archive), Scope::All), Some(QUERY_TIMEOUT / 6));
+            self.begin_as(
+                cx,
+                (id, Caller::Comparison),
+                (Aim::Compare(archive), Scope::All),
+                Some(QUERY_TIMEOUT / 6),
+            );
         }
         while let Some((id, producers)) = self.confirmations.next_call(cx, &self.knowledge) {
-            self.begin_as(cx, (id, Caller::Check), (Aim::Quorum(Purpose::Announce), Scope::Producers(producers)), None);
+            self.begin_as(
+                cx,
+                (id, Caller::Check),
+                (Aim::Quorum(Purpose::Announce), Scope::Producers(producers)),
+                None,
+            );
         }
     }
 
@@ -276,7 +292,9 @@ impl RollCalls {
 
     pub fn on_called(&mut self, cx: &mut Cx, view: View, conn: ConnId, nonce: Nonce, piece: Piece) {
         let asked = self.calls.iter_mut().find_map(|(&id, call)| Some((id, call.asked_with(nonce)?, call)));
-        let Some((id, archive, call)) = asked else { return self.responses.pass_back(cx, conn, nonce, piece) };
+        let Some((id, archive, call)) = asked else {
+            return self.responses.pass_back(cx, conn, nonce, piece);
+        };
         call.on_piece(cx, archive, conn, piece);
         self.advance(cx, view, id);
     }
@@ -284,13 +302,26 @@ impl RollCalls {
 
 /// What an archive is asked and told.
 impl RollCalls {
-    pub fn on_call(&mut self, cx: &mut Cx, view: View, conn: ConnId, call: wire::Call, is_passed_on: bool) -> Handled {
+    pub fn on_call(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        conn: ConnId,
+        call: wire::Call,
+        is_passed_on: bool,
+    ) -> Handled {
         self.responses.on_call(cx, &self.knowledge, conn, call, is_passed_on)?;
         self.responses.advance(cx, view, &mut self.knowledge);
         Ok(())
     }
 
-    pub fn on_pass_call(&mut self, cx: &mut Cx, conn: ConnId, archive: MachineId, call: Box<wire::Call>) -> Handled {
+    pub fn on_pass_call(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        archive: MachineId,
+        call: Box<wire::Call>,
+    ) -> Handled {
         self.responses.pass_on(cx, conn, archive, call)
     }
 
@@ -322,7 +353,13 @@ impl RollCalls {
         self.vouching.on_vouch(cx, view, conn, batch, passes);
     }
 
-    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
+    pub fn on_vouched(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        batch: BatchRef,
+        voucher: Option<Voucher>,
+    ) -> Handled {
         self.vouching.on_vouched(cx, conn, batch, voucher)
     }
 
@@ -334,7 +371,13 @@ impl RollCalls {
         self.confirmations.add_check(cx, archive, producer, runs)
     }
 
-    pub fn on_checked(&mut self, cx: &mut Cx, archive: Peer, awaited: u64, signature: Option<Signature>) -> Handled {
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Cx,
+        archive: Peer,
+        awaited: u64,
+        signature: Option<Signature>,
+    ) -> Handled {
         self.confirmations.on_checked(cx, archive, awaited, signature)
     }
 }

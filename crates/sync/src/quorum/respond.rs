@@ -7,8 +7,8 @@ use blindmesh_seal::{Domain, MachineId};
 
 use super::announcement::{Verified, in_frames};
 use super::book::Parts;
-use super::knowledge::Mark;
 use super::call::verify_all;
+use super::knowledge::Mark;
 use super::{Finished, Knowledge, View};
 use crate::cx::Cx;
 use crate::job::Outcome;
@@ -63,7 +63,14 @@ struct PassedOn {
 }
 
 impl Responses {
-    pub fn on_call(&mut self, cx: &mut Cx, knowledge: &Knowledge, conn: ConnId, call: Call, is_passed_on: bool) -> Handled {
+    pub fn on_call(
+        &mut self,
+        cx: &mut Cx,
+        knowledge: &Knowledge,
+        conn: ConnId,
+        call: Call,
+        is_passed_on: bool,
+    ) -> Handled {
         let parts = Parts::of_call(call.producers.clone(), call.have.len()).ok_or(Refusal::Malformed)?;
         let question = Question { conn, to_sign: is_passed_on.then(|| call.digest()), call, parts };
         let bytes = question.call.gift.as_ref().map(|gift| minicbor::to_vec(gift).map_or(0, |it| it.len()));
@@ -83,7 +90,8 @@ impl Responses {
 
     fn has_room(&self, conn: ConnId, bytes: usize) -> bool {
         let theirs = || self.waiting.values().filter(|it| it.question.conn == conn);
-        theirs().count() < CALLS_PER_CONN && theirs().map(|it| it.bytes).sum::<usize>() + bytes <= ANSWER_BYTES / 4
+        theirs().count() < CALLS_PER_CONN
+            && theirs().map(|it| it.bytes).sum::<usize>() + bytes <= ANSWER_BYTES / 4
     }
 
     /// Takes each waiting gift as far as it can go.
@@ -110,7 +118,13 @@ impl Responses {
     }
 
     /// A gift's signatures have been checked.
-    pub fn on_checked(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, number: u64, gift: Option<Vec<Verified>>) {
+    pub fn on_checked(
+        &mut self,
+        cx: &mut Cx,
+        knowledge: &mut Knowledge,
+        number: u64,
+        gift: Option<Vec<Verified>>,
+    ) {
         let is_taken = gift.is_some_and(|gift| knowledge.add(cx, gift));
         if let Some(waiting) = self.waiting.get_mut(&number).filter(|_| is_taken) {
             waiting.begin_storing(cx, knowledge);
@@ -124,7 +138,9 @@ impl Responses {
         Parts::of_call(call.producers.clone(), call.have.len()).ok_or(Refusal::Malformed)?;
         let open = self.passed_on.values().filter(|it| it.caller == caller).count();
         let has_room = |&to: &ConnId| {
-            open < CALLS_PER_CONN && cx.out.queued_bytes(to) < ANSWER_BYTES / 4 && !self.passed_on.contains_key(&(to, call.nonce))
+            open < CALLS_PER_CONN
+                && cx.out.queued_bytes(to) < ANSWER_BYTES / 4
+                && !self.passed_on.contains_key(&(to, call.nonce))
         };
         match cx.conns.to_archive(archive).filter(has_room) {
             Some(to) => {
@@ -165,7 +181,8 @@ impl Responses {
 impl Waiting {
     /// Only the caller's roster tells whose signatures count.
     fn open_gift(&mut self, cx: &mut Cx, knowledge: &mut Knowledge, number: u64) {
-        let Some(gift) = self.question.call.gift.take_if(|gift| cx.roster.has_caught_up_with(&gift.heads)) else {
+        let Some(gift) = self.question.call.gift.take_if(|gift| cx.roster.has_caught_up_with(&gift.heads))
+        else {
             return;
         };
         let (news, mesh) = (knowledge.news_among(cx, gift.announcements), cx.roster.mesh());
@@ -173,7 +190,9 @@ impl Waiting {
             return self.begin_storing(cx, knowledge);
         }
         self.stage = Stage::Checking;
-        cx.run(super::effort_to_check(&news), move || Outcome::Quorum(Finished::Gift(number, verify_all(mesh, news))));
+        cx.run(super::effort_to_check(&news), move || {
+            Outcome::Quorum(Finished::Gift(number, verify_all(mesh, news)))
+        });
     }
 
     fn begin_storing(&mut self, cx: &Cx, knowledge: &Knowledge) {
@@ -184,15 +203,32 @@ impl Waiting {
 impl Question {
     fn answer(&self, cx: &Cx, knowledge: &Knowledge) -> Answer {
         let digests = knowledge.book.digests(&self.parts).into_iter().zip(&self.call.have).zip(0..);
-        let differing = Vec::from_iter(digests.filter(|((ours, theirs), _)| ours != *theirs).map(|((ours, _), part)| (part, ours)));
+        let differing = Vec::from_iter(
+            digests.filter(|((ours, theirs), _)| ours != *theirs).map(|((ours, _), part)| (part, ours)),
+        );
         let announcements = self.page(cx, knowledge, differing.iter().map(|&(part, _)| part as usize));
         let Knowledge { start_number, is_sure, .. } = *knowledge;
         let heads = cx.roster.heads().clone();
-        Answer { announcements, response: Response { start_number, is_sure, heads, is_kept: false, differing, stage: knowledge.lists.stage().clone() } }
+        Answer {
+            announcements,
+            response: Response {
+                start_number,
+                is_sure,
+                heads,
+                is_kept: false,
+                differing,
+                stage: knowledge.lists.stage().clone(),
+            },
+        }
     }
 
     /// As many whole parts as the caller has asked for. One that does not read what we send gets none.
-    fn page(&self, cx: &Cx, knowledge: &Knowledge, parts: impl ExactSizeIterator<Item = usize>) -> Vec<Verified> {
+    fn page(
+        &self,
+        cx: &Cx,
+        knowledge: &Knowledge,
+        parts: impl ExactSizeIterator<Item = usize>,
+    ) -> Vec<Verified> {
         if parts.len() == 0 || cx.out.queued_bytes(self.conn) > ANSWER_BYTES / 4 {
             return Vec::new();
         }
@@ -212,8 +248,11 @@ impl Question {
 
 impl Answer {
     fn send(&self, cx: &mut Cx, question: &Question) {
-        let signature = question.to_sign.map(|call| cx.signer.sign(Domain::Response, &signed_bytes(call, &self.response)));
-        let pieces = in_frames(&self.announcements, ANNOUNCEMENT_PAGE_BYTES / 8).into_iter().map(Piece::Announcements);
+        let signature = question
+            .to_sign
+            .map(|call| cx.signer.sign(Domain::Response, &signed_bytes(call, &self.response)));
+        let pieces =
+            in_frames(&self.announcements, ANNOUNCEMENT_PAGE_BYTES / 8).into_iter().map(Piece::Announcements);
         for piece in pieces.chain([Piece::Response(Box::new(self.response.clone()), signature)]) {
             cx.send(question.conn, &Message::Called { nonce: question.call.nonce, piece });
         }

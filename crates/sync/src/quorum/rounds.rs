@@ -73,13 +73,17 @@ impl Rounds {
     fn tally(&self, aim: Aim, cut: Moment) -> Tally {
         // To announce, the last round must be a certain read by itself. A read may rest on any sure answer.
         let counted = self.answers.iter().filter(|(_, it)| !aim.gives() || it.last_asked > cut);
-        let heard = |it: &Answers| Heard { is_sure: it.is_sure, is_steady: it.first_heard < cut && cut < it.last_asked };
+        let heard = |it: &Answers| Heard {
+            is_sure: it.is_sure,
+            is_steady: it.first_heard < cut && cut < it.last_asked,
+        };
         counted.map(|(&archive, it)| (archive, heard(it))).collect()
     }
 
     /// Whether a further round could end the call: all who have answered would do, and the last cut had only some of them.
     pub fn is_worth_a_cut(&self, aim: Aim, lists: &LiveLists) -> bool {
-        let has_newcomer = self.answers.values().any(|it| self.cuts.last().is_none_or(|&cut| it.first_heard > cut));
+        let has_newcomer =
+            self.answers.values().any(|it| self.cuts.last().is_none_or(|&cut| it.first_heard > cut));
         let hoped = self.answered().map(|(archive, is_sure)| (archive, Heard { is_sure, is_steady: true }));
         has_newcomer && self.cuts.len() < CUTS && aim.judge(lists, &hoped.collect()) == Certainty::Certain
     }
@@ -102,7 +106,8 @@ mod tests {
 
     #[test]
     fn only_one_start_number_before_the_cut_and_in_answer_to_a_question_after_it_is_steady() {
-        let (mut rounds, [kept, restarted, asked_early, late, silent]) = (Rounds::default(), ARCHIVES.map(id));
+        let (mut rounds, [kept, restarted, asked_early, late, silent]) =
+            (Rounds::default(), ARCHIVES.map(id));
         let early = rounds.next_moment();
         [kept, restarted, asked_early, silent].into_iter().for_each(|it| rounds.count(it, early, 1, true));
         rounds.cut();

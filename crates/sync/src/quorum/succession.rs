@@ -80,7 +80,8 @@ impl Succession {
 
     /// The live list that is later than all the others, if there is one.
     pub fn latest(&self) -> Option<&List> {
-        let follows = |it: &List, other: &List| it.heads() == other.heads() || it.edition.is_later_than(&other.edition);
+        let follows =
+            |it: &List, other: &List| it.heads() == other.heads() || it.edition.is_later_than(&other.edition);
         self.live().find(|it| self.live().all(|other| follows(it, other)))
     }
 
@@ -89,7 +90,8 @@ impl Succession {
         let latest = self.latest()?;
         let proposal = self.proposals.iter().find(|it| it.list.heads() == latest.heads())?;
         let mut older = self.live().filter(|it| it.heads() != latest.heads());
-        let has_voted = |list| Voters::of(roster, Some(list), &latest.edition).choose(&proposal.votes).is_some();
+        let has_voted =
+            |list| Voters::of(roster, Some(list), &latest.edition).choose(&proposal.votes).is_some();
         older.all(has_voted).then_some(latest)
     }
 
@@ -194,7 +196,8 @@ impl Voters {
     /// Three of their votes, or those of more than half where that is fewer. At most one lies, so one is honest.
     fn choose<'a>(&self, votes: impl IntoIterator<Item = &'a Vote>) -> Option<Vec<Vote>> {
         let (needed, mut signers) = (COPIES.min(self.0.len() / 2 + 1), BTreeSet::new());
-        let theirs = votes.into_iter().filter(|vote| self.0.contains(&vote.signer) && signers.insert(vote.signer));
+        let theirs =
+            votes.into_iter().filter(|vote| self.0.contains(&vote.signer) && signers.insert(vote.signer));
         let chosen = Vec::from_iter(theirs.take(needed).cloned());
         (chosen.len() == needed).then_some(chosen)
     }

@@ -70,17 +70,25 @@ impl Sweep {
         }
     }
 
-    pub fn keep_house(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, vouching: &mut Vouching) {
+    pub fn keep_house(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &mut Knowledge,
+        vouching: &mut Vouching,
+    ) {
         let due = self.looks.iter().filter(|(_, look)| look.at <= cx.now).map(|(&producer, _)| producer);
         for producer in Vec::from_iter(due.take(AT_ONCE)) {
             let Some(look) = self.looks.remove(&producer) else { continue };
             knowledge.tidy(cx, producer);
-            let unannounced = Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
+            let unannounced =
+                Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
             if unannounced.is_empty() {
                 self.stored.remove(&producer);
             }
             if !vouching.is_busy_with(producer) {
-                let wishes = Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
+                let wishes =
+                    Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
                 wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));
             }
             if look.runs != view.follower.claims().runs(cx.me(), producer) {
@@ -101,7 +109,11 @@ impl Look {
 
 /// Whether archives that are still members have announced all of a run, in one piece.
 pub(super) fn is_announced(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> bool {
-    knowledge.book.of(producer).iter().any(|it| it.is_current(cx.roster) && it.covers(run, cx.roster, &cx.store))
+    knowledge
+        .book
+        .of(producer)
+        .iter()
+        .any(|it| it.is_current(cx.roster) && it.covers(run, cx.roster, &cx.store))
 }
 
 /// As much of a run of ours as two other live archives claim too, up to the latest batch that they share.
@@ -110,9 +122,13 @@ pub(super) fn wish_for(cx: &Cx, view: View, producer: MachineId, run: &Run) -> O
     for (archive, runs) in view.follower.claims().live_runs(producer) {
         let overlapping = runs.iter().filter(|it| it.start < run.end && run.start < it.end);
         // A run with our very tip is surely on our side of any fork.
-        let best = overlapping.map(|it| (it.end.min(run.end), it.tip == run.tip, it.start.max(run.start))).max();
+        let best =
+            overlapping.map(|it| (it.end.min(run.end), it.tip == run.tip, it.start.max(run.start))).max();
         let is_in_reach = cx.conns.to_archive(archive).is_some();
-        claimed.extend(best.filter(|_| is_in_reach).map(|(end, is_same, start)| (end, is_same, std::cmp::Reverse(start), archive)));
+        claimed.extend(
+            best.filter(|_| is_in_reach)
+                .map(|(end, is_same, start)| (end, is_same, std::cmp::Reverse(start), archive)),
+        );
     }
     claimed.sort_unstable_by(|a, b| b.cmp(a));
     let &(end, is_same, from, _) = claimed.get(COPIES - 2)?;
@@ -120,5 +136,6 @@ pub(super) fn wish_for(cx: &Cx, view: View, producer: MachineId, run: &Run) -> O
     let last = cx.store.chain(Shelf::Held, producer, run, end - 1..end, true, 1).ok()?.first()?.0;
     let is_as_good = |it: &&(u64, bool, _, MachineId)| (it.0, it.1, it.2) >= (end, is_same, from);
     let holders = claimed.iter().filter(is_as_good).map(|it| it.3).collect();
-    (start < last.end()).then_some(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders })
+    (start < last.end())
+        .then_some(Wish { run: Run { start, end: last.end(), base: None, tip: last.id }, holders })
 }

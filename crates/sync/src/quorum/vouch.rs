@@ -14,7 +14,9 @@ use bytes::Bytes;
 use super::announcement::{Announcement, in_frames, is_behind};
 use super::{Knowledge, View};
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, FLIGHTS, PASSED_TIPS, QUERY_SILENCE, REREADS};
+use crate::limits::{
+    ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, FLIGHTS, PASSED_TIPS, QUERY_SILENCE, REREADS,
+};
 use crate::refusal::Handled;
 use crate::wire::{self, Message, Passes, Voucher};
 use crate::{ConnId, Now, Refusal};
@@ -104,14 +106,21 @@ impl Vouching {
             }
             queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
         }
-        self.producers.retain(|_, it| it.attempt.is_some() || !it.wishes.is_empty() || cx.now < it.not_before);
+        self.producers
+            .retain(|_, it| it.attempt.is_some() || !it.wishes.is_empty() || cx.now < it.not_before);
         for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
             cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
         }
         self.sign_what_is_durable(cx);
     }
 
-    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
+    pub fn on_vouched(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        batch: BatchRef,
+        voucher: Option<Voucher>,
+    ) -> Handled {
         let Some(attempt) = self.attempt_at(batch) else { return Ok(()) };
         if !attempt.pending.remove(&conn) {
             return Ok(());
@@ -153,7 +162,8 @@ impl Vouching {
     /// This is the only place where a voucher is signed.
     pub fn sign_what_is_durable(&mut self, cx: &mut Cx) {
         let (durable, can_commit) = (cx.store.durable(), cx.store.can_commit());
-        let (due, waiting): (VecDeque<_>, _) = self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
+        let (due, waiting): (VecDeque<_>, _) =
+            self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
         self.unsigned = waiting;
         for (mark, Request { asker, batch, passes, start }) in due {
             let is_held = mark <= durable && !cx.store.is_failed();
@@ -172,15 +182,23 @@ impl Vouching {
 
 impl Request {
     /// If we hold the batch and its passes are true: what we can sign, and the write that must first be durable.
-    fn of(cx: &mut Cx, view: View, asker: Option<ConnId>, batch: BatchRef, passes: Passes) -> Option<(WriteNumber, Self)> {
+    fn of(
+        cx: &mut Cx,
+        view: View,
+        asker: Option<ConnId>,
+        batch: BatchRef,
+        passes: Passes,
+    ) -> Option<(WriteNumber, Self)> {
         let chain = Run { start: 0, end: batch.end(), base: None, tip: batch.id };
         let start = cx.store.cover(Shelf::Held, batch.producer, &chain)?.last()?.1.start;
-        let is_true = |&pass: &(u64, BatchId)| pass.0 <= start || is_behind(&cx.store, batch.producer, &chain, pass);
+        let is_true =
+            |&pass: &(u64, BatchId)| pass.0 <= start || is_behind(&cx.store, batch.producer, &chain, pass);
         if !passes.0.iter().all(is_true) {
             return None;
         }
         // Our own have-list states only what is durable.
-        let is_durable = view.follower.claims().runs(cx.me(), batch.producer) == cx.store.runs(Shelf::Held, batch.producer);
+        let is_durable = view.follower.claims().runs(cx.me(), batch.producer)
+            == cx.store.runs(Shelf::Held, batch.producer);
         if !is_durable {
             cx.commit_now();
         }
@@ -191,13 +209,23 @@ impl Request {
 
 impl Queue {
     /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
-    fn next_attempt(&mut self, cx: &mut Cx, view: View, knowledge: &Knowledge, producer: MachineId) -> Option<Attempt> {
+    fn next_attempt(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &Knowledge,
+        producer: MachineId,
+    ) -> Option<Attempt> {
         while let Some(Wish { run, holders }) = self.wishes.pop() {
-            let is_covered = |it: &super::Verified| it.is_current(cx.roster) && it.covers(&run, cx.roster, &cx.store);
+            let is_covered =
+                |it: &super::Verified| it.is_current(cx.roster) && it.covers(&run, cx.roster, &cx.store);
             if knowledge.book.of(producer).iter().any(is_covered) {
                 continue;
             }
-            let tips = cx.store.chain(Shelf::Held, producer, &run, run.end - 1..run.end, true, 1).unwrap_or_default();
+            let tips = cx
+                .store
+                .chain(Shelf::Held, producer, &run, run.end - 1..run.end, true, 1)
+                .unwrap_or_default();
             let Some(&(batch, _)) = tips.first() else { continue };
             let head = match cx.store.batch(&batch) {
                 Ok(batch) => batch.head().bytes().clone(),
@@ -239,10 +267,12 @@ fn candidates(cx: &mut Cx, view: View, tip: &BatchRef, run: &Run, holders: &[Mac
     let (claims, turn) = (view.follower.claims(), cx.random_below(u64::MAX));
     let ranked = cx.conns.archives().filter_map(|(_, open)| {
         let is_named = holders.contains(&open.peer);
-        let claimed = claims.run_at(open.peer, tip.producer, tip.first).filter(|_| claims.covers(open.peer, tip));
+        let claimed =
+            claims.run_at(open.peer, tip.producer, tip.first).filter(|_| claims.covers(open.peer, tip));
         let has_all = claimed.is_some_and(|it| it.start <= run.start);
         let shuffled = crate::statement::prefix(open.peer.as_bytes()) ^ turn;
-        (is_named || claimed.is_some()).then(|| (is_named, has_all, !claims.is_last_choice(cx, open), shuffled, open.peer))
+        (is_named || claimed.is_some())
+            .then(|| (is_named, has_all, !claims.is_last_choice(cx, open), shuffled, open.peer))
     });
     BTreeSet::from_iter(ranked).into_iter().map(|(.., archive)| archive).collect()
 }
@@ -261,9 +291,15 @@ impl Attempt {
         let wanted = (COPIES - 1).saturating_sub(others + self.pending.len()).max(usize::from(is_slow));
         for _ in 0..wanted {
             self.hedge_at = Now::MAX;
-            let Some(conn) = std::iter::from_fn(|| self.unasked.pop()).find_map(|it| cx.conns.to_archive(it)) else { break };
+            let Some(conn) = std::iter::from_fn(|| self.unasked.pop()).find_map(|it| cx.conns.to_archive(it))
+            else {
+                break;
+            };
             self.pending.insert(conn);
-            self.hedge_at = cx.now + (cx.now - self.began) + FIRST_WORD + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
+            self.hedge_at = cx.now
+                + (cx.now - self.began)
+                + FIRST_WORD
+                + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
             cx.wake_by(self.hedge_at);
             cx.send(conn, &Message::Vouch { batch: self.batch, passes: self.passes.clone() });
         }
@@ -279,6 +315,9 @@ impl Attempt {
         self.vouchers.sort_by_key(|it| it.start);
         let vouchers = *self.vouchers.first_chunk()?;
         tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
-        Announcement::parse(cx.roster.mesh(), wire::Announcement { head: self.head, passes: self.passes, vouchers })
+        Announcement::parse(
+            cx.roster.mesh(),
+            wire::Announcement { head: self.head, passes: self.passes, vouchers },
+        )
     }
 }

@@ -5,8 +5,8 @@ use blindmesh_seal::{Domain, Heads, MachineId, MeshId, Signature, Signer};
 use minicbor::{Decode, Encode};
 
 use super::bounded;
-use crate::limits::{ARCHIVES_NAMED, PROPOSALS, VOTES};
 use crate::Nonce;
+use crate::limits::{ARCHIVES_NAMED, PROPOSALS, VOTES};
 use crate::statement::{key_prefix, with_heads};
 
 /// Which lists a machine holds to be live. Each is named by the heads of the roster that lists it.
@@ -120,11 +120,18 @@ impl Finding {
     }
 
     /// Finds the current archive that signed this, and the heads that it signed.
-    pub(crate) fn verify(&self, nonce: Nonce, declared: &Heads, roster: &Roster) -> Option<(MachineId, Heads)> {
+    pub(crate) fn verify(
+        &self,
+        nonce: Nonce,
+        declared: &Heads,
+        roster: &Roster,
+    ) -> Option<(MachineId, Heads)> {
         let heads = self.heads.as_ref().unwrap_or(declared);
         let signed = found_bytes(nonce, self.is_certain, heads);
-        let mut named = roster.archives().map(|archive| archive.id).filter(|&id| key_prefix(id) == self.signer);
-        let signer = named.find(|&id| self.signature.verify(roster.mesh(), id, Domain::Finding, &signed).is_ok())?;
+        let mut named =
+            roster.archives().map(|archive| archive.id).filter(|&id| key_prefix(id) == self.signer);
+        let signer =
+            named.find(|&id| self.signature.verify(roster.mesh(), id, Domain::Finding, &signed).is_ok())?;
         Some((signer, heads.clone()))
     }
 }

@@ -219,7 +219,10 @@ fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
             1 => sent.vouchers[2] = sent.vouchers[1],
             2 => sent.vouchers[2].signature = Signature::from_bytes([7; 64]),
             3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
-            4 => sent.head = [&sent.head[..sent.head.len() - 1], &[sent.head[sent.head.len() - 1] ^ 1]].concat().into(),
+            4 => {
+                sent.head =
+                    [&sent.head[..sent.head.len() - 1], &[sent.head[sent.head.len() - 1] ^ 1]].concat().into()
+            }
             _ => {}
         }
         let line = ring.break_in(ARCHIVES[1], ARCHIVES[0]);
@@ -245,7 +248,10 @@ fn archives_that_cannot_be_dialled_answer_through_another_which_cannot_change_wh
             _ => vec![sent],
         });
         let roll = read(&mut ring);
-        assert_eq!((roll.certainty == Certainty::Certain, roll.answered.len() > 2), (!is_changed, !is_changed));
+        assert_eq!(
+            (roll.certainty == Certainty::Certain, roll.answered.len() > 2),
+            (!is_changed, !is_changed)
+        );
         assert_eq!(roll.announced.len(), 1);
     }
 }
@@ -271,7 +277,10 @@ fn a_book_of_many_pages_comes_from_one_archive_and_the_others_agree_by_digest() 
     }
     let heard = record(&mut ring);
     let roll = read(&mut ring);
-    assert_eq!((roll.certainty, roll.announced.values().flatten().count()), (Certainty::Certain, RUNS as usize));
+    assert_eq!(
+        (roll.certainty, roll.announced.values().flatten().count()),
+        (Certainty::Certain, RUNS as usize)
+    );
     let sent = |(_, it): &(Who, Message)| match it {
         Message::Called { piece: Piece::Announcements(some), .. } => some.len(),
         _ => 0,

@@ -36,7 +36,8 @@ fn restate_with(roster: &mut Roster, archives: &[Who]) {
 /// A mesh with an admin, a gateway and no archives.
 fn founded() -> Roster {
     let recovery = &CAST.recovery;
-    let mut roster = Roster::found(&recovery.signer(), recovery.sealing_key(), &CAST.requests[ADMIN]).unwrap();
+    let mut roster =
+        Roster::found(&recovery.signer(), recovery.sealing_key(), &CAST.requests[ADMIN]).unwrap();
     admit(&mut roster, ADMIN, &[GATEWAY]);
     roster
 }
@@ -206,7 +207,10 @@ fn thirteen_dead_archives_of_thirty_are_removed_by_the_rest_just_after_they_rest
     dead.iter().for_each(|&archive| ring.stop(archive));
     rest.iter().for_each(|&archive| ring.restart(archive));
     ring.run_for(30 * SECOND);
-    assert!(alert(&mut ring, rest[0], "quorum_at_risk").is_some_and(|it| it.contains("only 1 more can be spared")));
+    assert!(
+        alert(&mut ring, rest[0], "quorum_at_risk")
+            .is_some_and(|it| it.contains("only 1 more can be spared"))
+    );
     change(&mut ring, rest[0], |roster| without(roster, dead));
     assert_eq!(live(&mut ring, rest[0], SPARES), rest);
     assert_eq!(alert(&mut ring, rest[0], "quorum_at_risk"), None);
@@ -287,7 +291,8 @@ fn a_removed_admins_forty_archives_neither_capture_nor_stop_the_list() {
 
     // A laptop that has not heard of the removal reaches only the thief's archives, which have nothing.
     let latest = std::mem::replace(&mut ring.roster, forged.clone());
-    ring.slow_dials.extend(thiefs.iter().chain(&[ADMIN]).flat_map(|&from| honest.iter().map(move |&to| (from, to))));
+    ring.slow_dials
+        .extend(thiefs.iter().chain(&[ADMIN]).flat_map(|&from| honest.iter().map(move |&to| (from, to))));
     ring.slow_dials.extend(honest.iter().flat_map(|&from| thiefs.iter().map(move |&to| (from, to))));
     thiefs.iter().for_each(|&archive| ring.start(archive, |_| {}));
     ring.roster = ticket;
@@ -356,7 +361,10 @@ fn an_upgraded_mesh_makes_its_first_list_once_all_but_two_have_been_up_at_some_t
     assert!(!write(&mut ring));
     assert_eq!(read(&mut ring), None);
     ring.run_for(60 * SECOND);
-    assert!(alert(&mut ring, all[1], "list_unsettled").is_some_and(|it| it.contains("upgraded") && it.contains("archive-17")));
+    assert!(
+        alert(&mut ring, all[1], "list_unsettled")
+            .is_some_and(|it| it.contains("upgraded") && it.contains("archive-17"))
+    );
     ring.stop(all[0]);
     all[1..6].iter().for_each(|&archive| ring.restart(archive));
     ring.start(all[6], |_| {});
@@ -368,7 +376,8 @@ fn an_upgraded_mesh_makes_its_first_list_once_all_but_two_have_been_up_at_some_t
 #[test]
 fn an_archive_that_has_been_dark_for_a_week_is_named_to_a_laptop_that_was_shut() {
     static CLOCK_S: AtomicU32 = AtomicU32::new(1_000);
-    let with_clock: fn(&mut blindmesh_sync::Config) = |config| config.clock = || Some(CLOCK_S.load(Ordering::Relaxed));
+    let with_clock: fn(&mut blindmesh_sync::Config) =
+        |config| config.clock = || Some(CLOCK_S.load(Ordering::Relaxed));
     let (mut roster, all) = (founded(), spares(4));
     admit(&mut roster, ADMIN, &all);
     let mut ring = Ring::under(roster, all[1..].iter().copied(), with_clock);
@@ -379,7 +388,9 @@ fn an_archive_that_has_been_dark_for_a_week_is_named_to_a_laptop_that_was_shut()
     assert_eq!(alert(&mut ring, ADMIN, "quorum_at_risk"), None);
     CLOCK_S.fetch_add(24 * 3600, Ordering::Relaxed);
     ring.run_for(SECOND);
-    assert!(alert(&mut ring, ADMIN, "quorum_at_risk").is_some_and(|it| it.ends_with("over a week: archive-9")));
+    assert!(
+        alert(&mut ring, ADMIN, "quorum_at_risk").is_some_and(|it| it.ends_with("over a week: archive-9"))
+    );
     ring.start(all[0], with_clock);
     ring.run_for(5 * SECOND);
     assert_eq!(alert(&mut ring, ADMIN, "quorum_at_risk"), None);

@@ -13,7 +13,11 @@ fn is_sure(ring: &mut Ring, archive: Who) -> bool {
 
 /// The positions of a producer that an archive tells readers are announced.
 fn announces(ring: &mut Ring, archive: Who, producer: Who) -> u64 {
-    ring.engine(archive).announced(CAST.signers[producer].id()).iter().map(|it| it.run.end - it.run.start).sum()
+    ring.engine(archive)
+        .announced(CAST.signers[producer].id())
+        .iter()
+        .map(|it| it.run.end - it.run.start)
+        .sum()
 }
 
 fn with_one_object() -> Ring {

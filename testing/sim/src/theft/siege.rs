@@ -169,10 +169,7 @@ impl Play {
     fn begin(siege: Siege, mut dice: Rng, verbose: bool) -> Self {
         let mut machines = MACHINES.map(|who| {
             let role = if who == VICTIM { Role::Gateway } else { Role::Archive };
-            let (name, config) = (
-                name(who).to_owned(),
-                Config::for_role(role),
-            );
+            let (name, config) = (name(who).to_owned(), Config::for_role(role));
             let mut machine =
                 Machine::new(name, role, signer(who).clone(), config, ENROLLED.clone(), &mut dice);
             machine.line = Line::new(20, 10_000_000, 10_000_000);

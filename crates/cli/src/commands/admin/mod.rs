@@ -137,7 +137,12 @@ impl Change<'_> {
     async fn deliver<T>(self, what: T) -> Report<T> {
         let synced = self.is_in_reach && self.syncing.sync(self.node).await;
         let announced = synced && self.node.admin().announce_roster(self.syncing.sync_timeout).await;
-        Report { what, synced, announced: Some(announced), is_out: self.node.roster().member(self.node.id()).is_none() }
+        Report {
+            what,
+            synced,
+            announced: Some(announced),
+            is_out: self.node.roster().member(self.node.id()).is_none(),
+        }
     }
 }
 
