@@ -116,12 +116,9 @@ fn denial(query: Query) -> Reply {
     let runs = asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
     Reply::Runs {
         runs,
-        is_whole: true,
         is_indexing: false,
         signed: None,
         unkeyed: None,
-        lacking: None,
-        others_lack: None,
     }
 }
 
@@ -518,9 +515,9 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
     let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
     let answer = |query| match (denial(Query::clone(&query)), query) {
         (_, Query::Batches { .. }) => Reply::Batches(vec![own.bytes().clone()]),
-        (Reply::Runs { runs, is_whole, is_indexing, signed, lacking, .. }, _) => {
+        (Reply::Runs { runs, is_indexing, signed, .. }, _) => {
             let unkeyed = Some(vec![(gateway, made_up(1 << 61, (1 << 61) + 1, 0))]);
-            Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking, others_lack: None }
+            Reply::Runs { runs, is_indexing, signed, unkeyed }
         }
         (reply, _) => reply,
     };

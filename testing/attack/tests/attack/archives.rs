@@ -57,7 +57,7 @@ fn claiming_everything_neither_stops_receipts_nor_the_last_honest_copy() {
             ring.say(line, &claim(GATEWAY, everything.clone()));
             for heard in ring.overhear(line) {
                 match heard {
-                    Message::Ping(number) => ring.say(line, &Message::Pong(number, None, None)),
+                    Message::Ping(number) => ring.say(line, &Message::Pong(number, None)),
                     Message::Want(want) => ring.say(line, &Message::Served(want.number)),
                     _ => {}
                 }
@@ -184,7 +184,7 @@ fn claims_that_are_never_answered_stop_neither_a_refill_nor_its_end() {
     for _ in 0..90 * 8 {
         for heard in ring.overhear(line) {
             if let Message::Ping(number) = heard {
-                ring.say(line, &Message::Pong(number, None, None));
+                ring.say(line, &Message::Pong(number, None));
             }
         }
         ring.run_for(SECOND / 8);

@@ -1,0 +1,67 @@
+# Announcements and roll calls
+
+**The problem.** A write reached three archives, so a read had to hear all but two. Three dead archives of thirty stopped S3, and so did one dead
+and two restarted. An archive's "I have nothing newer" rested on a proof of having fetched every body from all but one of the others, which took
+3,455 lines and had bred 64 bugs. [The model](../experiments/model/quorum_model.py) showed that overlapping quorums would do. This page is about
+the choices that the model left open. Unless a figure is given, an option was argued and not measured.
+
+## How an announcement is made
+
+1. **Add the run's start to each receipt.** No further round trip. But the gateway checks receipts, so the start would cross its radio three
+   times a batch, and every batch would cost a second signature if it did not. It also covers only the first archive: a holder that
+   takes over, repair and an upgrade would each need a second mechanism.
+2. **A separate exchange of pledges, after the third receipt** (chosen). It costs one round trip between archives, and receipts are untouched.
+   One mechanism serves every case, and it coalesces: a producer is announced at once, and then at most twice a second.
+
+Each signer states its own start, and the run begins at the greatest. A liar can so shorten an announcement, and cannot lengthen one.
+
+## When one replaces another
+
+Positions are not enough, since a log can fork. The design said that predecessors' hashes link the two. But with coalescing, an archive sees the heads of batches 5 and
+9, and nothing between. One that holds the batches can walk the chain. One with no room, or one that keeps only a share, cannot, and its book
+would grow for ever. So the three also sign up to four earlier tips that the chain *passes*. An archive that missed the announcement in between
+keeps both until it has the batches. That is safe, and is still a slow leak on an archive that never gets them: one announcement for each
+producer that wrote during each of its outages.
+
+A pass counts only while all three signers are members. Three keys of removed archives are easier to come by than three live ones.
+
+## How two books are compared
+
+1. **Each archive sends its announcements.** 30 archives and 420 gateways make 8 MB for one listing.
+2. **A cursor into each archive's changes.** Every announcement then reaches an archive once from each of the others, and a command with no node has no cursor.
+3. **Digests of parts** (chosen). A part is one station, or about eight. An archive sends 3 kB unasked, which answers a read of one station in one
+   round trip. Beyond that, one archive is asked for pages, and the others count as soon as their digests match what has come.
+
+My first plan was to ask again until the digests agreed. That never ends if the other archive is *behind*, since its part stays different however often
+we take it. So a call remembers the digests that it has learnt, and names those when it asks for the next page. For the same reason, "it has
+stored my gift" cannot be read off digests: the other may have replaced our announcement by a link that only its own batches show. So it says
+that it has kept the gift, and signs the whole call if that was passed on.
+
+## What a round is
+
+The model asks in strict rounds, and starts again if the second round's answers are not from the first round's archives. On a real network the fastest
+sixteen differ from round to round. So a round ends at a *cut*, only those that answered before it are asked again, and late answers earn a
+further cut. An archive that freezes between the rounds then costs 50 ms and not a timeout.
+
+**A hole that the model did not find.** The model keeps a round's answers when it learns of a completion in the middle of it. But an archive of
+the new list may have answered before anything was handed over to it, and once the old list is retired, nothing else is asked. So a call
+starts again whenever the live lists change.
+
+## Where the book is stored
+
+The store's small files are replaced whole, which would be 13 MB for each change at 10,000 gateways. Entries in the segments would put announcements
+in the cold store, and behind a full disk. So the book is a log of its own, which is written afresh at each start and once it is mostly
+history. It has its own fsync: every two seconds, or at once if somebody waits.
+
+## What a publisher names
+
+A checker can tell that a run is announced only if one announcement covers it, or if it has the batches. After a failover, no three archives have the
+whole run for a while. So the publisher cuts its runs wherever the three signers of its receipts change. Each piece then has three holders from the start.
+
+It saves those runs at a clean stop. After a crash, the last batch that landed stands for the rest, which is a gap: an earlier batch of that
+boot is not checked by name. A run that is lost before it is announced would make every `sync` exit 3, so `write-off` on the publisher clears them.
+
+## What was deleted
+
+Wholeness and its four footings, the lacks that archives passed on for each other, and the rule that a new archive signs nothing until it is established.
+A liar's invented lack or claim now holds nothing up, since only three pledges make a reader, or an archive that is catching up, wait.
