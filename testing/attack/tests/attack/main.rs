@@ -9,7 +9,6 @@ mod disks;
 mod gateways;
 mod laptops;
 mod limits;
-mod lists;
 mod resuming;
 mod rosters;
 mod strangers;

@@ -3,13 +3,15 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
+use blindmesh_attack::*;
 use blindmesh_roster::{Deed, Record, Roster};
 use blindmesh_seal::{Heads, MachineId};
 use blindmesh_sync::wire::{Bulletin, Message, Stage, Step, Vote};
 use blindmesh_sync::{Certainty, Obstacle, Purpose, Scope};
 
-use crate::*;
+const SECOND: Duration = Duration::from_secs(1);
 
 fn id(who: Who) -> MachineId {
     CAST.signers[who].id()
