@@ -18,6 +18,7 @@ mod machine;
 mod mishaps;
 mod network;
 mod quorums;
+mod reads;
 #[cfg(test)]
 mod refills;
 #[cfg(test)]
@@ -39,6 +40,7 @@ pub use erasure::run_erasure;
 pub use ledger::Violation;
 pub use mishaps::run_mishaps;
 pub use quorums::run_quorums;
+pub use reads::run_reads;
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;
@@ -58,6 +60,10 @@ pub struct Tally {
     pub announced: u64,
     /// Reads that were certain, and so were checked.
     pub certain_reads: u64,
+    /// Reads by the real reader that gave an answer, and so were checked.
+    pub user_reads: u64,
+    /// Those that it refused.
+    pub refused_reads: u64,
     /// Frames delivered.
     pub frames: u64,
     /// A hash of every byte sent and when. Two runs of one seed have the same.

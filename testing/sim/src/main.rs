@@ -45,6 +45,9 @@ struct Args {
     /// Play writes and reads on the two sides of splits instead, with lost disks, a liar and changes of the list.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks"])]
     quorums: bool,
+    /// The same, with the real reader on the laptop.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums"])]
+    reads: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -66,6 +69,8 @@ impl Args {
             blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.quorums {
             blindmesh_sim::run_quorums(seed, verbose)
+        } else if self.reads {
+            blindmesh_sim::run_reads(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {
@@ -83,6 +88,8 @@ struct Totals {
     rewraps: AtomicU64,
     announced: AtomicU64,
     certain_reads: AtomicU64,
+    user_reads: AtomicU64,
+    refused_reads: AtomicU64,
     /// How many histories took each number of syncs.
     syncs_to_hear: Mutex<BTreeMap<u64, u64>>,
 }
@@ -104,6 +111,10 @@ fn main() -> ExitCode {
         let [announced, reads] = [totals.announced, totals.certain_reads].map(AtomicU64::into_inner);
         println!("{announced} writes were announced, and {reads} reads were certain");
     }
+    if args.reads {
+        let [answered, refused] = [totals.user_reads, totals.refused_reads].map(AtomicU64::into_inner);
+        println!("{answered} reads were answered, and {refused} were refused");
+    }
     if args.eclipse || args.siege {
         let counts = totals.syncs_to_hear.into_inner().expect("nothing panics with it locked");
         println!("histories, by the syncs that the gateway took to hear: {counts:?}");
@@ -122,6 +133,8 @@ fn play(args: &Args, totals: &Totals) {
                 totals.rewraps.fetch_add(tally.rewraps, Relaxed);
                 totals.announced.fetch_add(tally.announced, Relaxed);
                 totals.certain_reads.fetch_add(tally.certain_reads, Relaxed);
+                totals.user_reads.fetch_add(tally.user_reads, Relaxed);
+                totals.refused_reads.fetch_add(tally.refused_reads, Relaxed);
                 totals.faults.fetch_add(tally.faults, Relaxed);
                 let mut counts = totals.syncs_to_hear.lock().expect("nothing panics with it locked");
                 *counts.entry(tally.syncs_to_hear).or_default() += 1;

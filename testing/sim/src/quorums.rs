@@ -20,6 +20,7 @@ use crate::liar::{Liar, Lie};
 use crate::line::Line;
 use crate::machine::Machine;
 use crate::network::Process;
+use crate::reads::Readings;
 use crate::world::World;
 use crate::{Tally, Violation};
 
@@ -54,12 +55,19 @@ pub struct Promises {
 
 /// Plays one seed.
 pub fn run_quorums(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    play(seed, verbose, false)
+}
+
+/// With `has_reader`, it is the real reader that reads.
+pub fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
     let (recovery, mut machines) =
         cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
+    let readings = has_reader.then(|| Readings::grant(&mut machines, READER, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);
+    world.readings = readings;
     let changes = if world.dice.u8(..3) == 0 { world.dice.usize(1..=3) } else { 0 };
     world.promises.may_be_small = archives <= SMALL + changes;
     if world.dice.u8(..3) > 0 && archives > 3 + changes {
@@ -196,7 +204,10 @@ impl World {
         let mut wait = None;
         for _ in 0..self.dice.u8(1..=2) {
             let plaintext = vec![self.dice.u8(..); 40];
-            let saved = self.machines[gateway].save(&[plaintext], &mut self.dice).expect("its card is sound");
+            let saved = self.machines[gateway].save(std::slice::from_ref(&plaintext), &mut self.dice).expect("its card is sound");
+            if let Some(readings) = &mut self.readings {
+                readings.note_saved(gateway, saved[0], plaintext);
+            }
             self.tally.objects += saved.len() as u64;
             let count = self.promises.saved.entry(gateway).or_default();
             *count += saved.len();
@@ -228,7 +239,10 @@ impl World {
         let pause = Duration::from_millis([0, 300, 2_000][self.dice.usize(..3)]);
         self.run_for(pause)?;
         self.start(READER);
-        self.read(2 * SECOND)
+        match self.process(READER).filter(|_| self.readings.is_some()) {
+            Some(process) => self.read_as_a_user(process).map(drop),
+            None => self.read(2 * SECOND),
+        }
     }
 
     fn read(&mut self, patience: Duration) -> Result<(), Violation> {
@@ -372,6 +386,9 @@ impl World {
         if is_announced {
             self.tally.announced += 1;
             self.promises.announced.extend(replicated);
+            if let Some(readings) = &mut self.readings {
+                readings.note_announced(process.0, saved);
+            }
         }
         Ok(())
     }
@@ -418,6 +435,11 @@ impl World {
         self.read(10 * SECOND)?;
         if self.tally.certain_reads == before {
             return Err(Violation::Converges("reads never become certain".to_owned()));
+        }
+        if let Some(process) = self.process(READER).filter(|_| self.readings.is_some())
+            && !self.read_as_a_user(process)?
+        {
+            return Err(Violation::Converges("a read is refused, or warns, though all are back".to_owned()));
         }
         Ok(())
     }

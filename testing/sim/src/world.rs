@@ -17,6 +17,7 @@ use crate::liar::Liar;
 use crate::machine::Machine;
 use crate::network::{Network, Process};
 use crate::quorums::Promises;
+use crate::reads::Readings;
 use crate::{Tally, Violation, cast};
 
 /// How long the mesh gets to drain, and then to converge.
@@ -34,6 +35,8 @@ pub struct World {
     pub ledger: Ledger,
     pub erasure: Erasure,
     pub promises: Promises,
+    /// Only if the real reader takes part.
+    pub readings: Option<Readings>,
     pub tally: Tally,
     pub verbose: bool,
     /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
@@ -85,6 +88,7 @@ impl World {
             ledger,
             erasure,
             promises,
+            readings: None,
             tally,
             verbose,
             has_cold_disks: false,
@@ -255,8 +259,16 @@ impl World {
                     self.schedule(wait, process, Happening::Run(job));
                 }
                 Action::Event(event) => self.observe(process, event)?,
-                Action::Roll { call, roll } => self.on_roll(process, call, &roll)?,
-                Action::Reply { query, reply } => self.on_reply(process, query, reply),
+                Action::Roll { call, roll } => {
+                    self.on_roll(process, call, &roll)?;
+                    if let Some(readings) = &mut self.readings {
+                        readings.on_roll(call, roll);
+                    }
+                }
+                Action::Reply { query, reply } => match &mut self.readings {
+                    Some(readings) => readings.on_reply(query, reply),
+                    None => self.on_reply(process, query, reply),
+                },
             }
         }
         self.set_timer(process);

@@ -124,3 +124,11 @@ fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
     let violation = first_violation("push-restatements", &["--siege"]);
     assert!(violation.contains("the response never arrives"), "{violation}");
 }
+
+#[test]
+fn a_reader_that_does_not_refuse_for_too_few_answers_or_for_a_run_that_it_lacks_is_caught() {
+    for bug in ["read-while-uncertain", "read-without-missed-runs", "only-warn"] {
+        let violation = first_violation(bug, &["--reads"]);
+        assert!(violation.contains("which was announced"), "{bug}: {violation}");
+    }
+}

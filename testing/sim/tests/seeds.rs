@@ -111,3 +111,14 @@ fn a_laptop_says_again_that_its_alert_has_ended() {
         }
     }
 }
+
+#[test]
+fn the_real_reader_gives_every_announced_write_or_refuses() {
+    let tallies = (0..24).map(|seed| match blindmesh_sim::run_reads(seed, false) {
+        Ok(tally) => (tally.user_reads, tally.refused_reads),
+        Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --reads --replay {seed}"),
+    });
+    let (answered, refused): (Vec<u64>, Vec<u64>) = tallies.unzip();
+    // Each history ends with one read of a mesh that has healed.
+    assert!(answered.iter().any(|&reads| reads > 1) && refused.iter().any(|&reads| reads > 0));
+}
