@@ -32,9 +32,11 @@ impl Follower {
 
     /// This archive may have been put back from a snapshot, or its disk has rotted.
     pub fn on_unsure(&mut self, cx: &mut Cx) {
-        self.refill = Refill::Unsure;
-        self.tell_of_loss(cx);
-        self.ping_all(cx);
+        if cx.role == Role::Archive {
+            self.refill = Refill::Unsure;
+            self.tell_of_loss(cx);
+            self.ping_all(cx);
+        }
     }
 
     /// Receipts that we have signed may no longer be true, which matters to the relays that are still gathering them.
@@ -67,7 +69,7 @@ impl Follower {
     pub(super) fn tick_refill(&mut self, cx: &mut Cx) {
         self.refill = match std::mem::take(&mut self.refill) {
             Refill::Fetching(mut owed) => {
-                owed.retain(|(producer, run)| self.must_wait_for(cx, *producer, run));
+                while owed.pop_if(|(producer, run)| !self.must_wait_for(cx, *producer, run)).is_some() {}
                 if owed.is_empty() { Refill::Done } else { Refill::Fetching(owed) }
             }
             other => other,

@@ -7,7 +7,7 @@ use blindmesh_seal::{BatchId, BatchRef, Domain, Head, MachineId, MeshId, Signer}
 use blindmesh_store::{Run, Shelf, Store};
 
 use super::Announced;
-use crate::wire::{self, Passes, Voucher};
+use crate::wire::{self, Passes, Pledge};
 
 /// What an announcement takes on the wire, beside its head and its passes.
 const FRAMING_BYTES: usize = 350;
@@ -38,7 +38,7 @@ impl std::ops::Deref for Verified {
 impl Announcement {
     pub fn parse(mesh: MeshId, sent: wire::Announcement) -> Option<Self> {
         let head = Head::parse_trusted(mesh, sent.head.clone()).ok()?;
-        let [a, b, c] = sent.vouchers;
+        let [a, b, c] = sent.pledges;
         let start = a.start.max(b.start).max(c.start);
         let are_three = a.signer != b.signer && b.signer != c.signer && a.signer != c.signer;
         (are_three && start <= head.first()).then(|| Self {
@@ -50,8 +50,8 @@ impl Announcement {
     }
 
     pub fn verify(self, mesh: MeshId) -> Option<Verified> {
-        let is_vouched = self.sent.vouchers.iter().all(|it| it.is_for(mesh, self.batch.id, &self.sent.passes));
-        (is_vouched && Head::verify(mesh, self.sent.head.clone()).is_ok()).then_some(Verified(self))
+        let is_pledged = self.sent.pledges.iter().all(|it| it.is_for(mesh, self.batch.id, &self.sent.passes));
+        (is_pledged && Head::verify(mesh, self.sent.head.clone()).is_ok()).then_some(Verified(self))
     }
 
     /// For one that we have put together from checked signatures, or stored after checking.
@@ -76,19 +76,19 @@ impl Announcement {
     }
 
     pub fn announced(&self) -> Announced {
-        Announced { run: self.run(), holders: self.sent.vouchers.map(|it| it.signer) }
+        Announced { run: self.run(), holders: self.sent.pledges.map(|it| it.signer) }
     }
 
-    /// Whether a writer made the batch, and archives vouch for it. Any of them may have left since.
+    /// Whether a writer made the batch, and archives pledge it. Any of them may have left since.
     pub fn has_rightful_signers(&self, roster: &Roster) -> bool {
         let role = |machine| roster.machine(machine).map(|it| it.role);
         role(self.producer()).is_some_and(|role| role != Role::Archive)
-            && self.sent.vouchers.iter().all(|it| role(it.signer) == Some(Role::Archive))
+            && self.sent.pledges.iter().all(|it| role(it.signer) == Some(Role::Archive))
     }
 
-    /// Whether all three who vouch for it are still members.
+    /// Whether all three who pledge it are still members.
     pub fn is_current(&self, roster: &Roster) -> bool {
-        self.sent.vouchers.iter().all(|it| roster.member(it.signer).is_some())
+        self.sent.pledges.iter().all(|it| roster.member(it.signer).is_some())
     }
 
     /// Whether its positions include those of a run. The two may still be sides of a fork.
@@ -116,19 +116,19 @@ pub(super) fn is_behind(store: &Store, producer: MachineId, run: &Run, (end, id)
     found.iter().any(|(batch, _)| batch.id == id && batch.end() == end)
 }
 
-impl Voucher {
+impl Pledge {
     pub(crate) fn sign(signer: &Signer, tip: BatchId, passes: &Passes, start: u64) -> Self {
-        let signature = signer.sign(Domain::Voucher, &vouched_bytes(tip, passes, start));
+        let signature = signer.sign(Domain::Pledge, &pledged_bytes(tip, passes, start));
         Self { signer: signer.id(), start, signature }
     }
 
     pub(crate) fn is_for(&self, mesh: MeshId, tip: BatchId, passes: &Passes) -> bool {
-        let vouched = vouched_bytes(tip, passes, self.start);
-        self.signature.verify(mesh, self.signer, Domain::Voucher, &vouched).is_ok()
+        let pledged = pledged_bytes(tip, passes, self.start);
+        self.signature.verify(mesh, self.signer, Domain::Pledge, &pledged).is_ok()
     }
 }
 
-fn vouched_bytes(tip: BatchId, passes: &Passes, start: u64) -> Vec<u8> {
+fn pledged_bytes(tip: BatchId, passes: &Passes, start: u64) -> Vec<u8> {
     let mut bytes = [&tip.as_bytes()[..], &start.to_le_bytes()].concat();
     for (end, id) in &passes.0 {
         bytes.extend(end.to_le_bytes());

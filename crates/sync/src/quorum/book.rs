@@ -113,7 +113,7 @@ impl Book {
             || announcements.iter().any(|it| it.covers(run, roster, store))
     }
 
-    /// Whether to add this one would change nothing. A run that members vouch for afresh is worth having, since a
+    /// Whether to add this one would change nothing. A run that members pledge afresh is worth having, since a
     /// newcomer may not know the keys of archives that left long ago.
     pub(super) fn has(&self, new: &super::Announcement, roster: &Roster, store: &Store) -> bool {
         let is_renewal = |old: &Verified| old.run() == new.run() && !old.is_current(roster) && new.is_current(roster);
@@ -181,7 +181,7 @@ fn bytes_of(announcements: &[Verified]) -> usize {
     announcements.iter().map(|it| it.wire_bytes()).sum()
 }
 
-/// Who vouched is left out, so two archives agree even if each has announced the same run.
+/// Who pledged is left out, so two archives agree even if each has announced the same run.
 fn page_digest(producer: MachineId, runs: impl Iterator<Item = Run>) -> PartDigest {
     digest("blindmesh 1 page of a book", &runs_as_bytes(producer, runs))
 }

@@ -11,7 +11,7 @@ use blindmesh_store::Run;
 
 use super::book::runs_as_bytes;
 use super::sweep::wish_for;
-use super::vouch::{Vouching, Wish};
+use super::pledge::{Pledging, Wish};
 use super::{CallId, Certainty, Knowledge, Roll, View};
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS};
@@ -82,13 +82,13 @@ struct Check {
 }
 
 impl Confirmations {
-    pub fn on_await(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, publisher: Peer, runs: Vec<Run>) -> Handled {
+    pub fn on_await(&mut self, cx: &mut Cx, view: View, pledging: &mut Pledging, publisher: Peer, runs: Vec<Run>) -> Handled {
         self.checks.retain(|check| check.asker.conn != publisher.conn);
         self.add_check(cx, publisher, publisher.id, runs.clone())?;
-        if !vouching.is_busy_with(publisher.id) {
-            wish_all(cx, view, vouching, publisher.id, &runs);
+        if !pledging.is_busy_with(publisher.id) {
+            wish_all(cx, view, pledging, publisher.id, &runs);
         }
-        vouching.hurry(publisher.id);
+        pledging.hurry(publisher.id);
         let (signatures, asked, pending, hedge) = Default::default();
         let wait = Wait { producer: publisher.id, runs, since: cx.now, signatures, asked, pending, hedge };
         self.waits.insert(publisher.conn, wait);
@@ -125,13 +125,13 @@ impl Confirmations {
         Some((id?, producers))
     }
 
-    pub fn on_called(&mut self, cx: &mut Cx, view: View, vouching: &mut Vouching, id: CallId, roll: &Roll) {
+    pub fn on_called(&mut self, cx: &mut Cx, view: View, pledging: &mut Pledging, id: CallId, roll: &Roll) {
         let has_quorum = roll.certainty == Certainty::Certain;
         for mut check in Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id))) {
             let was_covered = check.call.take().is_some_and(|(_, was_covered)| was_covered);
             if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
-                if !check.asker.is_archive() && !vouching.is_busy_with(check.producer) {
-                    wish_all(cx, view, vouching, check.producer, &check.runs);
+                if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
+                    wish_all(cx, view, pledging, check.producer, &check.runs);
                 }
                 check.next_search = cx.now + PAUSE;
                 self.checks.push(check);
@@ -206,7 +206,7 @@ impl Wait {
         if wanted == 0 {
             return;
         }
-        // Those that vouched have just been heard from, and hold the batches that link the runs to their announcements.
+        // Those that pledged have just been heard from, and hold the batches that link the runs to their announcements.
         let latest = knowledge.book.of(self.producer).iter().rev().find(|it| self.runs.last().is_some_and(|run| it.spans(run)));
         let holders = latest.map(|it| it.announced().holders);
         let unasked = cx.conns.archives().filter(|(conn, _)| !self.asked.contains(conn));
@@ -236,8 +236,8 @@ fn are_covered(cx: &Cx, knowledge: &Knowledge, producer: MachineId, runs: &[Run]
 }
 
 /// For runs that went through another archive, or whose announcement failed. Those that are announced cost nothing.
-fn wish_all(cx: &mut Cx, view: View, vouching: &mut Vouching, producer: MachineId, runs: &[Run]) {
+fn wish_all(cx: &mut Cx, view: View, pledging: &mut Pledging, producer: MachineId, runs: &[Run]) {
     let wishes: Vec<Wish> = runs.iter().filter_map(|run| wish_for(cx, view, producer, run)).collect();
-    wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));
-    vouching.hurry(producer);
+    wishes.into_iter().for_each(|wish| pledging.wish(cx, producer, wish));
+    pledging.hurry(producer);
 }

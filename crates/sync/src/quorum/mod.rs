@@ -2,7 +2,7 @@
 //!
 //! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those,
 //!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
-//! - An `announcement` says that three archives hold a run. `vouch` makes them, and `sweep` finds what was left out.
+//! - An `announcement` says that three archives hold a run. `pledge` makes them, and `sweep` finds what was left out.
 //! - The `book` keeps them, and `book_file` stores that. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
@@ -26,7 +26,7 @@ mod rounds;
 mod rule;
 mod succession;
 mod sweep;
-mod vouch;
+mod pledge;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,7 +53,7 @@ pub(crate) use self::roll::Caller;
 pub use self::roll::{Announced, CallId, Roll, Scope};
 pub use self::rule::{Certainty, Heard, Lists, Purpose, Tally, is_small, quorum_of};
 use self::sweep::Sweep;
-use self::vouch::{Vouching, Wish};
+use self::pledge::{Pledging, Wish};
 use crate::cx::Cx;
 use crate::follower::Follower;
 use crate::job::{Effort, Outcome};
@@ -61,7 +61,7 @@ use crate::limits::QUERY_TIMEOUT;
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
-use crate::wire::{self, Passes, Piece, Voucher};
+use crate::wire::{self, Passes, Piece, Pledge};
 use crate::{ConnId, Nonce, Refusal};
 
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
@@ -71,7 +71,7 @@ pub(crate) struct RollCalls {
     calls: BTreeMap<CallId, Call>,
     // The rest is only an archive's.
     responses: Responses,
-    vouching: Vouching,
+    pledging: Pledging,
     sweep: Sweep,
     catch_up: CatchUp,
     confirmations: Confirmations,
@@ -108,9 +108,7 @@ impl RollCalls {
         if cx.role != Role::Gateway {
             self.knowledge.start(cx);
         }
-        if cx.role == Role::Archive {
-            self.sweep.start(cx, view);
-        }
+        self.on_indexed(cx, view);
     }
 
     pub fn flush(&mut self, cx: &mut Cx) {
@@ -125,6 +123,13 @@ impl RollCalls {
             self.knowledge.doubt_disk(cx);
             self.catch_up.begin_again();
             cx.wake_by(cx.now);
+        }
+    }
+
+    /// The store lists all that it holds: at a start, or once its index has been rebuilt.
+    pub fn on_indexed(&mut self, cx: &mut Cx, view: View) {
+        if cx.role == Role::Archive {
+            self.sweep.start(cx, view);
         }
     }
 
@@ -156,7 +161,7 @@ impl RollCalls {
         self.knowledge.lists.on_closed(conn);
         self.calls.values_mut().for_each(|call| call.on_closed(conn));
         self.responses.on_closed(cx, conn);
-        self.vouching.on_closed(conn);
+        self.pledging.on_closed(conn);
         self.confirmations.on_closed(conn);
     }
 
@@ -164,13 +169,13 @@ impl RollCalls {
         self.calls.values_mut().for_each(|call| call.expire(cx));
         if cx.role == Role::Archive {
             self.responses.expire(cx);
-            self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.vouching);
+            self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Cx, view: View) {
         if cx.role == Role::Archive {
-            self.vouching.advance(cx, view, &mut self.knowledge);
+            self.pledging.advance(cx, view, &mut self.knowledge);
             self.confirmations.advance(cx, view, &self.knowledge);
             self.begin_own_calls(cx);
             if self.catch_up.finish(cx, view, &mut self.knowledge) {
@@ -269,7 +274,7 @@ impl RollCalls {
         match caller {
             Caller::CatchUp => self.catch_up.on_read(cx, &self.knowledge, id, roll),
             Caller::Comparison => self.catch_up.on_compared(cx),
-            Caller::Check => self.confirmations.on_called(cx, view, &mut self.vouching, id, &roll),
+            Caller::Check => self.confirmations.on_called(cx, view, &mut self.pledging, id, &roll),
             _ => cx.tell(News::Called(caller, id, roll)),
         }
     }
@@ -304,13 +309,13 @@ impl RollCalls {
     /// A batch that we relayed has these three receipts.
     pub fn on_replicated(&mut self, cx: &mut Cx, batch: BatchRef, holders: Vec<MachineId>) {
         let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
-        self.vouching.wish(cx, batch.producer, Wish { run, holders });
+        self.pledging.wish(cx, batch.producer, Wish { run, holders });
     }
 
     /// A commit has ended, and these producers' durable runs have changed.
     pub fn on_committed(&mut self, cx: &mut Cx, view: View, producers: &[MachineId]) {
         if cx.role == Role::Archive {
-            self.vouching.sign_what_is_durable(cx);
+            self.pledging.sign_what_is_durable(cx);
             if !self.is_sure() || self.is_calling() || self.responses.is_storing() {
                 cx.wake_by(cx.now);
             }
@@ -318,16 +323,16 @@ impl RollCalls {
         }
     }
 
-    pub fn on_vouch(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
-        self.vouching.on_vouch(cx, view, conn, batch, passes);
+    pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
+        self.pledging.on_want_pledge(cx, view, conn, batch, passes);
     }
 
-    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
-        self.vouching.on_vouched(cx, conn, batch, voucher)
+    pub fn on_pledged(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, pledge: Option<Pledge>) -> Handled {
+        self.pledging.on_pledged(cx, conn, batch, pledge)
     }
 
     pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {
-        self.confirmations.on_await(cx, view, &mut self.vouching, publisher, runs)
+        self.confirmations.on_await(cx, view, &mut self.pledging, publisher, runs)
     }
 
     pub fn on_check(&mut self, cx: &mut Cx, archive: Peer, producer: MachineId, runs: Vec<Run>) -> Handled {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 
-use super::vouch::{Vouching, Wish};
+use super::pledge::{Pledging, Wish};
 use super::{Knowledge, View};
 use crate::Now;
 use crate::cx::Cx;
@@ -48,7 +48,7 @@ impl Sweep {
         self.stored.is_empty()
     }
 
-    /// Plans a look at every producer, since those who vouched for its runs may have left.
+    /// Plans a look at every producer, since those who pledged its runs may have left.
     pub fn look_at_all(&mut self, cx: &mut Cx, view: View) {
         for producer in Vec::from_iter(cx.store.producers()) {
             self.looks.insert(producer, Look::after(cx, view, producer, GRACE / 2));
@@ -70,18 +70,19 @@ impl Sweep {
         }
     }
 
-    pub fn keep_house(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, vouching: &mut Vouching) {
+    pub fn keep_house(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge, pledging: &mut Pledging) {
         let due = self.looks.iter().filter(|(_, look)| look.at <= cx.now).map(|(&producer, _)| producer);
         for producer in Vec::from_iter(due.take(AT_ONCE)) {
             let Some(look) = self.looks.remove(&producer) else { continue };
             knowledge.tidy(cx, producer);
             let unannounced = Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
-            if unannounced.is_empty() {
+            // What the store holds is claimed only after a commit.
+            if unannounced.is_empty() && (!look.runs.is_empty() || cx.store.runs(Shelf::Held, producer).is_empty()) {
                 self.stored.remove(&producer);
             }
-            if !vouching.is_busy_with(producer) {
+            if !pledging.is_busy_with(producer) {
                 let wishes = Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
-                wishes.into_iter().for_each(|wish| vouching.wish(cx, producer, wish));
+                wishes.into_iter().for_each(|wish| pledging.wish(cx, producer, wish));
             }
             if look.runs != view.follower.claims().runs(cx.me(), producer) {
                 self.looks.insert(producer, Look::after(cx, view, producer, GRACE));

@@ -16,7 +16,7 @@ use crate::limits::{COPIES, PARTS_PER_CALL, PASSED_TIPS};
 pub struct Announcement {
     #[cbor(n(0), with = "blob")] pub head: Bytes,
     #[n(1)] pub passes: Passes,
-    #[n(2)] pub vouchers: [Voucher; COPIES],
+    #[n(2)] pub pledges: [Pledge; COPIES],
 }
 
 /// Earlier batches on a run's chain, each with its end. An archive that lacks the chain can then tell what the run replaces.
@@ -27,7 +27,7 @@ pub struct Passes(#[cbor(n(0), decode_with = "bounded::list::<_, _, PASSED_TIPS>
 /// An archive's word that it durably holds a run from `start` onwards, and that the run has those of its passes which end later.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 #[rustfmt::skip]
-pub struct Voucher {
+pub struct Pledge {
     #[n(0)] pub signer: MachineId,
     #[n(1)] pub start: u64,
     #[n(2)] pub signature: Signature,

@@ -109,7 +109,7 @@ fn another_holder_announces_what_the_first_archive_has_not() {
     let mut ring = with_a_gateway();
     let mut first = None;
     ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-        Some(Message::Vouch { .. }) if *first.get_or_insert(from) == from => Vec::new(),
+        Some(Message::WantPledge { .. }) if *first.get_or_insert(from) == from => Vec::new(),
         _ => vec![sent],
     });
     let object = ring.save_quietly(GATEWAY);
@@ -215,9 +215,9 @@ fn an_announcement_is_not_taken_if_anything_in_it_is_changed() {
     for change in 0..6 {
         let (mut ring, mut sent) = (Ring::of([ARCHIVES[0]], |_| {}), made.clone().unwrap());
         match change {
-            0 => sent.vouchers.iter_mut().for_each(|it| it.start -= 1),
-            1 => sent.vouchers[2] = sent.vouchers[1],
-            2 => sent.vouchers[2].signature = Signature::from_bytes([7; 64]),
+            0 => sent.pledges.iter_mut().for_each(|it| it.start -= 1),
+            1 => sent.pledges[2] = sent.pledges[1],
+            2 => sent.pledges[2].signature = Signature::from_bytes([7; 64]),
             3 => sent.passes.0.push((1, BatchId::from_bytes([7; 32]))),
             4 => sent.head = [&sent.head[..sent.head.len() - 1], &[sent.head[sent.head.len() - 1] ^ 1]].concat().into(),
             _ => {}

@@ -1,4 +1,4 @@
-//! Making announcements: three archives vouch for a run, and the one that asked them tells all the others.
+//! Making announcements: three archives pledge a run, and the one that asked them tells all the others.
 //!
 //! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
 //! like one whose holders are dark. It announces only a producer's newest batch, and not more often than twice a second.
@@ -16,16 +16,16 @@ use super::{Knowledge, View};
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, FLIGHTS, PASSED_TIPS, QUERY_SILENCE, REREADS};
 use crate::refusal::Handled;
-use crate::wire::{self, Message, Passes, Voucher};
+use crate::wire::{self, Message, Passes, Pledge};
 use crate::{ConnId, Now, Refusal};
 
 /// The least time between two announcements of one producer, unless it waits for them.
 const GAP: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Vouching {
+pub(super) struct Pledging {
     producers: BTreeMap<MachineId, Queue>,
-    /// The vouchers that we will sign once a write is durable, oldest first.
+    /// The pledges that we will sign once a write is durable, oldest first.
     unsigned: VecDeque<(WriteNumber, Request)>,
 }
 
@@ -55,11 +55,11 @@ struct Attempt {
     unasked: Vec<MachineId>,
     pending: BTreeSet<ConnId>,
     hedge_at: Now,
-    vouchers: Vec<Voucher>,
+    pledges: Vec<Pledge>,
 }
 
 struct Request {
-    /// `None` if the voucher is for our own attempt.
+    /// `None` if the pledge is for our own attempt.
     asker: Option<ConnId>,
     batch: BatchRef,
     passes: Passes,
@@ -67,7 +67,7 @@ struct Request {
 }
 
 /// The side that asks.
-impl Vouching {
+impl Pledging {
     pub fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
         let wishes = &mut self.producers.entry(producer).or_default().wishes;
         if wishes.iter().all(|earlier| earlier.run != wish.run) {
@@ -111,19 +111,19 @@ impl Vouching {
         self.sign_what_is_durable(cx);
     }
 
-    pub fn on_vouched(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, voucher: Option<Voucher>) -> Handled {
+    pub fn on_pledged(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, pledge: Option<Pledge>) -> Handled {
         let Some(attempt) = self.attempt_at(batch) else { return Ok(()) };
         if !attempt.pending.remove(&conn) {
             return Ok(());
         }
         cx.wake_by(cx.now);
-        let Some((voucher, open)) = voucher.zip(cx.conns.get(conn)) else { return Ok(()) };
-        if voucher.signer != open.peer || voucher.start > batch.first {
+        let Some((pledge, open)) = pledge.zip(cx.conns.get(conn)) else { return Ok(()) };
+        if pledge.signer != open.peer || pledge.start > batch.first {
             return Err(Refusal::BadStatement);
         }
         // It may be for an earlier attempt, which named other passes.
-        if voucher.is_for(cx.roster.mesh(), batch.id, &attempt.passes) {
-            attempt.add(voucher);
+        if pledge.is_for(cx.roster.mesh(), batch.id, &attempt.passes) {
+            attempt.add(pledge);
         }
         Ok(())
     }
@@ -140,28 +140,28 @@ impl Vouching {
 }
 
 /// The side that is asked.
-impl Vouching {
-    pub fn on_vouch(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
+impl Pledging {
+    pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
         let has_room = self.unsigned.iter().filter(|(_, it)| it.asker == Some(conn)).count() < REREADS;
         match has_room.then(|| Request::of(cx, view, Some(conn), batch, passes)).flatten() {
             Some(request) => self.unsigned.push_back(request),
-            None => cx.send(conn, &Message::Vouched { batch, voucher: None }),
+            None => cx.send(conn, &Message::Pledged { batch, pledge: None }),
         }
         self.sign_what_is_durable(cx);
     }
 
-    /// This is the only place where a voucher is signed.
+    /// This is the only place where a pledge is signed.
     pub fn sign_what_is_durable(&mut self, cx: &mut Cx) {
         let (durable, can_commit) = (cx.store.durable(), cx.store.can_commit());
         let (due, waiting): (VecDeque<_>, _) = self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
         self.unsigned = waiting;
         for (mark, Request { asker, batch, passes, start }) in due {
             let is_held = mark <= durable && !cx.store.is_failed();
-            let voucher = is_held.then(|| Voucher::sign(cx.signer, batch.id, &passes, start));
+            let pledge = is_held.then(|| Pledge::sign(cx.signer, batch.id, &passes, start));
             match (asker, self.attempt_at(batch)) {
-                (Some(conn), _) => cx.send(conn, &Message::Vouched { batch, voucher }),
+                (Some(conn), _) => cx.send(conn, &Message::Pledged { batch, pledge }),
                 (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
-                    voucher.into_iter().for_each(|voucher| attempt.add(voucher));
+                    pledge.into_iter().for_each(|pledge| attempt.add(pledge));
                     cx.wake_by(cx.now);
                 }
                 (None, _) => {}
@@ -220,7 +220,7 @@ impl Queue {
                 unasked: candidates(cx, view, &batch, &run, &holders),
                 pending: BTreeSet::new(),
                 hedge_at: Now::MAX,
-                vouchers: Vec::new(),
+                pledges: Vec::new(),
             });
         }
         None
@@ -248,15 +248,15 @@ fn candidates(cx: &mut Cx, view: View, tip: &BatchRef, run: &Run, holders: &[Mac
 }
 
 impl Attempt {
-    fn add(&mut self, voucher: Voucher) {
-        if self.vouchers.iter().all(|earlier| earlier.signer != voucher.signer) {
-            self.vouchers.push(voucher);
+    fn add(&mut self, pledge: Pledge) {
+        if self.pledges.iter().all(|earlier| earlier.signer != pledge.signer) {
+            self.pledges.push(pledge);
         }
     }
 
     /// Keeps two others asked. If they are slow, one more is asked as well.
     fn ask(&mut self, cx: &mut Cx) {
-        let others = self.vouchers.iter().filter(|it| it.signer != cx.me()).count();
+        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
         let is_slow = self.hedge_at != Now::MAX && cx.is_due(self.hedge_at);
         let wanted = (COPIES - 1).saturating_sub(others + self.pending.len()).max(usize::from(is_slow));
         for _ in 0..wanted {
@@ -265,20 +265,20 @@ impl Attempt {
             self.pending.insert(conn);
             self.hedge_at = cx.now + (cx.now - self.began) + FIRST_WORD + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
             cx.wake_by(self.hedge_at);
-            cx.send(conn, &Message::Vouch { batch: self.batch, passes: self.passes.clone() });
+            cx.send(conn, &Message::WantPledge { batch: self.batch, passes: self.passes.clone() });
         }
     }
 
     fn is_over(&self, cx: &mut Cx) -> bool {
-        let others = self.vouchers.iter().filter(|it| it.signer != cx.me()).count();
+        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
         let is_hopeless = others + self.pending.len() + self.unasked.len() < COPIES - 1;
-        self.vouchers.len() >= COPIES || is_hopeless || cx.is_due(self.began + QUERY_SILENCE)
+        self.pledges.len() >= COPIES || is_hopeless || cx.is_due(self.began + QUERY_SILENCE)
     }
 
     fn into_announcement(mut self, cx: &Cx) -> Option<Announcement> {
-        self.vouchers.sort_by_key(|it| it.start);
-        let vouchers = *self.vouchers.first_chunk()?;
+        self.pledges.sort_by_key(|it| it.start);
+        let pledges = *self.pledges.first_chunk()?;
         tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
-        Announcement::parse(cx.roster.mesh(), wire::Announcement { head: self.head, passes: self.passes, vouchers })
+        Announcement::parse(cx.roster.mesh(), wire::Announcement { head: self.head, passes: self.passes, pledges })
     }
 }
