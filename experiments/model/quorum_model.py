@@ -57,6 +57,8 @@ class Setting(NamedTuple):
     # Any number of archives die, and the operator removes them or restates the roster.
     has_disasters: bool = False
     has_races: bool = False
+    # Each completion reaches most archives at once, as it does when nothing is wrong.
+    has_quick_gossip: bool = False
     # "backdates": a removed admin signs on an early past. "swamps": its archives were on the list already.
     thief: str | None = None
 
@@ -72,6 +74,7 @@ SETTINGS |= {
     "one-of-4-leaves": Setting(4, False, records=1, admits=8, removes=1, faults=1, may_force=True),
     "two-of-5-leave": Setting(5, False, records=1, admits=8, removes=2, faults=0, may_force=True),
     "races": Setting(3, False, records=4, admits=6, has_races=True),
+    "gossip": Setting(6, False, records=1, admits=14, has_races=True, has_quick_gossip=True),
     "races-liar": Setting(6, True, records=3, admits=8, removes=1, has_races=True),
     "forced": Setting(7, True, records=2, admits=2, has_disasters=True),
     "forced-small": Setting(4, False, records=2, admits=1, has_disasters=True),
@@ -95,12 +98,12 @@ PARTS = {
     "proposed-list-is-live": "changes-no-liar",
     "writes-are-carried": "changes-no-liar",
     "overtaken-hand-over-stops": "races",
-    "retire-only-what-is-included": "thief-swamps",
+    "new-lists-are-asked-afresh": "gossip",
     "force-hears-all-who-stay": "forced",
     "signers-of-our-list": "thief",
     "several-signers": "thief",
     "restatement-outranks": "thief-swamps",
-    "unproved-answers-are-discounted": "changes",
+    "unproved-answers-are-discounted": "gossip",
     # These are not parts but limits: the model shows that they are real.
     "limit:liar-in-small-list": "3",
     "limit:forced-out-but-alive": "forced",
@@ -150,6 +153,7 @@ class World:
         self.running: list[tuple[str, Operation[object]]] = []
         self.counts: Counter[str] = Counter()
         self.is_calm = False
+        self.forged = self.forgery() if setting.thief else Known()
         # Each run has its own weather, so that rare mixtures come up.
         scale = min(1, 8 / len(self.archives))
         self.p_loss = self.rng.choice([0, 0.03, 0.15, 0.5]) * scale
@@ -203,6 +207,9 @@ class World:
                 answers[who], known = answer, self.rule.learn(known, answer.known)
                 if purpose == "hand-over" and known.stage != stage and self.has("overtaken-hand-over-stops"):
                     return None
+                if known.stage != stage and self.has("new-lists-are-asked-afresh"):
+                    # What a new list said before its hand-over had ended must not count once it stands alone.
+                    stage, answers, earlier = known.stage, {}, {}
             if self.rule.is_enough(purpose, known, self.tally(purpose, known, answers, earlier), target):
                 return known
             earlier = answers
@@ -265,15 +272,17 @@ class World:
         proposed = self.rule.learn(known, Known(target, proposals=frozenset({signed})))
         if not all(self.rule.is_vouched(signed, it) for it in self.rule.live(known) - {target}):
             return None
+        self.laptops.append(proposed._replace(writes=frozenset()))
         learned = yield from self.poll(proposed, "hand-over", proposed, target)
         if not learned:
             return None
         carried = learned if self.has("writes-are-carried") else proposed
         if not (yield from self.poll(learned, "hand-over", carried, target)):
             return None
-        # The completion reaches one reader and one archive. From there it spreads, or does not.
+        # The completion reaches one reader and as a rule one archive. From there it spreads, or does not.
         self.laptops.append(Known(target, (*known.completions, signed)))
-        self.rng.choice(self.archives).store(self.rule, self.laptops[-1])
+        for archive in self.rng.choices(self.archives, k=2 * len(self.archives) if self.setting.has_quick_gossip else 1):
+            archive.store(self.rule, self.laptops[-1])
         self.counts["hand-overs"] += 1
         self.say("the hand-over to", set(target), "is complete")
         return self.laptops[-1]
@@ -352,8 +361,8 @@ class World:
         self.say(" ", who, "lies")
         if self.is_calm or (gift and self.rng.random() < 0.7):
             return Answer(0, True, (gift or Known())._replace(writes=frozenset()))
-        if self.setting.thief and self.rng.random() < 0.7:
-            return Answer(0, True, self.forgery())
+        if self.setting.thief and (who in THIEFS_ARCHIVES or self.rng.random() < 0.7):
+            return Answer(0, True, self.forged if self.rng.random() < 0.9 else self.forgery())
         return Answer(0, True, self.rng.choice([Known(), self.rng.choice(self.laptops)]))
 
     def ask(self, who: int, gift: Known | None) -> Operation[Answer | None]:

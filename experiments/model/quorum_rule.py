@@ -99,8 +99,6 @@ class Rule:
         return RESTATEMENT in roster - since and self.has("restatement-outranks")
 
     def is_later(self, roster: Roster, than: Roster) -> bool:
-        if not self.has("retire-only-what-is-included"):
-            return len(roster) > len(than)
         return than < roster or self.is_restated(roster, than)
 
     def is_vouched(self, signed: Signed, by: Roster) -> bool:

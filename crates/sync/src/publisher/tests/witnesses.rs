@@ -156,7 +156,7 @@ fn start_hearing_half(publisher: &mut Gateway) -> ConnId {
     conn
 }
 
-/// Answers each visit in that time for these archives, and says whether a page leaves.
+/// Answers each visit and inquiry in that time for these archives, which are all that reach each other, and says whether a page leaves.
 fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answering: &[&str]) -> bool {
     (0..seconds).any(|_| {
         publisher.kit.advance(SECOND);
@@ -166,10 +166,41 @@ fn publishes_within(seconds: u32, publisher: &mut Gateway, conn: ConnId, answeri
             if let Message::Visit { challenge, .. } = message {
                 challenge.into_iter().for_each(|nonce| publisher.answer(conn, nonce, answering));
                 publisher.welcome(conn);
+            } else if let Message::Inquiry(nonce) = message {
+                let is_certain = 2 * answering.len() > publisher.kit.roster.archives().len();
+                find(publisher, conn, nonce, &answering[..3], is_certain);
             }
         }
         !publisher.upload(conn).batches.is_empty()
     })
+}
+
+fn find(gateway: &mut Gateway, conn: ConnId, nonce: Nonce, archives: &[&str], is_certain: bool) {
+    let heads = gateway.kit.roster.heads().clone();
+    let sign = |name: &&str| crate::wire::Finding::sign(&kit::signer(name), nonce, is_certain, &heads);
+    gateway.publisher.on_findings(&mut gateway.kit.cx(), conn, &Vec::from_iter(archives.iter().map(sign)));
+}
+
+#[test]
+fn among_hundreds_of_archives_a_page_waits_for_three_certain_findings_on_its_own_nonce() {
+    let mut gateway = Gateway::new();
+    admit_archives(&mut gateway.kit, 295);
+    gateway.restart();
+    gateway.save(100);
+    let conn = gateway.kit.connect(ARCHIVES[0]);
+    gateway.publisher.begin_session(&mut gateway.kit.cx());
+    let [Message::Visit { challenge: Some(challenge), .. }, Message::Inquiry(nonce)] = gateway.kit.sent(conn)[..] else {
+        panic!("the inquiry goes with the first visit");
+    };
+    let seniors = gateway.kit.roster.addresses()[..SENIOR_ADDRESSES].iter();
+    let seniors = Vec::from_iter(seniors.map(|it| gateway.kit.roster.name_of(it.archive).to_string()));
+    gateway.answer(conn, challenge, &Vec::from_iter(seniors.iter().map(String::as_str)));
+    gateway.welcome(conn);
+    find(&mut gateway, conn, challenge, &ARCHIVES[..3], true);
+    let sent = gateway.upload(conn);
+    assert!(sent.body_bytes > 0 && sent.batches.is_empty(), "only the page waits");
+    find(&mut gateway, conn, nonce, &ARCHIVES[..3], true);
+    assert!(!gateway.upload(conn).batches.is_empty());
 }
 
 #[test]
@@ -242,6 +273,7 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
     let (conn, nonce) = laptop.connect(ARCHIVES[0]);
     laptop.answer(conn, nonce, &ARCHIVES[..3]);
     laptop.welcome(conn);
+    laptop.publisher.on_roster_read(&mut laptop.kit.cx(), true);
     let slow = laptop.kit.connect(ARCHIVES[3]);
     let heads = laptop.kit.conns.get_mut(slow).unwrap().their_heads.take();
     laptop.wait(10 * SECOND, Some(conn));
@@ -249,6 +281,23 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
     laptop.kit.conns.get_mut(slow).unwrap().their_heads = heads;
     laptop.wait(SECOND, Some(conn));
     assert!(!laptop.upload(conn).batches.is_empty());
+}
+
+#[test]
+fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_only_if_that_is_not_certain() {
+    for is_certain in [false, true] {
+        let mut laptop = Gateway::named(ADMIN);
+        laptop.save(100);
+        let (conn, nonce) = laptop.connect(ARCHIVES[0]);
+        laptop.answer(conn, nonce, &ARCHIVES[..3]);
+        laptop.welcome(conn);
+        laptop.publisher.tick(&mut laptop.kit.cx());
+        assert!(laptop.kit.news().iter().any(|news| matches!(news, News::ReadRoster)));
+        assert!(laptop.upload(conn).batches.is_empty());
+        laptop.publisher.on_roster_read(&mut laptop.kit.cx(), is_certain);
+        laptop.wait(4 * SECOND, Some(conn));
+        assert_eq!(laptop.upload(conn).batches.is_empty(), !is_certain);
+    }
 }
 
 #[test]
