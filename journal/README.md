@@ -13,6 +13,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Lives](lives.md) | Proving the order of versions, and which of forks, twins, eras and shifts still pay |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
+| [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
+| [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |

@@ -250,7 +250,7 @@ class Line:
     def greet(self):
         """Claims whatever roster the other end has."""
         self.heads = self.until("Hello")[1][2]
-        self.say("Hello", 1, self.key.mesh, self.heads, 3)
+        self.say("Hello", 1, self.key.mesh, self.heads, 4)
         return self
 
     def close(self):

@@ -44,10 +44,6 @@ pub enum Error {
         "{path} was last used by a newer blindmesh: the folder is of version {version}, and this program knows up to {known}. Nothing was changed, and nothing is lost. Install the newer program again"
     )]
     NewerFolder { path: PathBuf, version: u32, known: u32 },
-    #[error(
-        "{0} was last used by a development build of blindmesh, whose format was never released and cannot be read by this program. Nothing was changed. Read the data out with that build, and start again in an empty folder"
-    )]
-    UnreleasedFolder(PathBuf),
     #[error("{0} is in use by another blindmesh process: stop that one, or choose another --dir")]
     InUse(PathBuf),
     #[error("{0}: this file system ignores locks: put the folder on a local disk, with one such as ext4")]

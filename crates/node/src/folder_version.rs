@@ -16,11 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Folder, IdentityFile, Profile, Result};
 
 /// Raise it with any change that the last release would misread, whatever file that is in.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 pub(crate) const KEYS: &str = "keys";
 const MARKER_PREFIX: &str = "version-";
-/// The second version wrote no number. It always made this folder in `data/`, which the first never did.
-const SIGN_OF_SECOND_VERSION: &str = "uncommitted";
 
 /// For whoever the first release has told that the profile is damaged.
 const NOTE: &str = "If blindmesh calls this file damaged, that program is older than this folder. Install the \
@@ -65,7 +63,7 @@ impl Folder {
         let bytes = self.require(IdentityFile::Profile)?;
         self.check_version()?;
         let parsed = serde_json::from_slice::<ProfileFile>(&bytes).map(Profile::from);
-        // The first release wrote the profile bare.
+        // Versions 1 and 2 wrote the profile bare.
         let parsed = parsed.or_else(|_| serde_json::from_slice(&bytes));
         parsed.map_err(|_| self.damaged(IdentityFile::Profile))
     }
@@ -112,13 +110,11 @@ impl Folder {
         // An archive's data can be read without its profile, so a bad one is for `profile` to report.
         let bytes = self.read_identity(IdentityFile::Profile).unwrap_or_default();
         let file = bytes.and_then(|bytes| serde_json::from_slice::<AnyProfileFile>(&bytes).ok());
-        let of_profile = file.as_ref().and_then(|file| file.folder_version);
-        let has_sign = self.data_dir().join(SIGN_OF_SECOND_VERSION).exists();
+        let of_profile = file.and_then(|file| file.folder_version);
         match of_profile.max(self.version_of_data()) {
             Some(version) if version > VERSION => {
                 Err(Error::NewerFolder { path: self.path().to_owned(), version, known: VERSION })
             }
-            None if file.is_some() && has_sign => Err(Error::UnreleasedFolder(self.path().to_owned())),
             _ => Ok(of_profile),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, LabelVersion, ObjectId, life_of};
+use blindmesh_seal::{Batch, BatchRef, ObjectId, life_of};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
@@ -440,14 +440,12 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
         let size = label.as_ref().map(|label| item.plaintext_len(label)).or(item.payload_len());
         Described { id: item.id, size: size.unwrap_or_default(), label }
     });
-    // The first release's capsules name nothing, so its objects are no part of any proof.
-    let has_life = batch.items().all(|item| item.label_version != LabelVersion::One);
     Arrival {
         batch: batch.reference(),
         prev: batch.prev(),
         era: batch.era(),
         capsule: batch.capsule(),
-        link: has_life.then(|| (life_of(batch.capsule()), batch.first_link())),
+        link: batch.has_life().then(|| (life_of(batch.capsule()), batch.first_link())),
         after: seeds.map_or(Vec::new(), |(seed, _)| seed.after().to_vec()),
         station: roster.station_of(producer),
         sealed: seeds.is_none(),

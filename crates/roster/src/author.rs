@@ -12,8 +12,7 @@ use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MA
 use crate::record::NOTHING;
 use crate::trust::Decisions;
 use crate::{
-    Deed, Error, Member, Profile, Record, Request, Role, Roster, Seat, Standing, Tip, Tips, Trust,
-    first_release, merge,
+    Deed, Error, Member, Profile, Record, Request, Role, Roster, Seat, Standing, Tip, Tips, Trust, merge,
 };
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
@@ -293,9 +292,7 @@ impl Roster {
             graph = merge::with(self.mesh(), graph, &[join])?;
         }
         let parents = Heads::new(graph.heads.iter().map(|&head| graph.record(head).id()));
-        let record = if first_release::must_not_see(&self.view(), &deed) {
-            Record::sign_hidden(signer, parents, deed)?
-        } else if is_wary {
+        let record = if is_wary {
             Record::sign_wary(signer, parents, deed)?
         } else {
             Record::sign(signer, parents, deed)?

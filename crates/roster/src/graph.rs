@@ -10,7 +10,7 @@ use crate::limits::{
     REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
 };
 use crate::past::{Index, Past};
-use crate::{Deed, Error, Profile, Record, Role, first_release};
+use crate::{Deed, Error, Profile, Record, Role};
 
 /// One record's giving of a place to one machine, by admission or by restatement.
 #[derive(Debug, Clone, Copy)]
@@ -67,8 +67,6 @@ pub(crate) struct Graph {
     pub appointments: Vec<(Index, MachineId)>,
     /// Whether any record is of version 2.
     pub has_version_2: bool,
-    /// Whether the first release [misreads](crate::first_release::misreads) any.
-    pub has_misread_record: bool,
 }
 
 impl Graph {
@@ -231,7 +229,6 @@ impl Graph {
     /// Adds a record that [`crate::rights::check`] has passed on this past.
     pub(crate) fn push(&mut self, record: Record, past: Past) {
         self.has_version_2 |= !record.is_version_1();
-        self.has_misread_record |= first_release::misreads(self, &record, &past);
         let (index, past) = (self.vertices.len(), Arc::new(past));
         // First, since grants are ordered by what their records say.
         self.vertices.push(Vertex { record: record.clone(), past: past.clone() });

@@ -50,7 +50,6 @@ mod choices;
 mod cutoffs;
 mod deeds;
 mod error;
-mod first_release;
 mod flood;
 mod generations;
 mod graph;

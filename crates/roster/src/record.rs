@@ -15,7 +15,7 @@ use crate::{Error, Objects, Role, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
-/// The same layout, under a number that the first release refuses. No release writes it.
+/// The same layout, as 294150e wrote it: with no sequel, and with any deed in the open.
 const LATER_LAYOUT: u8 = 2;
 
 /// What a record does.
@@ -289,9 +289,9 @@ impl Body {
     }
 
     /// Whether each deed is in a place where all releases take it alike.
-    fn is_in_order(&self) -> bool {
+    fn is_in_order(&self, layout: u8) -> bool {
         match self.hidden_deed() {
-            None => !self.deed.is_unknown_to_first_release(),
+            None => layout == LATER_LAYOUT || !self.deed.is_unknown_to_first_release(),
             Some(deed) => {
                 self.deed == NOTHING
                     && (deed.is_unknown_to_first_release() || matches!(deed, Deed::Admit { .. }))
@@ -388,21 +388,13 @@ impl Record {
 
     /// Whether it is as the first release wrote them, and so has that release's meaning.
     pub fn is_version_1(&self) -> bool {
-        self.has_first_layout() && self.0.body.sequel.is_none()
+        self.bytes()[0] == LAYOUT && self.0.body.sequel.is_none()
     }
 
     /// Whether it was signed [so](Self::sign_wary). Those of earlier
     /// versions are not, and must go on meaning what they did.
     pub(crate) fn is_wary(&self) -> bool {
         self.0.body.sequel.as_ref().is_some_and(|sequel| sequel.is_wary.is_some())
-    }
-
-    pub(crate) fn has_first_layout(&self) -> bool {
-        self.bytes()[0] == LAYOUT
-    }
-
-    pub(crate) fn is_seen_by_first_release(&self) -> bool {
-        self.0.body.hidden_deed().is_none()
     }
 
     /// Who signed it.
@@ -437,8 +429,8 @@ fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
 
 fn parse(signed: Bytes) -> Result<Body, Error> {
     match &signed[..] {
-        [LAYOUT | LATER_LAYOUT, SUITE, cbor @ ..] => decode_with(cbor, &mut signed.clone())
-            .filter(|body| Body::is_in_order(body) && crate::cbor::is_well_formed(cbor))
+        [layout @ (LAYOUT | LATER_LAYOUT), SUITE, cbor @ ..] => decode_with(cbor, &mut signed.clone())
+            .filter(|body| Body::is_in_order(body, *layout) && crate::cbor::is_well_formed(cbor))
             .ok_or(Error::Malformed("bad encoding")),
         [_, _, ..] => Err(Error::UnknownVersion),
         _ => Err(Error::Malformed("too short")),

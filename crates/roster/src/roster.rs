@@ -12,7 +12,7 @@ use crate::membership::Membership;
 use crate::past::Index;
 use crate::trust::Decisions;
 use crate::view::View;
-use crate::{Error, Member, Profile, Record, Role, Standing, first_release};
+use crate::{Error, Member, Profile, Record, Role, Standing};
 
 /// A mesh's membership and generations. Clones are cheap, and so is every getter.
 #[derive(Clone)]
@@ -27,7 +27,6 @@ pub(crate) struct State {
     pub membership: Membership,
     pub generations: Generations,
     pub decisions: Decisions,
-    pub suits_first_release: bool,
     /// Only archives ask, so these are found then.
     pub comebacks: OnceLock<BTreeMap<MachineId, Index>>,
     /// And only readers ask for these.
@@ -40,7 +39,6 @@ impl Roster {
         let view = View::new(&graph, &graph.all);
         let (membership, generations, decisions) =
             (Membership::of(&view), Generations::of(&view), Decisions::of(&view));
-        let suits_first_release = first_release::is_suited_by(&view);
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State {
             mesh,
@@ -51,7 +49,6 @@ impl Roster {
             membership,
             generations,
             decisions,
-            suits_first_release,
             comebacks: OnceLock::new(),
             doubted_stations: OnceLock::new(),
         })))

@@ -12,9 +12,6 @@ pub enum Error {
         "the data is in format version {0}, which this program does not know; upgrade blindmesh to read it"
     )]
     UnknownVersion(u8),
-    /// The format's version was only ever written by builds between two releases.
-    #[error("format version {0} was never released, and only the build that wrote it can read it")]
-    WithdrawnVersion(u8),
     /// A later release has added a field that must be understood.
     #[error(
         "the data has a field (number {0}) that this program does not know; upgrade blindmesh to read it"

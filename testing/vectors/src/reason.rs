@@ -11,7 +11,7 @@ impl From<Seal> for Reason {
         Self(match error {
             Seal::Truncated => "truncated",
             Seal::TrailingBytes => "trailing-bytes",
-            Seal::UnknownVersion(_) | Seal::WithdrawnVersion(_) => "unknown-version",
+            Seal::UnknownVersion(_) => "unknown-version",
             Seal::UnknownField(_) => "unknown-field",
             Seal::UnknownSuite(_) => "unknown-suite",
             Seal::OutOfBounds(_) => "out-of-bounds",

@@ -6,7 +6,7 @@ from .conventions import Fields, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
-FLAGS_BELOW = {1: 4, 3: 32, 4: 128}
+FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 128}
 
 
 class Item(NamedTuple):
@@ -42,7 +42,7 @@ class Head:
         require(self.version in FLAGS_BELOW, "unknown-version")
         require(fields.uint(8) == 1, "unknown-suite")
         flags: int = fields.uint(8) if self.version == 1 else fields.varint()
-        require(flags < FLAGS_BELOW[self.version] and flags & 24 != 16, "malformed")
+        require(flags < FLAGS_BELOW[self.version] and (self.version == 2 or flags & 24 != 16), "malformed")
         self.producer = fields.take(32)
         self.first, self.count = fields.uint(64), fields.uint(16)
         self.end = self.first + self.count
@@ -78,7 +78,9 @@ class Batch(Head):
             self.prev = fields.take(32) if flags & 1 else None
         self.cover, self.cover_link = (fields.take(32), fields.uint(16)) if flags & 2 else (None, None)
         if self.version < 4:
-            self.era, self.outbox_start = _era(fields, flags) if self.version == 3 else None, None
+            read_era = {2: _era_of_version_2, 3: _era}.get(self.version)
+            self.era, self.outbox_start = read_era and read_era(fields, flags), None
+        self.has_life = self.version > 2 and not self.has_old_labels
         self.era_id = self.era.id if self.era else ()
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(self.count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES
@@ -127,6 +129,16 @@ def _skip_optional_fields(fields: Fields) -> None:
 def _era(fields, flags):
     era_id = _era_id(fields)
     return Era(era_id, _point(fields), _number(fields)) if flags & 8 else Era(era_id, None, None)
+
+
+def _era_of_version_2(fields: Fields, flags: int) -> Era:
+    era_id = _era_id(fields)
+    if flags & 8:
+        _point(fields)
+    if not flags & 16:
+        return Era(era_id, None, None)
+    frontier, _ = _point(fields), _position(fields)
+    return Era(era_id, frontier, era_id[0])
 
 
 def _era_id(fields):

@@ -20,12 +20,12 @@ class History:
             if any(batches_at[at] > 1 for at in range(batch.first, batch.end))
             for at in range(batch.first, batch.end)
         }
-        batches = [batch for batch in batches if not batch.has_old_labels]
+        batches = [batch for batch in batches if batch.has_life]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
         self._starts = [(batch.first, batch.capsule[:8]) for batch in batches]
         self._last_dots = {it.id: (it.capsule[:8], it.first_link + len(it.items), False) for it in proved}
         saved = defaultdict(set)
-        for batch in (batch for batch in proved if not batch.has_old_labels):
+        for batch in (batch for batch in proved if batch.has_life):
             for index, item in enumerate(batch.items):
                 saved[batch.capsule[:8], batch.first_link + index].add(item.id)
         self._split_at = {}
@@ -34,7 +34,7 @@ class History:
                 self._split_at[life] = min(link, self._split_at.get(life, link))
         self._replaced = set()
         lives = defaultdict(list)
-        for batch in (batch for batch in proved if not batch.has_old_labels):
+        for batch in (batch for batch in proved if batch.has_life):
             lives[batch.capsule[:8]].append(batch)
         for life, its_batches in lives.items():
             self._find_replaced(life, its_batches, whole_files)

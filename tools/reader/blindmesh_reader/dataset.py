@@ -422,7 +422,7 @@ class Dataset:
         for batch in sorted(batches.values(), key=lambda b: (b.id not in trusted, b.era_id, b.first, b.id)):
             for index, offset, item, bound, label in self._open(batch, chains):
                 self._opened[batch.id] += 1
-                dot = None if batch.has_old_labels else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
+                dot = None if not batch.has_life else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
                 new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id, dot)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]

@@ -56,7 +56,7 @@ class Record:
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self.parted, self.choice = [], None
         self._read_deed(*array(deed, 4))
-        require(self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
+        require(layout == 2 or self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
         if hidden is not None:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")
             self._read_deed(*array(hidden, 4))

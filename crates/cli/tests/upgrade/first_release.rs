@@ -1,4 +1,4 @@
-//! This program beside the first release's. `scripts/test-first-release.sh` builds that, and runs these.
+//! This program after the first release's, which it does not talk to. `scripts/test-first-release.sh` builds that, and runs these.
 
 use std::fs;
 use std::io::Write;
@@ -31,6 +31,14 @@ fn upgrade_all_but_gateways(fleet: &Fleet) -> Result<()> {
     fleet.nodes().iter().filter(|node| node.role() != Role::Gateway).try_for_each(|node| upgrade(node))
 }
 
+/// How the backlog of a gateway that has another version reaches the archives.
+fn carry(gateway: &Node, analyst: &Node) -> Result<()> {
+    let sticks = tempfile::tempdir()?;
+    let stick = sticks.path().join("stick");
+    succeed(gateway, &["export", &stick.to_string_lossy()])?;
+    succeed(analyst, &["import", &stick.to_string_lossy()]).map(drop)
+}
+
 fn archives_with_alert(fleet: &Fleet) -> Result<usize> {
     let has_alert = |archive: &Node| Ok(usize::from(archive.status()?.has_alert("other_version")));
     fleet.of(Role::Archive).map(|archive| has_alert(archive)).sum()
@@ -45,7 +53,8 @@ fn a_read_gives_the_last_version_though_the_first_releases_clock_went_back() -> 
     gateway.set_env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
     gateway.set_env("FAKETIME", "-1h");
     gateway.set_env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-    gateway.put_replicated("before", b"later")?;
+    gateway.put("before", b"later")?;
+    carry(gateway, analyst)?;
     let read = analyst.plain_command(["get", "gateway-0/before"]).output()?;
     assert_eq!((&*read.stdout, &*read.stderr), (&b"later"[..], &b""[..]));
     Ok(())
@@ -64,7 +73,8 @@ fn the_later_version_of_a_spare_card_is_still_warned_of_once_that_is_upgraded_to
     gateway.wipe()?;
     fs::write(&profile, spare)?;
     gateway.unset_env("PROGRAM");
-    gateway.put_replicated("level", b"later")?;
+    gateway.put("level", b"later")?;
+    carry(gateway, analyst)?;
     upgrade(gateway)?;
     gateway.put_replicated("rain", b"0")?;
     let read = analyst.plain_command(["get", "gateway-0/level"]).output()?;
@@ -130,24 +140,27 @@ fn the_later_version_of_a_spare_card_is_warned_of_though_it_is_suspect() -> Resu
 
 #[test]
 #[ignore = "needs the first release: scripts/test-first-release.sh"]
-fn a_gateway_that_is_not_upgraded_goes_on_publishing() -> Result<()> {
+fn a_gateway_that_is_not_upgraded_is_named_goes_on_saving_and_sends_it_all_once_it_is() -> Result<()> {
     let fleet = old_mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
     upgrade_all_but_gateways(&fleet)?;
     gateway.start()?;
     let large = noise_bytes(0, 3 << 20);
-    gateway.put_replicated("small", b"small")?;
-    gateway.put_replicated("large", &large)?;
-    gateway.wipe()?;
-    gateway.start()?;
-    gateway.put_replicated("after a wipe", b"wiped")?;
+    gateway.put("small", b"small")?;
+    gateway.put("large", &large)?;
+    wait_until("every archive to name it", || {
+        assert!(!gateway.plain_command(["sync", "--timeout=3s"]).output()?.status.success());
+        Ok(archives_with_alert(&fleet)? == 4)
+    })?;
+    let alerts = fleet["archive-0"].status()?.alerts;
+    assert!(alerts.iter().any(|alert| alert.message.contains("gateway-0 has 1")), "{alerts:?}");
+    assert!(analyst.get("gateway-0/small").is_err());
 
+    upgrade(gateway)?;
+    gateway.sync()?;
     assert_eq!(analyst.get("gateway-0/small")?, b"small");
     assert_eq!(analyst.get("gateway-0/large")?, large);
-    assert_eq!(analyst.get("gateway-0/after a wipe")?, b"wiped");
-    assert_eq!(archives_with_alert(&fleet)?, 0);
-    assert!(!gateway.log().contains("refused"), "{}", gateway.log());
-    Ok(())
+    wait_until("the alert to end everywhere", || Ok(archives_with_alert(&fleet)? == 0))
 }
 
 #[test]
@@ -199,7 +212,6 @@ fn the_rows_of_a_card_that_is_put_back_are_warned_of_though_a_spare_began_its_lo
     let fleet = old_mesh()?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
     let [logger, card, spare] = ["logger", "card", "spare"].map(|name| fleet.root().join(name));
-    upgrade_all_but_gateways(&fleet)?;
     fs::create_dir(&logger)?;
     fs::create_dir(&spare)?;
     copy_folder(&gateway.dir().join("identity"), &spare.join("identity"))?;
@@ -220,14 +232,18 @@ fn the_rows_of_a_card_that_is_put_back_are_warned_of_though_a_spare_began_its_lo
     fs::rename(gateway.dir(), &card)?;
     fs::rename(&spare, gateway.dir())?;
     watch("row 2\n", |read, rows| read.stdout == rows)?;
-    upgrade(gateway)?;
+    fleet.nodes().iter().try_for_each(|node| upgrade(node))?;
     watch("row 3\n", |read, rows| read.stdout == rows && read.stderr.is_empty())?;
     fs::rename(gateway.dir(), &spare)?;
     fs::rename(&card, gateway.dir())?;
     gateway.unset_env("PROGRAM");
-    watch("row 4\n", |read, _| {
-        String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too")
-    })
+    fs::File::options().append(true).open(&log)?.write_all(b"row 4\n")?;
+    gateway.start()?;
+    gateway.wait_for("the row", |status| status.objects.saved > 0)?;
+    carry(gateway, analyst)?;
+    let read = analyst.plain_command(["get", "gateway-0/log.csv"]).output()?;
+    assert!(String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too"), "{read:?}");
+    Ok(())
 }
 
 #[test]

@@ -53,6 +53,16 @@ fn the_folders_of_30c94f91_open_with_their_history_their_backlog_and_a_half_save
     opens_and_sends_its_backlog("at-30c94f91.tar.gz")
 }
 
+#[test]
+fn the_folders_of_294150e_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    opens_and_sends_its_backlog("second-format.tar.gz")
+}
+
+#[test]
+fn the_folders_of_090a275_open_with_their_history_their_backlog_and_a_half_saved_file() -> Result<()> {
+    opens_and_sends_its_backlog("at-090a275.tar.gz")
+}
+
 fn opens_and_sends_its_backlog(name: &str) -> Result<()> {
     let fleet = upgraded(name)?;
     let (gateway, analyst) = (&fleet["gateway-0"], &fleet["analyst-0"]);
@@ -89,6 +99,16 @@ fn a_gateway_of_313f794_that_is_upgraded_on_a_full_card_sends_its_backlog() -> R
     sends_its_backlog_from_a_full_card("at-313f794.tar.gz")
 }
 
+#[test]
+fn a_gateway_of_294150e_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
+    sends_its_backlog_from_a_full_card("second-format.tar.gz")
+}
+
+#[test]
+fn a_gateway_of_090a275_that_is_upgraded_on_a_full_card_sends_its_backlog() -> Result<()> {
+    sends_its_backlog_from_a_full_card("at-090a275.tar.gz")
+}
+
 fn sends_its_backlog_from_a_full_card(name: &str) -> Result<()> {
     let fleet = upgraded(name)?;
     let (gateway, old) = (&fleet["gateway-0"], unpack(name)?);
@@ -109,7 +129,7 @@ fn sends_its_backlog_from_a_full_card(name: &str) -> Result<()> {
 
 #[test]
 fn a_laptop_that_is_upgraded_on_a_full_disk_reads() -> Result<()> {
-    for name in ["first-release.tar.gz", "at-313f794.tar.gz"] {
+    for name in ["first-release.tar.gz", "second-format.tar.gz", "at-313f794.tar.gz", "at-090a275.tar.gz"] {
         let (fleet, old) = (upgraded(name)?, unpack(name)?);
         let analyst = &fleet["analyst-0"];
         analyst.sync()?;
@@ -137,6 +157,16 @@ fn a_couriers_file_of_313f794_is_delivered() -> Result<()> {
     delivers_its_couriers_file("at-313f794.tar.gz")
 }
 
+#[test]
+fn a_couriers_file_of_294150e_is_delivered() -> Result<()> {
+    delivers_its_couriers_file("second-format.tar.gz")
+}
+
+#[test]
+fn a_couriers_file_of_090a275_is_delivered() -> Result<()> {
+    delivers_its_couriers_file("at-090a275.tar.gz")
+}
+
 fn delivers_its_couriers_file(name: &str) -> Result<()> {
     let fleet = upgraded(name)?;
     let (analyst, file) = (&fleet["analyst-0"], fleet.root().join("courier-file"));
@@ -146,36 +176,17 @@ fn delivers_its_couriers_file(name: &str) -> Result<()> {
 }
 
 #[test]
-fn folders_of_the_format_that_was_never_released_are_refused_untouched() -> Result<()> {
-    let fleet = unpack("second-format.tar.gz")?;
-    fleet.nodes().iter().try_for_each(|node| assert_refuses_its_folder(node, "never released"))
-}
-
-#[test]
-fn a_couriers_file_of_that_format_is_refused() -> Result<()> {
-    let fleet = unpack("second-format.tar.gz")?;
-    // With its data gone, this is just a member of the same mesh.
-    let archive = &fleet["archive-0"];
-    archive.wipe()?;
-    let output =
-        archive.plain_command(["import".as_ref(), fleet.root().join("courier-file").as_os_str()]).output()?;
-    assert!(String::from_utf8_lossy(&output.stderr).contains("format version 2"), "{output:?}");
-    assert!(!output.status.success() && archive.ls()?.is_empty());
-    Ok(())
-}
-
-#[test]
 fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so() -> Result<()> {
     let fleet = Fleet::found(BINARY)?;
     let node = &fleet["analyst-0"];
     node.put("unsent", b"waiting")?;
 
-    let marker = node.data_dir().join("version-5");
+    let marker = node.data_dir().join("version-6");
     fs::write(&marker, [])?;
     assert_refuses_its_folder(node, "newer blindmesh")?;
     fs::remove_file(marker)?;
 
-    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 5}"#)?;
+    fs::write(node.dir().join("identity/profile.json"), r#"{"folder_version": 6}"#)?;
     assert_refuses_its_folder(node, "newer blindmesh")
 }
 

@@ -5,7 +5,6 @@ mod cast;
 mod copies;
 mod costs;
 mod deeds;
-mod first_release;
 mod input;
 mod lapsed;
 mod model;

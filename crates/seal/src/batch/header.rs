@@ -7,8 +7,6 @@ use crate::{BatchId, CapsuleId, Era, Error, LabelVersion, MAX_LINKS, MAX_POSITIO
 
 /// The version that is written. It is the first whose head can be checked alone.
 pub(crate) const BATCH_VERSION: u8 = 4;
-/// It was never released, and is not read.
-const WITHDRAWN_VERSION: u8 = 2;
 
 pub(crate) const HAS_PREV: u64 = 1;
 pub(crate) const HAS_COVER: u64 = 2;
@@ -63,7 +61,11 @@ impl Header {
         let (capsule, first_link) = read_chain(fields, count)?;
         let prev = read_prev(fields, flags)?;
         let cover = read_cover(fields, flags)?;
-        let era = fields.optional(version > 1, |fields| Era::read(fields, flags))?;
+        let era = match version {
+            1 => None,
+            2 => Some(Era::read_second_version(fields, flags)?),
+            _ => Some(Era::read(fields, flags)?),
+        };
         Ok(Self {
             place: Place { producer, first, count, prev, era, outbox_start: None },
             keying: Keying { capsule, first_link, cover, label_version: label_version(flags) },
@@ -86,23 +88,23 @@ impl Place {
     }
 }
 
-/// The batch's version, and its flags as the present version has them.
+/// The batch's version, and its flags with those that the version implies.
 pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
     const OF_VERSION_1: u64 = HAS_PREV | HAS_COVER;
     const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
     let [version, suite] = fields.array()?;
     let (known, implied) = match version {
         1 => (OF_VERSION_1, HAS_OLD_LABELS),
+        2 => (OF_VERSION_1 | HAS_OLD_LABELS | era::SECOND_VERSION_FLAGS, 0),
         3 => (OF_VERSION_3, 0),
         BATCH_VERSION => (OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS, 0),
-        WITHDRAWN_VERSION => return Err(Error::WithdrawnVersion(version)),
         _ => return Err(Error::UnknownVersion(version)),
     };
     if suite != SUITE {
         return Err(Error::UnknownSuite(suite));
     }
     let flags = if version == 1 { fields.u8()?.into() } else { fields.varint()? };
-    if flags & !known != 0 || !era::are_possible(flags) {
+    if flags & !known != 0 || version > 2 && !era::are_possible(flags) {
         return Err(Error::Malformed("batch flags"));
     }
     Ok((version, flags | implied))

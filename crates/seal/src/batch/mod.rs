@@ -262,6 +262,11 @@ impl Batch {
         self.0.place.outbox_start
     }
 
+    /// Whether its capsule says what was saved before it. Until version 3 none did, so those objects are no part of any proof.
+    pub fn has_life(&self) -> bool {
+        self.bytes()[0] > 2 && self.0.keying.label_version != LabelVersion::One
+    }
+
     /// Its life, up to its last object.
     pub fn dot(&self) -> Dot {
         Dot::own(self.capsule(), self.first_link() + self.count())

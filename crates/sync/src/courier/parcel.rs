@@ -41,8 +41,7 @@ impl Parcel {
     /// Its batch, if the signature is good.
     pub fn batch(&self, roster: &Roster) -> Result<Batch, Rejection> {
         Batch::verify(roster.mesh(), self.batch.clone()).map_err(|error| match error {
-            blindmesh_seal::Error::UnknownVersion(version)
-            | blindmesh_seal::Error::WithdrawnVersion(version) => Rejection::OtherVersion(version),
+            blindmesh_seal::Error::UnknownVersion(version) => Rejection::OtherVersion(version),
             _ => Rejection::BadBatch,
         })
     }

@@ -115,9 +115,8 @@ impl Engine {
         self.side.with_publisher(|it| it.on_declared(cx!(self)));
     }
 
-    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool, is_plain: bool) {
-        let is_plain = is_plain || self.conns.get(conn).is_some_and(|open| open.revision == 0);
-        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn, is_plain));
+    pub(super) fn on_challenge(&mut self, conn: ConnId, nonce: Nonce, with_list: bool) {
+        let list = with_list.then(|| self.follower.announced_digest(cx!(self), conn));
         let answer = Answer::sign(&self.signer, nonce, self.roster.heads(), list);
         cx!(self).send(conn, &Message::Answer(answer));
     }
@@ -141,26 +140,12 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn on_share(&mut self, mut share: Share) {
+    pub(super) fn on_share(&mut self, share: Share) {
         let conn = share.conn;
-        let is_withheld =
-            self.side.with_keys(|it| it.withhold_generation(cx!(self), conn, &mut share.records));
         let Some(open) = self.conns.get_mut(conn) else { return };
-        let is_news = std::mem::replace(&mut open.our_heads, share.heads.clone()) != share.heads;
-        if is_withheld {
-            self.membership.on_withheld(conn);
-            if share.records.is_empty() && !is_news {
-                return;
-            }
-        }
+        open.our_heads = share.heads.clone();
         self.side.with_keys(|it| it.send_envelopes_ahead(cx!(self), conn, &share.records));
         let envelopes = self.side.with_keys(|it| it.envelopes_to_relay(cx!(self), conn, &share.records));
         self.membership.send(cx!(self), share, envelopes);
-    }
-
-    pub(super) fn share_withheld_records(&mut self) {
-        if self.membership.has_withheld() && self.side.with_keys(|it| it.are_on_enough_archives(cx!(self))) {
-            self.membership.share_withheld(cx!(self));
-        }
     }
 }

@@ -123,16 +123,8 @@ impl Gathering {
     fn send_answers(&mut self, cx: &mut Cx, is_last: bool) {
         let Some(open) = cx.conns.get(self.visitor) else { return };
         let answers = std::mem::take(&mut self.unsent);
-        if open.has_first_version {
-            // It takes them whole, and does not count our welcome as one.
-            let ours = Answer::sign(cx.signer, self.nonce(), cx.roster.heads(), None);
-            for answer in answers.into_iter().chain([ours]) {
-                cx.send(self.visitor, &Message::Answer(answer));
-            }
-        } else {
-            let answers = answers.into_iter().map(|answer| answer.in_brief(&open.our_heads)).collect();
-            cx.send(self.visitor, &Message::Answers { answers, is_last });
-        }
+        let answers = answers.into_iter().map(|answer| answer.in_brief(&open.our_heads)).collect();
+        cx.send(self.visitor, &Message::Answers { answers, is_last });
     }
 
     fn ask(&mut self, cx: &mut Cx, missing: usize) {

@@ -139,7 +139,7 @@ impl Newcomers {
     fn tell_others(&mut self, cx: &mut Cx) {
         let later =
             BTreeSet::from_iter(self.established.iter().copied().filter(|id| !self.has_none_to_wait_for(id)));
-        for (conn, open) in cx.conns.archives().filter(|(_, open)| open.revision >= 2) {
+        for (conn, open) in cx.conns.archives() {
             let told = self.told.entry(conn).or_default();
             let Some(heads) = open.their_heads.as_ref().filter(|_| !later.is_subset(told)) else {
                 continue;
@@ -252,7 +252,6 @@ mod tests {
     fn nor_does_such_an_admission_stop_the_first_archives_though_one_restarts_and_one_is_emptied() {
         let (mut kit, mut newcomers) = (Kit::new(ARCHIVES[0]), Newcomers::default());
         let conns = [1, 2].map(|peer| kit.connect(ARCHIVES[peer]));
-        kit.conns.note_version(conns[0], 3, true, 2);
         newcomers.start(&mut kit.cx());
         kit.roster.absorb(&with_only(NEW[0])).unwrap();
         newcomers.on_roster_changed(&mut kit.cx());

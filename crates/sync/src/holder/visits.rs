@@ -243,8 +243,7 @@ impl Visitor {
         if !self.is_active(view, conn, open) {
             return None;
         }
-        // The first release expects word as often in a queue as out of one.
-        let wait = if open.has_first_version { Duration::ZERO } else { view.load.wait_told(conn) };
+        let wait = view.load.wait_told(conn);
         let is_due = now >= told_at + self.progress_every.max(PROGRESS).max(progress_in_queue(wait));
         is_due.then(|| Message::Progress(view.transfer.received_bytes(conn)))
     }

@@ -2,7 +2,6 @@
 //!
 //! Were that archive and the laptop then lost, the fleet would seal to a key that nobody has. So an archive that does
 //! not know two others to have them gives them to the gateway too, and one that lacks them asks its gateways.
-//! A gateway that cannot relay is not given the generation until then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -108,31 +107,11 @@ fn is_worth_relaying(cx: &Cx, note: &Note) -> bool {
             || author == roster.recovery_id())
 }
 
-/// Earlier versions hang up on these messages.
 fn can_relay(open: &Conn) -> bool {
-    open.role == Some(Role::Gateway) && open.can_pull
+    open.role == Some(Role::Gateway)
 }
 
 impl Keys {
-    /// Whether our envelopes are on as many archives as a write must be, counting this one.
-    pub fn are_on_enough_archives(&mut self, cx: &Cx) -> bool {
-        self.archives_in_step(cx) + 1 >= cx.roster.archives().len().min(COPIES)
-    }
-
-    /// Cuts these records short of the first usable generation, if they are for a gateway that would spread it without its
-    /// envelopes. Every removal comes before that. Says whether it did.
-    pub fn withhold_generation(&mut self, cx: &Cx, conn: ConnId, records: &mut Vec<Record>) -> bool {
-        let cannot_relay = |open: &Conn| open.role == Some(Role::Gateway) && !can_relay(open);
-        if cx.conns.get(conn).is_some_and(cannot_relay)
-            && let Some(first) = records.iter().position(|it| cx.roster.is_usable_generation(it.id()))
-            && !self.are_on_enough_archives(cx)
-        {
-            records.truncate(first);
-            return true;
-        }
-        false
-    }
-
     /// The envelopes that should go with these records to a gateway.
     pub fn envelopes_to_relay(&mut self, cx: &mut Cx, conn: ConnId, records: &[Record]) -> Vec<Bytes> {
         let is_shared = |id| cx.roster.is_usable_generation(id) && records.iter().any(|it| it.id() == id);

@@ -222,7 +222,6 @@ fn nor_can_it_fill_what_an_honest_archive_gives_a_gateway_with_forgeries() {
     }
     let record = kit.roster.record(&generation).unwrap().clone();
     let gateway = kit.peer(GATEWAYS[0]);
-    kit.conns.get_mut(gateway.conn).unwrap().can_pull = true;
     let given = keys.envelopes_to_relay(&mut kit.cx(), gateway.conn, &[record]);
     assert!(real.iter().all(|envelope| given.contains(envelope)), "{} were given", given.len());
 }

@@ -108,11 +108,9 @@ impl Challenges {
 impl Queues {
     fn send_first(&mut self, cx: &mut Cx, to: ConnId, machine: MachineId) {
         match self.by_machine.get(&machine).and_then(VecDeque::front) {
-            Some(&Request { asker, question: question @ Question { nonce, with_list }, is_refilling }) => {
-                let is_plain =
-                    cx.conns.get(asker).is_some_and(|open| with_list && open.revision == 0).then_some(true);
+            Some(&Request { question: question @ Question { nonce, with_list }, is_refilling, .. }) => {
                 self.sent.insert((question, machine));
-                cx.send(to, &Message::Challenge { nonce, with_list, is_refilling, is_plain });
+                cx.send(to, &Message::Challenge { nonce, with_list, is_refilling });
             }
             None => {
                 self.by_machine.remove(&machine);

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::empty;
-use std::mem::take;
 use std::time::Duration;
 
 use blindmesh_roster::{Record, Role, Roster, Standing};
@@ -37,8 +36,6 @@ struct Exchange {
     /// The records that we have taken from a group that has not ended. Its heads do not show yet that it has them.
     taken: Vec<RecordId>,
     has_listed_records: bool,
-    /// Whether it has yet to be sent a generation that was withheld.
-    is_owed_records: bool,
     /// Records that await the rest of their group, and the memory that they take.
     pending: Vec<Bytes>,
     pending_bytes: usize,
@@ -61,7 +58,6 @@ impl Exchanges {
             shared: 0,
             taken: Vec::new(),
             has_listed_records: false,
-            is_owed_records: false,
             pending: Vec::new(),
             pending_bytes: 0,
             outgoing: Outgoing::new(cx.role == Role::Gateway),
@@ -161,25 +157,9 @@ impl Exchanges {
 
     pub fn send(&mut self, cx: &mut Cx, Share { conn, records, heads }: Share, envelopes: Vec<Bytes>) {
         if let Some(exchange) = self.0.get_mut(&conn) {
-            exchange.outgoing.add(cx, conn, records, heads, envelopes);
+            exchange.outgoing.add(cx, records, heads, envelopes);
             exchange.outgoing.send(cx, conn);
         }
-    }
-
-    pub fn on_withheld(&mut self, conn: ConnId) {
-        if let Some(exchange) = self.0.get_mut(&conn) {
-            (exchange.shared, exchange.is_owed_records) = (0, true);
-        }
-    }
-
-    pub fn has_withheld(&self) -> bool {
-        self.0.values().any(|exchange| exchange.is_owed_records)
-    }
-
-    /// If we cannot tell yet what a peer lacks, it is sent that once we can.
-    pub fn share_withheld(&mut self, cx: &mut Cx) {
-        let owed = self.0.iter_mut().filter_map(|(&conn, it)| take(&mut it.is_owed_records).then_some(conn));
-        Vec::from_iter(owed).into_iter().for_each(|conn| self.share(cx, conn));
     }
 
     pub fn on_sent(&mut self, cx: &mut Cx, conn: ConnId) {

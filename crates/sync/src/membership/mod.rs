@@ -115,10 +115,11 @@ impl Membership {
         &self.other_versions
     }
 
-    /// A gateway of the first version that keeps others' batches could not read the later ones.
-    pub fn on_first_version_follower(&mut self, cx: &Cx, gateway: MachineId) -> Handled {
-        self.other_versions.turn_away(cx, gateway, wire::FIRST_VERSION);
-        Err(Refusal::Version)
+    /// A peer of our version has sent an addition that must be understood, and that we do not know.
+    pub fn on_later_release(&mut self, cx: &Cx, conn: ConnId) {
+        if let Some(open) = cx.conns.get(conn) {
+            self.other_versions.turn_away(cx, open.peer, wire::VERSION);
+        }
     }
 
     pub fn on_hello(
@@ -193,19 +194,6 @@ impl Membership {
         self.exchanges.send(cx, share, envelopes);
     }
 
-    /// Some of what [`News::Share`] announced is not being sent.
-    pub fn on_withheld(&mut self, conn: ConnId) {
-        self.exchanges.on_withheld(conn);
-    }
-
-    pub fn has_withheld(&self) -> bool {
-        self.exchanges.has_withheld()
-    }
-
-    pub fn share_withheld(&mut self, cx: &mut Cx) {
-        self.exchanges.share_withheld(cx);
-    }
-
     /// A connection has taken some of its queue.
     pub fn on_sent(&mut self, cx: &mut Cx, conn: ConnId) {
         self.exchanges.on_sent(cx, conn);
@@ -233,8 +221,7 @@ impl Membership {
         let was_full = std::mem::replace(&mut self.was_full, cx.roster.is_full());
         for (conn, open) in cx.conns.iter() {
             self.exchanges.share(cx, conn);
-            let is_misled = open.has_first_version && !cx.roster.suits_first_release();
-            let has_changed = role_of(cx, open.peer) != open.role || has_room_again || is_misled;
+            let has_changed = role_of(cx, open.peer) != open.role || has_room_again;
             // A witness is heard out, or a thief could cut it short by sending us any record.
             if has_changed && !open.is_witness {
                 // If both are members now, the dialler comes straight back, and starts afresh as one.

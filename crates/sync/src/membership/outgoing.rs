@@ -52,21 +52,13 @@ impl Outgoing {
 
     /// Adds each restatement with its past as one group, and then the rest. A peer that is full, or takes us to be out,
     /// would have to hold a whole group in memory and lose it with the connection. So it pulls a long one.
-    pub fn add(
-        &mut self,
-        cx: &Cx,
-        conn: ConnId,
-        mut records: Vec<Record>,
-        heads: Heads,
-        envelopes: Vec<Bytes>,
-    ) {
-        let can_pull = cx.conns.get(conn).is_some_and(|open| open.can_pull);
+    pub fn add(&mut self, cx: &Cx, mut records: Vec<Record>, heads: Heads, envelopes: Vec<Bytes>) {
         let restatements = records.iter().filter(|record| matches!(record.deed(), Deed::Restate { .. }));
         for restatement in Vec::from_iter(restatements.cloned()) {
             let unseen: BTreeSet<_> =
                 cx.roster.beyond(once(restatement.id())).iter().map(Record::id).collect();
             let group = Vec::from_iter(records.extract_if(.., |record| !unseen.contains(&record.id())));
-            if can_pull && bytes_of(&group) > RECORDS_FRAME_BYTES {
+            if bytes_of(&group) > RECORDS_FRAME_BYTES {
                 self.steps.push_back(Step::Restatement(restatement));
             } else {
                 self.add_group(group, heads.clone());

@@ -207,18 +207,15 @@ fn a_removal_is_sent_ahead_only_of_a_long_past_or_an_unknown_one() {
 }
 
 #[test]
-fn a_laptop_is_shown_a_removal_ahead_of_junk_unless_its_release_would_hang_up_on_that() {
-    for (revision, is_sent) in [(1, true), (0, false)] {
-        let mut kit = Kit::new(ARCHIVES[0]);
-        let (mut membership, old) = (started(&mut kit), kit.roster.heads().clone());
-        let junk = Vec::from_iter((0..2_000u32).map(|n| ObjectId::of(&n.to_le_bytes())));
-        kit.roster.retract(&signer(ADMIN), &junk).unwrap();
-        kit.roster = without(&kit.roster, GATEWAYS[1]);
-        let (conn, mesh) = (kit.connect(ADMIN), kit.roster.mesh());
-        kit.conns.note_version(conn, wire::VERSION, true, revision);
-        membership.on_hello(&mut kit.cx(), conn, wire::VERSION, mesh, old).unwrap();
-        assert_eq!(matches!(kit.sent(conn).first(), Some(Message::Removal(..))), is_sent);
-    }
+fn a_laptop_is_shown_a_removal_ahead_of_junk() {
+    let mut kit = Kit::new(ARCHIVES[0]);
+    let (mut membership, old) = (started(&mut kit), kit.roster.heads().clone());
+    let junk = Vec::from_iter((0..2_000u32).map(|n| ObjectId::of(&n.to_le_bytes())));
+    kit.roster.retract(&signer(ADMIN), &junk).unwrap();
+    kit.roster = without(&kit.roster, GATEWAYS[1]);
+    let (conn, mesh) = (kit.connect(ADMIN), kit.roster.mesh());
+    membership.on_hello(&mut kit.cx(), conn, wire::VERSION, mesh, old).unwrap();
+    assert!(matches!(kit.sent(conn).first(), Some(Message::Removal(..))));
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Callers {
     }
 
     fn send(&self, cx: &mut Cx, conn: ConnId) {
-        if cx.conns.get(conn).is_some_and(|open| open.role == Some(Role::Analyst) && open.revision >= 1) {
+        if cx.conns.get(conn).is_some_and(|open| open.role == Some(Role::Analyst)) {
             cx.send(conn, &Message::Callers(self.list()));
         }
     }
@@ -104,15 +104,13 @@ mod tests {
     #[test]
     fn a_thiefs_callers_take_little_room_and_are_forgotten_once_they_stop() {
         let (mut kit, mut callers) = (Kit::new(ARCHIVES[0]), Callers::default());
-        let [laptop, older] = [ADMIN; 2].map(|name| kit.connect(name));
-        kit.conns.note_version(laptop, crate::wire::VERSION, true, 1);
+        let laptop = kit.connect(ADMIN);
         for name in (0..200).map(|number| format!("x{number}")) {
             callers.on_call(&kit.cx(), id(&name), name);
         }
         for count in [MOST, 0] {
-            callers.tick(&mut kit.cx(), &[laptop, older]);
+            callers.tick(&mut kit.cx(), &[laptop]);
             assert!(matches!(&kit.sent(laptop)[..], [Message::Callers(list)] if list.len() == count));
-            assert!(kit.sent(older).is_empty());
             kit.advance(2 * REMEMBERED);
         }
     }

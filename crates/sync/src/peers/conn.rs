@@ -13,7 +13,6 @@ use super::frames::FrameQueue;
 use super::tab::Tabs;
 use crate::limits::{FIRST_WORD, PENALTY, SILENCE};
 use crate::line::Lead;
-use crate::wire::FIRST_VERSION;
 use crate::{ConnId, Now};
 
 /// Stands for the round trip of a peer that has yet to answer a heartbeat.
@@ -65,12 +64,6 @@ pub(crate) struct Conn {
     /// Between two archives, if either cannot see what the other has received.
     pub lead: Option<Lead>,
 
-    /// Whether its `Hello` was of the first version.
-    pub has_first_version: bool,
-    /// Whether it said there that it pulls a restatement's past.
-    pub can_pull: bool,
-    /// Which messages it knows, of those that were added to its version. 0 if it named none.
-    pub revision: u32,
     /// The heads that the peer last declared. `None` until its `Hello`.
     pub their_heads: Option<Heads>,
     /// The heads that we last declared.
@@ -109,9 +102,6 @@ impl Conn {
             checked_at: Now::ZERO,
             is_thin: false,
             lead: None,
-            has_first_version: false,
-            can_pull: false,
-            revision: 0,
             their_heads: None,
             our_heads: heads,
             untaken: None,
@@ -205,11 +195,6 @@ impl Conns {
         self.archives.values().copied().collect()
     }
 
-    /// The connections to archives that know the messages of this revision.
-    pub fn archives_from_revision(&self, revision: u32) -> Vec<ConnId> {
-        self.archives().filter(|(_, open)| open.revision >= revision).map(|(id, _)| id).collect()
-    }
-
     pub fn insert(&mut self, id: ConnId, conn: Conn) {
         if conn.is_archive() {
             self.archives.insert(conn.peer, id);
@@ -226,17 +211,6 @@ impl Conns {
             self.archives.remove(&conn.peer);
         }
         Some(conn)
-    }
-
-    pub fn note_version(&mut self, id: ConnId, version: u32, can_pull: bool, revision: u32) {
-        if let Some(conn) = self.get_mut(id) {
-            (conn.has_first_version, conn.can_pull) = (version == FIRST_VERSION, can_pull);
-            conn.revision = revision;
-        }
-    }
-
-    pub fn has_first_version(&self, id: ConnId) -> bool {
-        self.get(id).is_some_and(|conn| conn.has_first_version)
     }
 
     /// The round trip that a laptop allows any archive. All share its line, so one that was quick before that filled up

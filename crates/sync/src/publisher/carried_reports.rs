@@ -51,8 +51,7 @@ impl CarriedReports {
     /// Sends those that are due. If any await a welcome, gives the number after which its visit must have been made.
     pub fn tell(&mut self, cx: &mut Cx, conn: ConnId) -> Option<u64> {
         self.told.take_if(|(earlier, ..)| *earlier != conn);
-        // An archive of an earlier build would hang up.
-        if self.told.is_none() && !self.waiting.is_empty() && cx.conns.get(conn)?.revision >= 2 {
+        if self.told.is_none() && !self.waiting.is_empty() {
             let some = self.waiting.iter().take(CARRIED_REPORTS);
             let some = Vec::from_iter(some.map(|&(author, report)| RelayedReport::carried(author, report)));
             self.told = Some((conn, cx.next_number(), some.len()));

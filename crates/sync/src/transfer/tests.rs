@@ -234,7 +234,7 @@ fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
     let kinds = frames(&out).into_iter().map(|frame| match frame {
         Frame::Message(Message::Offer { .. }) => "offer",
         Frame::Message(Message::Capsule(_)) => "capsule",
-        Frame::Message(_) => "other",
+        Frame::Message(_) | Frame::Unknown => "other",
         Frame::Data(..) => "data",
         Frame::Batch(..) => "batch",
     });

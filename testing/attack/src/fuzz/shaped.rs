@@ -122,7 +122,7 @@ fn consequences(roster: &Roster) -> String {
     let machines = Vec::from_iter(CAST.signers.iter().map(Signer::id).map(of_machine));
     _ = roster.plan_restatement(admins[0], &admins[1..], &[]);
     let objects = (Vec::from_iter(roster.retracted()), roster.undecided());
-    let keys = (roster.current_generation(), roster.suits_first_release());
+    let keys = roster.current_generation();
     format!("{machines:?} {objects:?} {keys:?} {:?}", roster.deeds_of(&admins))
 }
 

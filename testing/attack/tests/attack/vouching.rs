@@ -164,39 +164,6 @@ fn and_still_does_after_a_restart_while_its_holder_is_dark_until_that_no_longer_
     assert_eq!(says_it_lacks(&mut ring), None);
 }
 
-#[test]
-fn a_build_that_knows_of_no_footing_is_passed_a_heartbeat_that_it_can_check() {
-    // The earlier build is that of the laptop, that of each archive that could pass its probe on, or nobody's.
-    let go_betweens = ARCHIVES.into_iter().filter(|&it| it != ARCHIVES[3]).collect();
-    for earlier in [vec![ADMIN], go_betweens, vec![]] {
-        let is_earlier = !earlier.is_empty();
-        let mut ring = Ring::under(roster_with_dial_only(&[ARCHIVES[3]]), ARCHIVES, |_| {});
-        let lists = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
-        let heard = lists.clone();
-        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
-            Some(mut hello @ Message::Hello { .. }) if earlier.contains(&from) => {
-                if let Message::Hello { revision, .. } = &mut hello {
-                    *revision = None;
-                }
-                vec![frame(&hello)]
-            }
-            Some(Message::Answer(answer)) => {
-                heard.borrow_mut().extend(answer.list);
-                vec![sent]
-            }
-            _ => vec![sent],
-        });
-        // They have met already, and say what they are only as they meet.
-        ring.restart(ARCHIVES[3]);
-        ring.run_for(10 * SECOND);
-        lists.borrow_mut().clear();
-        ring.start(ADMIN, |_| {});
-        ring.run_for(5 * SECOND);
-        let plain = blake3::derive_key("blindmesh 1 have-list", &[]);
-        assert_eq!(lists.borrow().last().map(|list| *list == plain), Some(is_earlier));
-    }
-}
-
 /// Puts batches straight on these archives' disks, and tells every archive of a roster.
 fn plant(ring: &mut Ring, holders: &[Who], batches: u64, roster: &blindmesh_roster::Roster) {
     let (mut thief, mut prev) = (Thief::of(STOLEN_GATEWAY), None);

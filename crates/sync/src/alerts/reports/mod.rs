@@ -366,9 +366,7 @@ impl Reports {
         alarm.into_iter().for_each(|alarm| self.take_alarm(cx, gateway, alarm));
         // Its visitor has forgotten what it signed, or has not been heard to end it.
         let standing = self.gateways.get(&gateway).filter(|known| known.signed_faults() != faults);
-        if let Some(standing) = standing.and_then(|known| known.alarm)
-            && cx.conns.get(conn).is_some_and(|open| open.revision >= 2)
-        {
+        if let Some(standing) = standing.and_then(|known| known.alarm) {
             cx.send(conn, &Message::Reports(vec![standing]));
         }
         let visit = self.stamp(cx, gateway, report.map(|report| report.checked(cx.roster.mesh(), gateway)));
@@ -413,14 +411,12 @@ impl Reports {
     pub fn hand_over(&self, cx: &mut Cx, conn: ConnId) {
         let me = Some(cx.me());
         let is_carried = |heard: Heard| heard.visit.heard_by == me && heard.visit.is_gateways_word();
-        send_up(cx, conn, self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
+        send(cx, &[conn], self.gateways.values().filter(|visits| visits.reported.is_some_and(is_carried)));
         // That all is well is not worth repeating at each connection.
         let others = self.gateways.values().filter(|visits| !visits.reported.is_some_and(is_carried));
         let words =
             others.flat_map(Visits::words).filter(|it| it.alarm.is_none_or(|it| !it.faults.is_empty()));
-        if cx.conns.get(conn).is_some_and(|open| open.can_pull) {
-            send_reports(cx, &[conn], &Vec::from_iter(words));
-        }
+        send_reports(cx, &[conn], &Vec::from_iter(words));
     }
 
     /// Has a laptop tell an archive of each signed alert that outranks all that it has just said of that gateway. Whoever
@@ -432,7 +428,7 @@ impl Reports {
         };
         let standing = self.gateways.values().filter(|visits| !visits.faults().is_empty());
         let is_news = |ours: Heard| ours.visit.is_gateways_word() && outranks(ours);
-        send_up(cx, conn, standing.filter(|visits| visits.reported.is_some_and(is_news)));
+        send(cx, &[conn], standing.filter(|visits| visits.reported.is_some_and(is_news)));
     }
 
     fn stamp(&self, cx: &Cx, gateway: MachineId, mut report: Option<Report>) -> RelayedReport {
@@ -725,13 +721,6 @@ pub fn stored_accounts(disk: &dyn Disk, roster: &Roster) -> BTreeMap<MachineId, 
 pub(crate) fn faults_said_of(machine: MachineId, relayed: &[RelayedReport]) -> Faults {
     let latest = relayed.iter().filter(|visit| visit.gateway == machine).max_by_key(|visit| visit.stamp_ms);
     latest.and_then(|visit| visit.report).unwrap_or_default().faults
-}
-
-/// An archive of an earlier build would hang up on a laptop that sent it reports.
-fn send_up<'a>(cx: &mut Cx, conn: ConnId, gateways: impl Iterator<Item = &'a Visits>) {
-    if cx.conns.get(conn).is_some_and(|open| open.can_pull) {
-        send(cx, &[conn], gateways);
-    }
 }
 
 fn send<'a>(cx: &mut Cx, conns: &[ConnId], gateways: impl Iterator<Item = &'a Visits>) {

@@ -104,7 +104,7 @@ impl Wholeness {
 
     fn on_loss(&mut self, cx: &mut Cx) {
         if cx.role == Role::Archive {
-            cx.send_all(&cx.conns.archives_from_revision(3), &Message::Refilling);
+            cx.send_all(&cx.conns.archive_ids(), &Message::Refilling);
         }
         (self.has_own, self.lost_at) = (false, cx.now);
         self.begin_again();

@@ -152,7 +152,7 @@ impl Gateway {
             match frame {
                 Frame::Message(message) => upload.messages.push(message),
                 Frame::Data(_, bytes) => upload.body_bytes += bytes.len(),
-                Frame::Batch(..) => {}
+                Frame::Batch(..) | Frame::Unknown => {}
             }
         }
         self.do_tasks() || !out.is_empty()
