@@ -239,7 +239,7 @@ fn the_rows_of_a_card_that_is_put_back_are_warned_of_though_a_spare_began_its_lo
     gateway.unset_env("PROGRAM");
     fs::File::options().append(true).open(&log)?.write_all(b"row 4\n")?;
     gateway.start()?;
-    gateway.wait_for("the row", |status| status.objects.saved > 0)?;
+    gateway.wait_for("the row", |status| status.objects.unreplicated > 0)?;
     carry(gateway, analyst)?;
     let read = analyst.plain_command(["get", "gateway-0/log.csv"]).output()?;
     assert!(String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too"), "{read:?}");
