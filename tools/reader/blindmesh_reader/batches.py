@@ -121,7 +121,7 @@ def _skip_optional_fields(fields: Fields) -> None:
     while len(optional.taken()) < length:
         number = optional.varint()
         require(number > last, "malformed")
-        require(number % 2 == 0, "unknown-field")
+        require(number % 2 == 0, "unknown-version")
         optional.take(optional.varint())
         last = number
 
