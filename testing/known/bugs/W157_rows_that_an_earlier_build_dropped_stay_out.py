@@ -17,20 +17,25 @@ def log(first, last):
     until(lambda: mesh.read("gauge/level.csv").stdout.endswith(rows(last, last)), "the rows do not arrive")
 
 
-with Mesh(os.environ["BLINDMESH_OLD"]) as mesh:
-    (gauge,), file = mesh.usual(), mesh.folder() / "level.csv"
+def upgrade():
     for node in mesh.nodes:
-        node.program = node.program if FAULT and node is gauge else PROGRAM
+        node.program = PROGRAM
     for archive in mesh.archives:
         archive.restart()
     mesh.settle()
+
+
+with Mesh(os.environ["BLINDMESH_OLD"]) as mesh:
+    (gauge,), file = mesh.usual(), mesh.folder() / "level.csv"
+    if not FAULT:
+        upgrade()
     watching = ["--watch", file.parent, "--watch-interval", "100ms"]
     gauge.start(*watching, "--watch-delete", "--watch-finished-after", "1s")
     log(1, 600)
     until(lambda: not file.exists(), "the file is not deleted")
     gauge.restart(*watching, "--watch-delete")
     log(601, 1200)
-    gauge.program = PROGRAM
+    upgrade()
     gauge.restart(*watching, "--watch-delete", "--watch-gather-for", "0s")
     log(1201, 1201)
     read = mesh.read("gauge/level.csv")
