@@ -2,7 +2,7 @@
 //!
 //! The first archive may have failed just after the third receipt. The copies may have come by repair, or from before
 //! there were announcements. And a run whose pieces went to different archives is announced in pieces, until three have it
-//! all. So every archive looks at each run of its own a few seconds after that has changed. It waits for a random time,
+//! all. So every archive looks at each run of its own a few seconds after that has changed. The holders take turns,
 //! so that one of them is first, and the others then find nothing to do.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +16,13 @@ use super::{Knowledge, View};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::COPIES;
+use crate::peers::affinity;
 
-/// How long a run is left to its first archive, and then as long again at most.
+/// How long a run is left to its first archive.
 const GRACE: Duration = Duration::from_secs(2);
+/// How long it is then left to each holder that is ahead of us, of so many at most.
+const TURN: Duration = Duration::from_secs(1);
+const TURNS: usize = 16;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How many producers are looked at in one round of housekeeping.
 const AT_ONCE: usize = 256;
@@ -36,6 +40,7 @@ struct Look {
     runs: Vec<Run>,
     /// The next pause, if this look finds something that is still not announced.
     pause: Duration,
+    has_waited_its_turn: bool,
 }
 
 impl Sweep {
@@ -58,13 +63,15 @@ impl Sweep {
     /// Another archive is in reach, so what could not be announced is worth trying soon.
     pub fn on_new_archive(&mut self, cx: &mut Cx) {
         for look in self.looks.values_mut().filter(|look| look.pause > 2 * GRACE) {
-            (look.at, look.pause) = (look.at.min(cx.now + GRACE / 2 + cx.random_time(GRACE)), GRACE);
+            (look.at, look.pause) = (look.at.min(cx.now + GRACE / 2), GRACE);
         }
     }
 
     pub fn on_changed(&mut self, cx: &mut Cx, view: View, producer: MachineId) {
         match self.looks.get_mut(&producer) {
-            Some(look) if look.at > cx.now + 2 * GRACE => *look = Look::after(cx, view, producer, GRACE),
+            Some(look) if look.at > cx.now + GRACE && !look.has_waited_its_turn => {
+                *look = Look::after(cx, view, producer, GRACE)
+            }
             Some(_) => {}
             None => _ = self.looks.insert(producer, Look::after(cx, view, producer, GRACE)),
         }
@@ -89,9 +96,15 @@ impl Sweep {
             {
                 self.stored.remove(&producer);
             }
+            let wishes =
+                Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
+            let turns = wishes.iter().map(|wish| holders_ahead(cx, producer, wish)).min().unwrap_or(0);
+            if turns > 0 && !look.has_waited_its_turn {
+                self.looks
+                    .insert(producer, Look { at: cx.now + TURN * turns, has_waited_its_turn: true, ..look });
+                continue;
+            }
             if !pledging.is_busy_with(producer) {
-                let wishes =
-                    Vec::from_iter(unannounced.iter().filter_map(|run| wish_for(cx, view, producer, run)));
                 wishes.into_iter().for_each(|wish| pledging.wish(cx, producer, wish));
             }
             if look.runs != view.follower.claims().runs(cx.me(), producer) {
@@ -104,10 +117,15 @@ impl Sweep {
 }
 
 impl Look {
-    fn after(cx: &mut Cx, view: View, producer: MachineId, pause: Duration) -> Self {
+    fn after(cx: &Cx, view: View, producer: MachineId, pause: Duration) -> Self {
         let runs = view.follower.claims().runs(cx.me(), producer).to_vec();
-        Self { at: cx.now + pause + cx.random_time(pause), runs, pause: (2 * pause).min(LONGEST_PAUSE) }
+        Self { at: cx.now + pause, runs, pause: (2 * pause).min(LONGEST_PAUSE), has_waited_its_turn: false }
     }
+}
+
+fn holders_ahead(cx: &Cx, producer: MachineId, wish: &Wish) -> u32 {
+    let ahead = wish.holders.iter().filter(|&&it| affinity(producer, it) < affinity(producer, cx.me()));
+    blindmesh_seal::saturating_u32(ahead.take(TURNS).count())
 }
 
 /// Whether archives that are still members have announced all of a run, in one piece.

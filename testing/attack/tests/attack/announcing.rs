@@ -238,11 +238,12 @@ fn archives_that_cannot_be_dialled_answer_through_another_which_cannot_change_wh
         let roster = roster_with_dial_only(&ARCHIVES[2..]);
         let mut ring = Ring::under(roster, ARCHIVES.into_iter().chain([GATEWAY]), |_| {});
         assert!(write_and_wait(&mut ring));
+        ring.run_for(5 * SECOND);
         ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
             Some(Message::Called { nonce, piece: Piece::Response(mut response, signature @ Some(_)) })
                 if is_changed && ARCHIVES[..2].contains(&from) =>
             {
-                response.differing.clear();
+                response.start_number ^= 1;
                 vec![frame(&Message::Called { nonce, piece: Piece::Response(response, signature) })]
             }
             _ => vec![sent],
