@@ -12,19 +12,16 @@ pub enum Error {
         "the data is in format version {0}, which this program does not know; upgrade blindmesh to read it"
     )]
     UnknownVersion(u8),
-    /// The format's version was only ever written by builds between two releases.
-    #[error("format version {0} was never released, and only the build that wrote it can read it")]
-    WithdrawnVersion(u8),
+    /// A later release has added a field that must be understood.
+    #[error(
+        "the data has a field (number {0}) that this program does not know; upgrade blindmesh to read it"
+    )]
+    UnknownField(u64),
     /// The cipher suite is not one that this build reads.
     #[error(
         "the data is encrypted by a method (number {0}) that this program does not know; upgrade blindmesh to read it"
     )]
     UnknownSuite(u8),
-    /// A label has a field that must be understood, and that this build does not know.
-    #[error(
-        "the data was saved in a way (label field {0}) that this program does not know; upgrade blindmesh to read it"
-    )]
-    UnknownField(u64),
     /// The named field has a value or an encoding that the format does not allow.
     #[error("the {0} is malformed")]
     Malformed(&'static str),
