@@ -41,7 +41,6 @@
 mod account;
 mod addresses;
 mod appointments;
-mod archives;
 mod armor;
 mod arrivals;
 mod author;

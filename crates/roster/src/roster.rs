@@ -9,7 +9,6 @@ use blindmesh_seal::{Heads, MachineId, MeshId, RecordId, SealingKey};
 use crate::generations::Generations;
 use crate::graph::Graph;
 use crate::membership::Membership;
-use crate::past::Index;
 use crate::trust::Decisions;
 use crate::view::View;
 use crate::{Error, Member, Profile, Record, Role, Standing, first_release};
@@ -28,9 +27,7 @@ pub(crate) struct State {
     pub generations: Generations,
     pub decisions: Decisions,
     pub suits_first_release: bool,
-    /// Only archives ask, so these are found then.
-    pub comebacks: OnceLock<BTreeMap<MachineId, Index>>,
-    /// And only readers ask for these.
+    /// Only readers ask, so these are found then.
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
 }
 
@@ -52,7 +49,6 @@ impl Roster {
             generations,
             decisions,
             suits_first_release,
-            comebacks: OnceLock::new(),
             doubted_stations: OnceLock::new(),
         })))
     }
@@ -169,21 +165,6 @@ impl Roster {
     /// The current archives, in order of id.
     pub fn archives(&self) -> impl ExactSizeIterator<Item = &Member> {
         self.0.membership.archives()
-    }
-
-    /// The archives that are out of the mesh, in order of id.
-    pub fn lost_archives(&self) -> impl Iterator<Item = MachineId> {
-        let out = self.0.membership.entries().iter().filter(|entry| entry.standing != Standing::Member);
-        out.filter(|entry| entry.member.role == Role::Archive).map(|entry| entry.member.id)
-    }
-
-    /// Whether a machine that declared these heads may take one of those for a member. False if we lack the heads.
-    pub fn has_lost_archives_since(&self, heads: &Heads) -> bool {
-        let (graph, barriers) = (self.graph(), &self.0.generations.barriers);
-        let Ok(seen) = graph.closure_of(heads.iter()) else { return false };
-        // One that no removal names has gone with its admitter, or by a restatement.
-        let is_news = |archive| !graph.removals_of(archive).any(|removal| seen.contains(removal));
-        barriers.iter().any(|&barrier| !seen.contains(barrier)) && self.lost_archives().any(is_news)
     }
 
     /// The current analysts, in order of id.

@@ -114,12 +114,7 @@ impl Lair {
 fn denial(query: Query) -> Reply {
     let Query::Runs(asked, _) = query else { return Reply::Missing };
     let runs = asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-    Reply::Runs {
-        runs,
-        is_indexing: false,
-        signed: None,
-        unkeyed: None,
-    }
+    Reply::Runs { runs, is_indexing: false, signed: None, unkeyed: None }
 }
 
 /// Each may end with the victim hanging up.

@@ -5,6 +5,7 @@ mod cast;
 mod copies;
 mod costs;
 mod deeds;
+mod editions;
 mod first_release;
 mod input;
 mod lapsed;

@@ -189,7 +189,9 @@ fn among_hundreds_of_archives_a_page_waits_for_three_certain_findings_on_its_own
     gateway.save(100);
     let conn = gateway.kit.connect(ARCHIVES[0]);
     gateway.publisher.begin_session(&mut gateway.kit.cx());
-    let [Message::Visit { challenge: Some(challenge), .. }, Message::Inquiry(nonce)] = gateway.kit.sent(conn)[..] else {
+    let [Message::Visit { challenge: Some(challenge), .. }, Message::Inquiry(nonce)] =
+        gateway.kit.sent(conn)[..]
+    else {
         panic!("the inquiry goes with the first visit");
     };
     let seniors = gateway.kit.roster.addresses()[..SENIOR_ADDRESSES].iter();
