@@ -94,10 +94,6 @@ impl Graph {
         self.past(later).contains(earlier)
     }
 
-    pub(crate) fn are_concurrent(&self, one: Index, other: Index) -> bool {
-        one != other && !self.saw(one, other) && !self.saw(other, one)
-    }
-
     /// These records and all that they had seen.
     pub(crate) fn closure(&self, records: impl IntoIterator<Item = Index>) -> Past {
         let mut past = Past::default();

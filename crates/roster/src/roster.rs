@@ -11,7 +11,7 @@ use crate::graph::Graph;
 use crate::membership::Membership;
 use crate::trust::Decisions;
 use crate::view::View;
-use crate::{Error, Member, Profile, Record, Role, Standing, first_release};
+use crate::{Error, Member, Profile, Record, Standing, first_release};
 
 /// A mesh's membership and generations. Clones are cheap, and so is every getter.
 #[derive(Clone)]
