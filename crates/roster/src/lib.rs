@@ -50,7 +50,6 @@ mod cutoffs;
 mod deeds;
 mod editions;
 mod error;
-mod first_release;
 mod flood;
 mod generations;
 mod graph;

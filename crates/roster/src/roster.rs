@@ -11,7 +11,7 @@ use crate::graph::Graph;
 use crate::membership::Membership;
 use crate::trust::Decisions;
 use crate::view::View;
-use crate::{Error, Member, Profile, Record, Standing, first_release};
+use crate::{Error, Member, Profile, Record, Standing};
 
 /// A mesh's membership and generations. Clones are cheap, and so is every getter.
 #[derive(Clone)]
@@ -26,7 +26,6 @@ pub(crate) struct State {
     pub membership: Membership,
     pub generations: Generations,
     pub decisions: Decisions,
-    pub suits_first_release: bool,
     /// Only readers ask, so these are found then.
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
 }
@@ -37,7 +36,6 @@ impl Roster {
         let view = View::new(&graph, &graph.all);
         let (membership, generations, decisions) =
             (Membership::of(&view), Generations::of(&view), Decisions::of(&view));
-        let suits_first_release = first_release::is_suited_by(&view);
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State {
             mesh,
@@ -48,7 +46,6 @@ impl Roster {
             membership,
             generations,
             decisions,
-            suits_first_release,
             doubted_stations: OnceLock::new(),
         })))
     }

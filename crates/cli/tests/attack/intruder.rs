@@ -108,7 +108,7 @@ impl Intruder {
                         return Ok(picked);
                     }
                 }
-                Frame::Data(..) | Frame::Batch(..) => {}
+                Frame::Data(..) | Frame::Batch(..) | Frame::Unknown => {}
             }
         }
     }

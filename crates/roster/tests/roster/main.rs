@@ -6,7 +6,6 @@ mod copies;
 mod costs;
 mod deeds;
 mod editions;
-mod first_release;
 mod input;
 mod lapsed;
 mod model;

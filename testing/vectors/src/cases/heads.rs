@@ -55,7 +55,7 @@ pub(super) fn batches() -> Cases {
     cases.accept("with two optional fields to skip", with(&optional(&[100, 2, 7, 7, 102, 0])));
     cases.accept("with 1,024 bytes of optional fields", with(&filling(1024)));
     for (reason, name, bytes) in [
-        ("unknown-field", "a field that must be understood", optional(&[100, 0, 101, 1, 7])),
+        ("unknown-version", "a field that must be understood", optional(&[100, 0, 101, 1, 7])),
         ("malformed", "optional fields out of order", optional(&[102, 0, 100, 0])),
         ("malformed", "an optional field twice", optional(&[100, 0, 100, 0])),
         ("truncated", "an optional field longer than its room", optional(&[100, 2, 7])),
