@@ -12,10 +12,9 @@ class Cause(NamedTuple):
 
 
 # READING.md, "Is the answer whole?"
-DARK = Cause("one or two archives are dark, or catching up")
-PARTED = Cause("three archives are dark", may_refuse=True, may_be_older=True)
+DARK = Cause("one or two archives of at most five are dark, or catching up")
+PARTED = Cause("too many archives are dark for a certain read", may_refuse=True, may_be_older=True)
 OFFLINE = Cause("no archive is in reach", may_refuse=True, may_be_older=True)
-SENDING = Cause("the gateway's objects are on their way")
 ABANDONED = Cause("the gateway was wiped or removed before it had sent everything")
 ROTTED = Cause("objects rotted on their gateway", may_refuse=True)
 GAP = Cause("a part of the file may be missing or hidden", may_refuse=True)
@@ -43,7 +42,6 @@ WORDS = {
     "is no archive in reach": [OFFLINE],
     "No archive was asked": [OFFLINE],
     "which this machine has not fetched yet": [OFFLINE],
-    "on the way from it": [SENDING],
     "it was removed or wiped": [ABANDONED],
     "damaged them": [ROTTED],
     "or on archives that are not in reach": [PARTED, OFFLINE],
@@ -70,7 +68,6 @@ WORDS = {
 ONLY_WARN = {
     "You still have all that was replicated",
     "What is missing here may be there",
-    "on the way from it",
     "it was removed or wiped",
     "lost, and written off",
     "has a gap",
@@ -80,7 +77,7 @@ ONLY_WARN = {
 # The same for the codes in S3's header, and in JSON.
 CODES = {
     "behind": [DARK, PARTED, OFFLINE],
-    "unsent": [SENDING],
+    "unsent": [],
     "lost": [ABANDONED, ROTTED],
     # One archive's folder does not show whether what it lacks was ever sent.
     "damaged": [ABANDONED],

@@ -21,6 +21,7 @@ NOT_DRAWN = {
     "get --raw": "It gives ciphertext, which the model does not have. testing/promises checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
     "ls --shallow --stale --no-wait": "The Python reads use these.",
+    "events --no-announced": "It only leaves lines out. See crates/cli/tests/answers/certain.rs for those.",
     "status --timeout": "It only bounds a wait.",
     "passphrase --from --remove": "It changes how keys are kept, and no answer. See crates/cli/tests/command_line.",
     "remove --admitted-by --keep": "They are for rival admins. See testing/sim and crates/cli/tests/revocation.",

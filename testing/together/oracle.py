@@ -16,7 +16,6 @@ from .causes import (
     LEFT_OUT,
     OTHER_ROWS,
     PARTED,
-    SENDING,
     SUSPECT,
     UNORDERED,
     is_warning,
@@ -188,8 +187,6 @@ class Name:
         return any(other.data != write.data for other in later)
 
     def _own_causes(self):
-        if self.station.is_sending:
-            yield SENDING
         if not self._sure and self.station.abandoned:
             yield ABANDONED
         for other in self.writes:

@@ -6,7 +6,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from . import ways
-from .causes import ABANDONED, LEFT_OUT, PARTED, SENDING, is_warning, named, real_doubts, unfounded
+from .causes import ABANDONED, LEFT_OUT, PARTED, is_warning, named, real_doubts, unfounded
 from .model import Known
 from .oracle import Answer
 from .story import Failure
@@ -173,7 +173,7 @@ class Reads:
         # The model has no ticks, so it cannot say which of those a removal has left suspect.
         has_suspect = any(write.suspect != Known.NO for write in station.all_writes())
         causes |= {LEFT_OUT} if has_suspect and f"{station.name}/{TICKS}/" in reply.error else set()
-        return causes | ({SENDING} if station.is_sending else set())
+        return causes
 
     def _reject_strangers(self, station, names):
         for name in names:

@@ -69,7 +69,7 @@ class Oracle(unittest.TestCase):
     def test_a_warning_is_excused_only_by_the_cause_that_it_names(self):
         self.put(b"new")
         self.assertEqual(self.verdict(b"new", "beware", [DARK]), "warning that names no cause")
-        self.assertEqual(self.verdict(b"new", SAYS_SENDING, [DARK]), "warning with no cause")
+        self.assertEqual(self.verdict(b"new", SAYS_SENDING, [DARK]), "warning that names no cause")
         self.assertEqual(self.verdict(b"new", f"{SAYS_DARK}. {SAYS_CONFLICT}", [DARK]), "warning with no cause")
         self.assertEqual(self.verdict(b"new", causes=[DARK], aside="behind, lost"), "warning with no cause")
         self.assertEqual(self.verdict(None, SAYS_CONFLICT, [PARTED], is_refused=True), "refusal with no cause")

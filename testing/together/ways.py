@@ -19,7 +19,7 @@ DRAWS = ["get --output --stale --range", "s3-credentials", "run --s3"]
 
 _NO_PROXY = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 # S3.md: the doubts that leave out nothing published, or that fail the very range which they concern.
-HEADER_ONLY = {"behind", "unsent", "lost", "gap"}
+HEADER_ONLY = {"behind", "lost", "gap"}
 # S3.md: the names that some odd keys are saved under.
 ODD_KEYS = {"odd/.\ufffd/notes": "odd//notes", "odd/..\ufffd/tab \ufffd09": "odd/./tab\t"}
 

@@ -204,7 +204,9 @@ impl World {
         let mut wait = None;
         for _ in 0..self.dice.u8(1..=2) {
             let plaintext = vec![self.dice.u8(..); 40];
-            let saved = self.machines[gateway].save(std::slice::from_ref(&plaintext), &mut self.dice).expect("its card is sound");
+            let saved = self.machines[gateway]
+                .save(std::slice::from_ref(&plaintext), &mut self.dice)
+                .expect("its card is sound");
             if let Some(readings) = &mut self.readings {
                 readings.note_saved(gateway, saved[0], plaintext);
             }

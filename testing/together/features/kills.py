@@ -24,7 +24,8 @@ class Kills(Feature):
 
 def darken(mesh):
     """Only the first two archives ever fail, since the promises cover two losses and no more."""
-    mesh.causes.add(DARK)
+    if len(mesh.archives) <= 5:  # In a larger mesh a read is silent about them.
+        mesh.causes.add(DARK)
     mesh.alerts |= {"holders_dark", "below_three", "not_replicating"}
 
 

@@ -3,6 +3,7 @@
 
 mod alerts;
 mod cards;
+mod certain;
 mod gathering;
 mod lives;
 mod losses;

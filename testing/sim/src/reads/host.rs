@@ -8,9 +8,9 @@ use std::time::Duration;
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, MemDisk, Outbox, Result, Run, Shelf};
+use blindmesh_store::{Cursor, Disk, Holdings, MemDisk, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
-use blindmesh_sync::{Alerts, Engine, Holdings, Now, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
+use blindmesh_sync::{Alerts, Engine, Now, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -31,7 +31,13 @@ pub struct Laptop {
 }
 
 impl Laptop {
-    pub fn new(world: Arc<Mutex<World>>, process: Process, disk: MemDisk, envelope: Note, changes: watch::Receiver<u64>) -> Self {
+    pub fn new(
+        world: Arc<Mutex<World>>,
+        process: Process,
+        disk: MemDisk,
+        envelope: Note,
+        changes: watch::Receiver<u64>,
+    ) -> Self {
         Self { world, process, disk, envelope, changes, alerts: Alerts::default() }
     }
 
@@ -89,7 +95,8 @@ impl Network for Laptop {
         let (sender, roll) = oneshot::channel();
         let mut world = self.world.lock();
         let scope = Scope::Producers(producers);
-        let call = world.call(self.process, |engine, now| engine.call_roll(now, Purpose::Read, scope, give_up_after));
+        let call = world
+            .call(self.process, |engine, now| engine.call_roll(now, Purpose::Read, scope, give_up_after));
         world.readings.as_mut().expect("this world has a reader").calls.insert(call, sender);
         Box::pin(async { roll.await.unwrap_or_default() })
     }

@@ -108,7 +108,10 @@ impl World {
         let is_old = match &read {
             Ok(version) => {
                 let place = versions.iter().position(|it| it == version);
-                place.ok_or_else(|| Violation::Read(format!("{target:?} gave bytes that were never saved")))? + 1 < announced
+                place
+                    .ok_or_else(|| Violation::Read(format!("{target:?} gave bytes that were never saved")))?
+                    + 1
+                    < announced
             }
             Err(Error::NotFound { doubts: of_absence, .. }) => {
                 doubts = of_absence.clone();
@@ -125,18 +128,26 @@ impl World {
         // A small list warns that it does without the margin for a liar.
         let is_excused = self.liar.is_some() && doubts.iter().any(|doubt| matches!(doubt, Doubt::Dark(_)));
         if is_old && !is_excused {
-            return Err(Violation::Read(format!("{target:?} lacks version {announced}, which was announced")));
+            return Err(Violation::Read(format!(
+                "{target:?} lacks version {announced}, which was announced"
+            )));
         }
         self.tally.user_reads += 1;
         Ok(doubts.is_empty())
     }
 
     /// Lends the world to a new reader, which has no catalog, and runs both until `work` is done.
-    fn with_reader<T>(&mut self, process: Process, work: impl AsyncFnOnce(&Reader) -> T) -> Result<T, Violation> {
+    fn with_reader<T>(
+        &mut self,
+        process: Process,
+        work: impl AsyncFnOnce(&Reader) -> T,
+    ) -> Result<T, Violation> {
         let machine = &self.machines[process.0];
         let readings = self.readings.as_ref().expect("this world has a reader");
-        let (signer, key, envelope) = (machine.signer.clone(), readings.key.clone(), readings.envelope.clone());
-        let (disk, folder) = (machine.disk.clone(), tempfile::tempdir().expect("there is a temporary folder"));
+        let (signer, key, envelope) =
+            (machine.signer.clone(), readings.key.clone(), readings.envelope.clone());
+        let (disk, folder) =
+            (machine.disk.clone(), tempfile::tempdir().expect("there is a temporary folder"));
         let world = Arc::new(Mutex::new(self.take()));
         let changes = watch::Sender::new(0);
         let laptop = Laptop::new(world.clone(), process, disk, envelope, changes.subscribe());
