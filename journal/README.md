@@ -28,6 +28,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
+| [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
+| [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy

@@ -14,3 +14,5 @@ To wait only for three or more concurrent archives was considered. It ends this 
 
 Nor can `remove` do without `--force`. In a second history the fourth signed for a write with two of the three, which have since been emptied, while the third had yet to start. Three archives with no data, and one that is dark, are all that
 the laptop sees in both. That is L24's loss.
+
+**Later.** Fixed with the lists: the founder signs the first, and a new archive waits for nobody. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

@@ -20,3 +20,5 @@ that a backlog which returns after every laptop was lost may need `recover keys`
 **A laptop is in the same place,** as a tester's fuzzer of couriers found. If it was shut while all its archives were replaced, it too only dials dead addresses.
 It gives no wrong answer: `ls` exits 3 and says that no archive is in reach, `sync --timeout` fails with "0 of 3 archives live", and a plain `sync` waits.
 Importing a file that another laptop has exported brings it back. A second script shows it.
+
+**Later.** This is now in the threat model, as the safe default. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

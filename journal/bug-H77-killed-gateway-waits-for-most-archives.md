@@ -8,3 +8,5 @@
 In the other there is no removal, and those three are dead. The card and the other three archives are the same in both. A gateway that publishes in the second does so in the first, to the removed laptop, against B7, which is the greater promise.
 
 A kill with no reboot could be told apart, by a note of the refusal that is kept in the kernel's memory, outside the folder. That would not help after a power cut, and it was not built.
+
+**Later.** This is now in the threat model, as the safe default. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

@@ -11,3 +11,5 @@
 **Meanwhile** the gateway keeps its data, `not_replicating` stands, and `holders_dark` names the archive to remove.
 
 **Test.** Its script in `testing/known`.
+
+**Later.** Fixed with the lists: the replacement signs at once, and only the announcement waits for the removal. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

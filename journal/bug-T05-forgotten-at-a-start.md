@@ -54,3 +54,5 @@ The same argument holds for any number of lost archives, so a line has to be dra
 An image of a clean stop is, byte for byte, a card that has lost nothing, and an empty one is a new gateway's. We built the wait for those too. But then no gateway that runs only to sync could replicate to three of six archives,
 against P6 and the three answers of P25, and `a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_write_is_certain` rightly failed. Laptops keep no mark: that is a choice, and the proof does not force it.
 A thief who is still an admin in the publisher's roster can change who counts as an archive, as an honest admin must be able to.
+
+**Later.** Since the lists, a start hears every announced removal. The rest is in the threat model. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

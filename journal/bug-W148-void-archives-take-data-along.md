@@ -42,3 +42,5 @@ Only the other archives could tell which, by a change of protocol, and that was 
 
 **Attacked again.** Reads warned until all three missed archives were forced out, or were back and up. Restatements after a sync raised no false warning. To bring back only one with `restate --keep` is a second restatement, and so the open case; the handbook now says to name all at once.
 Beside one void archive, a thief's 1,000 admins and 2,000 removed archives slow each read from 0.2 s to about 0.8 s, until that archive is removed. Half as many again do not fit the roster.
+
+**Later.** Since the lists, a write that only such archives hold is not announced, unless they are a quorum by themselves. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

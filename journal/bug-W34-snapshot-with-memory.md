@@ -53,3 +53,5 @@ The other silent cases in KNOWN-LIMITS.md leave no evidence. A write that was ne
 so a wrong clock matters only between two disks. Those leave the same batches whichever saved last.
 
 **Attacked again.** A tester made a watching gateway's clock jump by seconds, days and a year, among held rows, cut links, kills and objects of 9 MB. Four runs of 70 steps gave every file whole, with no warning. Four more, with images put back, gave no wrong bytes in silence.
+
+**Later.** This is now in the threat model, as a history that no rule can tell from a harmless one. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

@@ -84,3 +84,5 @@ Nor can such archives stop signing when they do hear of the others. The true one
 
 **Attacked again.** A tester had two admins found three real archives each, and merged them before any had data. After a restart of all, and after each of four was emptied, writes were replicated at once.
 With one of the six dead, nothing was replicated, as the cost says, and `holders_dark` stood. If the first three had data, writes were replicated beside the dead one.
+
+**Later.** Since the lists, this is fixed but for archives that are forced out while they run. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

@@ -1,4 +1,4 @@
-"""Plays the scripts in bugs/ side by side. Each is expected to show its bug."""
+"""Plays the scripts in bugs/ side by side. Each is expected to show its bug. Those in settled/ must find all well."""
 
 import argparse
 import os
@@ -11,7 +11,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .listing import REPOSITORY, SCRIPTS, mismatches, unused
+from .listing import REPOSITORY, SCRIPTS, SETTLED, mismatches, unused
 
 HUNG_AFTER_S = 1200
 # No script can then take another's port, or leave a process or a mount behind.
@@ -34,9 +34,10 @@ def parse_options():
 
 
 def plays_of(script, options):
+    module = f"{script.parent.name}.{script.stem}"
     if options.control:
-        return [[script.stem, "--control"]] if "FAULT" in script.read_text() else []
-    return [[script.stem]]
+        return [[module, "--control"]] if "FAULT" in script.read_text() else []
+    return [[module]]
 
 
 def environment(program, temporary):
@@ -47,7 +48,7 @@ def environment(program, temporary):
 
 def play(words, program):
     """All that a script prints, and then its last line of standard output."""
-    command = [*NAMESPACES, *PREPARE, sys.executable, "-m", f"testing.known.bugs.{words[0]}", *words[1:]]
+    command = [*NAMESPACES, *PREPARE, sys.executable, "-m", f"testing.known.{words[0]}", *words[1:]]
     with tempfile.TemporaryDirectory() as temporary:
         how = {"cwd": REPOSITORY, "env": environment(program, temporary), "stdin": subprocess.DEVNULL}
         try:
@@ -58,11 +59,11 @@ def play(words, program):
     return output + run.stderr.decode(errors="replace"), output.strip().rpartition("\n")[2]
 
 
-def judge(last_line, is_control):
+def judge(last_line, should_be_well):
     word, _, why = last_line.partition(": ")
     if word == "SKIPPED":
         return "skipped", why
-    if is_control:
+    if should_be_well:
         return ("passed", "all is well") if word in ("RIGHT", "MISSED") else ("failed", last_line)
     if word == "MISSED":
         return "skipped", f"a race, which did not show this time: {why}"
@@ -74,7 +75,7 @@ def judge(last_line, is_control):
 def try_one(words, options):
     began = time.monotonic()
     output, last_line = play(words, options.program.resolve())
-    result, why = judge(last_line, options.control)
+    result, why = judge(last_line, options.control or words[0].startswith("settled."))
     detail = output if options.verbose or result == "failed" else ""
     print(f"{result:7} {time.monotonic() - began:4.0f} s  {' '.join(words)}: {why}\n{detail}", end="", flush=True)
     return result
@@ -98,7 +99,7 @@ def main():
     for name in unused():
         print(f"No script uses {name} any more: delete it.")
     if not options.check:
-        chosen = [script for script in SCRIPTS if script.name.startswith(tuple(options.ids or [""]))]
+        chosen = [script for script in SCRIPTS + SETTLED if script.name.startswith(tuple(options.ids or [""]))]
         results.update(try_all([words for script in chosen for words in plays_of(script, options)], options))
     print(f"{results['passed']} passed, {results['failed']} failed, {results['skipped']} skipped")
     return results["failed"] > 0

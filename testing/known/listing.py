@@ -7,8 +7,9 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[1]
 SCRIPTS = sorted(HERE.glob("bugs/[A-Z]*.py"))
+SETTLED = sorted(HERE.glob("settled/[a-z]*.py"))
 # The recorded check's lying archive is built from the shared modules too.
-USERS = [*SCRIPTS, REPOSITORY / "testing/recorded/liar.py"]
+USERS = [*SCRIPTS, *SETTLED, REPOSITORY / "testing/recorded/liar.py"]
 SHARED = [path for path in sorted(HERE.glob("[a-z]*.py")) if path.stem != "listing"]
 
 

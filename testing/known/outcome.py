@@ -15,6 +15,12 @@ def verdict(is_right, why, is_race=False):
     _end("BUG" if not is_right else "MISSED" if is_race else "RIGHT", why if not is_right else "all is well")
 
 
+def expect(is_right, why):
+    """A verdict that ends the script only if it is bad."""
+    if not is_right:
+        _end("BUG", why)
+
+
 def setup(holds, why):
     if not holds:
         _end("SETUP", why)

@@ -1,11 +1,10 @@
-"""An admin with no link twice restates the roster without another admin, who had admitted three archives that it has not heard of.
-They are left out, with the only copies of a write, and `get` gives the version before with no warning.
-
-Right: the latest version, or a warning. (--control: the admin had synced.)
+"""Another admin adds three archives, which take a write while the first three are off. An admin that has not heard of
+them then restates the roster without them. Half of a list is no quorum, so the writer was told that readers may not
+see it.
 """
 
 from ..mesh import Mesh
-from ..outcome import FAULT, is_honest, said, verdict, within
+from ..outcome import PATIENCE_S, expect, said, verdict, within
 
 with Mesh() as mesh:
     (gauge,), (ben,) = mesh.usual(), mesh.enrol("analyst", ["ben"], "--admin")
@@ -16,12 +15,11 @@ with Mesh() as mesh:
         archive.start()
     for node in *added, gauge:
         node.call("sync")
-    if not FAULT:
-        mesh.admin.call("sync")
 
     for archive in mesh.archives:
         archive.stop()
-    gauge.put("level", b"second", "--wait")
+    put = gauge.call("put", "--wait", "--name", "level", "-", data=b"second", check=False)
+    expect(put.returncode == 3, f"three of six have confirmed a write: {said(put)}")
     for archive in added:
         archive.stop()
     (mesh.root / "phrase").write_text(mesh.phrase)
@@ -31,6 +29,5 @@ with Mesh() as mesh:
     for archive in mesh.archives:
         archive.start()
     mesh.admin.call("sync", "--timeout", "20s", check=False)
-
-    is_wrong = within(30 if FAULT else 5, lambda: not is_honest(mesh.read("gauge/level"), b"second"))
-    verdict(not is_wrong, f"get gives {said(mesh.read('gauge/level'))}", is_race=True)
+    is_read = within(PATIENCE_S, lambda: mesh.read("gauge/level").stdout in (b"first", b"second"))
+    verdict(is_read, f"the restatement leaves reads at {said(mesh.read('gauge/level'))}")

@@ -1,14 +1,10 @@
 """In a mesh of three archives, one is off while a laptop is removed and the others erase the old seals. It comes back,
-and reaches neither. It gives the removed laptop seals and ciphertext. That breaks "a node that comes back with an old
-disk catches up before it answers". But it has the same evidence if those two are dead, and "one or two dark archives
-cost no answer".
-
-Right, by the first of those: it gives out no seal or rewrap until its roster counts as fresh.
+and reaches neither. So it can make no certain read, and gives the removed laptop no seal.
 """
 
 from ..links import Firewall
 from ..mesh import Mesh, held, out
-from ..outcome import FAULT, until, verdict, within
+from ..outcome import until, verdict, within
 
 with Mesh() as mesh:
     (gauge,), (ben,), ada = mesh.usual(archives=3), mesh.enrol("analyst", ["ben"]), mesh.admin
@@ -33,10 +29,8 @@ with Mesh() as mesh:
     print(
         "The laptop, which has never read that file, is removed, and its seals are erased. The third archive is back."
     )
-    Firewall([] if FAULT else others).guard(late)
+    Firewall().guard(late)
     late.start()
-    if not FAULT:
-        late.call("sync")
     Firewall([late]).guard(ben)
     is_read = within(30, lambda: ben.call("get", "--stale", "gauge/level.csv", check=False).stdout == b"1.42\n")
     verdict(not is_read, f"the removed laptop reads from an archive that is {late.status()['state']}")
