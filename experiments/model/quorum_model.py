@@ -281,7 +281,8 @@ class World:
             return None
         # The completion reaches one reader and as a rule one archive. From there it spreads, or does not.
         self.laptops.append(Known(target, (*known.completions, signed)))
-        for archive in self.rng.choices(self.archives, k=2 * len(self.archives) if self.setting.has_quick_gossip else 1):
+        hearers = 2 * len(self.archives) if self.setting.has_quick_gossip else 1
+        for archive in self.rng.choices(self.archives, k=hearers):
             archive.store(self.rule, self.laptops[-1])
         self.counts["hand-overs"] += 1
         self.say("the hand-over to", set(target), "is complete")
