@@ -23,6 +23,7 @@ use crate::world::World;
 pub struct Laptop {
     world: Arc<Mutex<World>>,
     process: Process,
+    /// For the reader's small files. The world would take a wait for the machine's own disk to be the engine's.
     disk: MemDisk,
     envelope: Note,
     /// It never changes, since a read brings the catalog up to date by itself.
@@ -34,11 +35,10 @@ impl Laptop {
     pub fn new(
         world: Arc<Mutex<World>>,
         process: Process,
-        disk: MemDisk,
         envelope: Note,
         changes: watch::Receiver<u64>,
     ) -> Self {
-        Self { world, process, disk, envelope, changes, alerts: Alerts::default() }
+        Self { world, process, disk: MemDisk::new(), envelope, changes, alerts: Alerts::default() }
     }
 
     fn with_engine<R>(&self, call: impl FnOnce(&mut Engine, Now) -> R) -> R {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use self::host::Laptop;
-use crate::cast::entropy;
+use crate::cast::{self, Cast, entropy};
 use crate::machine::Machine;
 use crate::network::Process;
 use crate::world::World;
@@ -146,11 +146,10 @@ impl World {
         let readings = self.readings.as_ref().expect("this world has a reader");
         let (signer, key, envelope) =
             (machine.signer.clone(), readings.key.clone(), readings.envelope.clone());
-        let (disk, folder) =
-            (machine.disk.clone(), tempfile::tempdir().expect("there is a temporary folder"));
+        let folder = tempfile::tempdir().expect("there is a temporary folder");
         let world = Arc::new(Mutex::new(self.take()));
         let changes = watch::Sender::new(0);
-        let laptop = Laptop::new(world.clone(), process, disk, envelope, changes.subscribe());
+        let laptop = Laptop::new(world.clone(), process, envelope, changes.subscribe());
         // With its clock paused, time passes only while every task waits, and no thread is at work.
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_time().start_paused(true).max_blocking_threads(1).build();
@@ -180,12 +179,10 @@ impl World {
         self.carry_out(process).and(outcome)
     }
 
-    /// Leaves a world that has one machine, and is never run.
+    /// Leaves the smallest of worlds, which is never run.
     fn take(&mut self) -> Self {
-        let (first, mut dice) = (&self.machines[0], Rng::with_seed(0));
-        let (signer, config, roster) = (first.signer.clone(), first.config.clone(), first.roster.clone());
-        let machine = Machine::new(String::new(), first.role, signer, config, roster, &mut dice);
-        let recovery = blindmesh_unseal::RecoveryKey::generate(&mut entropy(&mut dice));
-        std::mem::replace(self, Self::among(recovery, vec![machine], dice, false))
+        let mut dice = Rng::with_seed(0);
+        let (recovery, machines) = cast::found(Cast { analysts: 1, archives: 1, gateways: 0 }, &mut dice);
+        std::mem::replace(self, Self::among(recovery, machines, dice, false))
     }
 }
