@@ -16,3 +16,5 @@ Every `get` of that station warned, and S3 refused with 409. No alert stood, `wr
 **Cures that were weighed, and not built.** To count a lack only while other archives are not whole brings W101 back, since the emptied ones become whole from the holder's empty list.
 To ask for the producer's signature would need a copy of it for each batch, apart from the segments that failed. No disk has that today, and an archive that declined a batch ([W105](bug-W105-whole-without-what-was-declined.md)) has none to keep.
 Archives could also note what others lacked when they became whole, and a reader could heed only a lack that two confirm. That takes a new message, and would put the attack off only until two of them have rebooted.
+
+**Ended** by [announcements](announcements.md). Archives no longer say what they lack. A reader waits only for a run that three archives have pledged.

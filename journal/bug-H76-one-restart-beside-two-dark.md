@@ -1,7 +1,5 @@
 # H76: with two archives dark, one restart of a third stops S3 until they are back
 
-**This bug is open.**
-
 **How it showed.** A tester who checked the promises found it, on real processes. Two of seven archives were dead, and a third was killed and started on its own disk. S3 gave 503 for every key, and `get` said that three were dark. P34 says that two dark archives cost no answer.
 
 **Cause.** The fix of [W02](bug-W02-archives-vouch-without-proof.md). An archive that starts is whole only once it has heard all but one of the others.
@@ -12,3 +10,5 @@ A note in the host's memory cannot tell them apart, even after a clean stop with
 A clock that is put forward, or a pause of over a minute, counts as a restart ([W130](bug-W130-snapshot-of-a-running-archive.md)).
 
 **Test.** Its script in `testing/known`.
+
+**Ended** by [announcements](announcements.md). "No fix is possible" was true only while the news of a write reached three archives. It now reaches a quorum, so a restarted archive learns of it from the live ones. In a list of five or fewer the quorum is three, and the limit stays.

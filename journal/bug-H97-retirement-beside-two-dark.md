@@ -1,7 +1,5 @@
 # H97: retiring an archive while two others are dark stops S3
 
-**This bug is open.**
-
 **How it showed.** A developer who went through the handbook's exceptions showed it, on real processes. Two of seven archives were dead, and a healthy third was removed, without `--force`. The other four had everything, but S3 gave 503,
 and `get` called all six dark. P34 says that two dark archives cost no answer.
 
@@ -13,3 +11,5 @@ The laptop's count at the removal is no such proof. The two may be dark only to 
 **Meanwhile** `cannot_vouch` names the dark archives. Bring them back, or remove them.
 
 **Test.** Its script in `testing/known`.
+
+**Ended** by [announcements](announcements.md). A read goes by announcements, which a retired archive does not take with it. Four sure archives of seven make it certain.

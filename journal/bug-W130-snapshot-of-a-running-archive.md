@@ -1,7 +1,5 @@
 # W130: an archive that is put back with its memory vouches for its old disk
 
-**This bug is open, in part.**
-
 **How it showed.** A developer who went through the known limits showed it on real processes, with a frozen process for the snapshot. An archive signed for a write, and was put back to before that. The write's other two holders were dark.
 A read gave the older version, and said that it had all that was replicated. That breaks B15 and P34.
 
@@ -21,3 +19,5 @@ Its connections are dead in both, and fresh random bytes tell it nothing. A read
 
 **Attacked.** A tester paused one and all of three real archives for 63 s, and stepped the clocks of three and of five, 40 times in each run, under writes. All of over 700 reads gave the latest version.
 Beside a dead archive, steps on one archive at a time cost nothing. A step of 5 s on all at once made S3 give 503 until the dead one was back, as a restart of all does. Writes went on.
+
+**Ended** by [announcements](announcements.md). With six archives or more, a certain read leaves a margin for one that lies, and a snapshot that has not been noticed is such a one. In a list of five or fewer, with the other two holders dark, nothing can tell it from an honest archive. The read warns, and the threat model has that case.

@@ -225,21 +225,54 @@ impl World {
         }
         self.keep_links(|a, b| archives.contains(&b) && (a == READER || archives.contains(&a) && !is_star))?;
         self.redial()?;
-        let pause = Duration::from_millis([0, 300, 2_000][self.dice.usize(..3)]);
+        let pause = Duration::from_millis([0, 0, 300, 300, 2_000, 11_000][self.dice.usize(..6)]);
         self.run_for(pause)?;
         self.start(READER);
-        self.read(2 * SECOND)
+        if self.dice.u8(..3) > 0 {
+            return self.read(2 * SECOND);
+        }
+        let call = self.begin_read(8 * SECOND)?;
+        self.forget_in_turn(call, archives)
+    }
+
+    /// While a read waits, those that have answered it catch up. Another then loses its disk, and answers too.
+    fn forget_in_turn(
+        &mut self,
+        call: Option<(Process, CallId)>,
+        asked: &BTreeSet<usize>,
+    ) -> Result<(), Violation> {
+        let is_open = |world: &Self| call.is_some_and(|call| world.promises.reads.contains_key(&call));
+        for archive in self.archives().into_iter().filter(|it| !asked.contains(it)) {
+            self.run_while(SECOND, is_open)?;
+            if !is_open(self) {
+                break;
+            }
+            self.keep_links(|a, _| a > READER)?;
+            self.redial()?;
+            self.run_for(2 * SECOND)?;
+            self.lose_disk(archive)?;
+            self.keep_links(|a, b| (a, b) == (READER, archive))?;
+            self.redial()?;
+        }
+        self.run_while(SECOND, is_open)
     }
 
     fn read(&mut self, patience: Duration) -> Result<(), Violation> {
-        let Some(process) = self.process(READER) else { return Ok(()) };
+        let call = self.begin_read(patience)?;
+        self.run_while(2 * patience, |world| {
+            call.is_some_and(|call| world.promises.reads.contains_key(&call))
+        })
+    }
+
+    fn begin_read(&mut self, patience: Duration) -> Result<Option<(Process, CallId)>, Violation> {
+        let Some(process) = self.process(READER) else { return Ok(None) };
         let gateways = self.machines.iter().filter(|it| it.role == Role::Gateway).map(Machine::id).collect();
         let scope = if self.dice.bool() { Scope::All } else { Scope::Producers(gateways) };
         let call =
             self.call(process, |engine, now| engine.call_roll(now, Purpose::Read, scope, Some(patience)));
         self.promises.reads.insert((process, call), self.promises.announced.clone());
         self.carry_out(process)?;
-        self.run_while(2 * patience, |world| world.promises.reads.contains_key(&(process, call)))
+        Ok(Some((process, call)))
     }
 
     fn run_while(&mut self, most: Duration, goes_on: impl Fn(&Self) -> bool) -> Result<(), Violation> {

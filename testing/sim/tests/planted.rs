@@ -124,3 +124,21 @@ fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
     let violation = first_violation("push-restatements", &["--siege"]);
     assert!(violation.contains("the response never arrives"), "{violation}");
 }
+
+#[test]
+fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out() {
+    for part in [
+        "three-announce",
+        "no-margin",
+        "one-fault",
+        "count-the-unsure",
+        "sure-without-a-quorum",
+        "keep-in-memory",
+        "count-the-unlearnt",
+        "one-signer",
+        "one-round",
+    ] {
+        let violation = first_violation(part, &["--quorums"]);
+        assert!(violation.contains(": read: "), "{part}: {violation}");
+    }
+}

@@ -111,3 +111,18 @@ fn a_laptop_says_again_that_its_alert_has_ended() {
         }
     }
 }
+
+#[test]
+fn a_certain_read_has_all_that_was_announced_across_splits_lost_disks_a_liar_and_changes_of_the_list() {
+    let (mut announced, mut certain_reads) = (0, 0);
+    for seed in 0..100 {
+        match blindmesh_sim::run_quorums(seed, false) {
+            Ok(tally) => {
+                (announced, certain_reads) =
+                    (announced + tally.announced, certain_reads + tally.certain_reads)
+            }
+            Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --quorums --replay {seed}"),
+        }
+    }
+    assert!(announced > 100 && certain_reads > 200, "{announced} announced, {certain_reads} certain");
+}

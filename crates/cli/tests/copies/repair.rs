@@ -36,11 +36,13 @@ fn repair_needs_no_analyst_fetches_each_byte_once_and_spares_the_radio() -> Resu
 fn what_has_the_fewest_copies_is_fetched_first() -> Result {
     let mesh = Mesh::enrolled(1, 6)?;
     mesh.start_but(&["archive-3", "archive-4", "archive-5"])?;
-    let safe = replicate(&mesh["gateway-1"], 0..1500, 16 * KIB)?;
+    let safe = save(&mesh["gateway-1"], 0..1500, 16 * KIB)?;
+    mesh["gateway-1"].sync_without_quorum();
     // The later objects go to one of the same archives, and to two that are then lost.
     mesh.separate(&["archive-1", "archive-2"], &["archive-0", "archive-3", "archive-4", "gateway-1"]);
     ["archive-3", "archive-4"].iter().try_for_each(|name| mesh[name].start())?;
-    let scarce = replicate(&mesh["gateway-1"], 1500..1600, 16 * KIB)?;
+    let scarce = save(&mesh["gateway-1"], 1500..1600, 16 * KIB)?;
+    mesh["gateway-1"].sync_without_quorum();
     ["archive-3", "archive-4", "gateway-1"].iter().for_each(|name| mesh[name].kill());
 
     mesh.under_load(|| {

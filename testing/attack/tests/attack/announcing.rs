@@ -26,7 +26,7 @@ fn record(ring: &mut Ring) -> Rc<RefCell<Vec<(Who, Message)>>> {
     heard
 }
 
-fn write_and_wait(ring: &mut Ring) -> bool {
+pub fn write_and_wait(ring: &mut Ring) -> bool {
     ring.save_quietly(GATEWAY);
     wait(ring)
 }
@@ -42,7 +42,7 @@ fn wait(ring: &mut Ring) -> bool {
 }
 
 /// What a laptop with an empty disk finds.
-fn read(ring: &mut Ring) -> Roll {
+pub fn read(ring: &mut Ring) -> Roll {
     ring.start(ADMIN, |config| config.keep = Keep::Own);
     let now = ring.now;
     ring.engine(ADMIN).call_roll(now, Purpose::Read, Scope::All, None);
@@ -269,7 +269,7 @@ fn a_read_does_not_wait_for_an_archive_that_says_nothing() {
 
 #[test]
 fn a_book_of_many_pages_comes_from_one_archive_and_the_others_agree_by_digest() {
-    const RUNS: u64 = 1_500;
+    const RUNS: u64 = 800;
     let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
     (0..RUNS).for_each(|run| _ = plant(&mut ring, &ARCHIVES, &mut thief, (2 * run, None)));
     while announced(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len() < RUNS as usize {

@@ -5,6 +5,7 @@ mod archives;
 mod backstop;
 mod budgets;
 mod corpus;
+mod dark;
 mod disks;
 mod gateways;
 mod laptops;

@@ -69,6 +69,16 @@ impl Node {
         self.json(&["sync", "--timeout", &format!("{}s", PATIENCE.as_secs())])
     }
 
+    /// The same where no quorum is in reach, so that what is replicated cannot be announced.
+    pub fn sync_without_quorum(&self) {
+        let outcome = self.sync();
+        let is_safe = |error: &Error| error.to_string().contains("readers may not see it yet");
+        assert!(
+            matches!(&outcome, Err(error @ Error::Failed { code: Some(3), .. }) if is_safe(error)),
+            "{outcome:?}"
+        );
+    }
+
     /// Saves one object.
     pub fn put(&self, name: &str, bytes: &[u8]) -> Result<Saved> {
         let mut saved = None;
