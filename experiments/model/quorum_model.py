@@ -57,7 +57,7 @@ class Setting(NamedTuple):
     # Any number of archives die, and the operator removes them or restates the roster.
     has_disasters: bool = False
     has_races: bool = False
-    # Each completion reaches most archives at once, as it does when nothing is wrong.
+    # Each completion reaches most archives at once, and hand-overs often end in the midst of a read.
     has_quick_gossip: bool = False
     # "backdates": a removed admin signs on an early past. "swamps": its archives were on the list already.
     thief: str | None = None
@@ -74,7 +74,7 @@ SETTINGS |= {
     "one-of-4-leaves": Setting(4, False, records=1, admits=8, removes=1, faults=1, may_force=True),
     "two-of-5-leave": Setting(5, False, records=1, admits=8, removes=2, faults=0, may_force=True),
     "races": Setting(3, False, records=4, admits=6, has_races=True),
-    "gossip": Setting(6, False, records=1, admits=14, has_races=True, has_quick_gossip=True),
+    "gossip": Setting(3, False, records=2, admits=8, has_races=True, has_quick_gossip=True),
     "races-liar": Setting(6, True, records=3, admits=8, removes=1, has_races=True),
     "forced": Setting(7, True, records=2, admits=2, has_disasters=True),
     "forced-small": Setting(4, False, records=2, admits=1, has_disasters=True),
@@ -160,7 +160,9 @@ class World:
         self.p_recover = self.rng.choice([0, 0.5, 1])
         self.p_pause = self.rng.choice([0.02, 0.1, 0.4]) * scale
         self.p_split = self.rng.choice([0, 0.3])
-        if setting.has_races:  # Fewer faults, so that many hand-overs overlap and finish.
+        if setting.has_quick_gossip:
+            self.p_loss, self.p_pause, self.p_split = 0, self.rng.choice([0.05, 0.2]), 0
+        elif setting.has_races:  # Fewer faults, so that many hand-overs overlap and finish.
             self.p_loss, self.p_pause, self.p_split = self.p_loss / 20, self.p_pause / 3, 0
 
     def draw_records(self, founders: Archives) -> int:
@@ -415,6 +417,9 @@ class World:
                         self.say(other, "tries to catch up")
                         self.finish(self.catch_up(other))
                 self.restart(who, loses_disk=True)
+            if self.setting.has_quick_gossip and self.running and self.rng.random() < self.p_pause:
+                # Another operation runs to its end between two answers.
+                self.finish(self.running.pop(self.rng.randrange(len(self.running)))[1])
             if self.rng.random() < self.p_pause:
                 self.running.append((name, operation))
                 return

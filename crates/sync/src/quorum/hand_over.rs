@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use blindmesh_roster::FirstList;
+use blindmesh_roster::{Edition, FirstList};
 use blindmesh_seal::{Heads, MachineId};
 
 use super::lists::LiveLists;
@@ -150,10 +150,10 @@ fn propose(cx: &mut Cx, lists: &mut LiveLists, in_reach: &BTreeSet<MachineId>) {
     if !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
         return;
     }
-    let Some(ours) = List::of(roster, roster.heads()) else { return };
+    let has_quorum = Lists::from_iter([lists.members().clone()]).is_announced(&at_best(in_reach.iter().copied()));
     // A flood of records can keep some out of the heads.
-    let is_latest = lists.succession().live().all(|list| ours.edition.is_later_than(&list.edition));
-    if is_latest && Lists::from_iter([ours.archives]).is_announced(&at_best(in_reach.iter().copied())) {
+    let is_latest = |ours: Edition| lists.succession().live().all(|list| ours.is_later_than(&list.edition));
+    if has_quorum && roster.edition(roster.heads()).is_some_and(is_latest) {
         lists.vote(cx, Step::Proposal, roster.heads());
     }
 }

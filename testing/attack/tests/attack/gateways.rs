@@ -210,3 +210,18 @@ fn a_suspect_batch_that_is_sent_again_with_its_capsule_counts_once() {
     ring.settle();
     assert_eq!(runs(&mut ring, ARCHIVES[0], STOLEN_GATEWAY).len(), 1);
 }
+
+#[test]
+fn an_archive_that_only_fetched_a_batch_can_say_when_it_had_it() {
+    let mut ring = Ring::of(ARCHIVES, |config| config.clock_ns = || Some(42));
+    assert_replicates_despite(&mut ring, |_| {});
+    ring.run_for(5 * SECOND);
+    for archive in ARCHIVES {
+        let line = ring.break_in(ADMIN, archive);
+        let query = blindmesh_sync::Query::Stamps(CAST.signers[GATEWAY].id());
+        ring.say(line, &Message::Query { number: 1, query });
+        ring.settle();
+        let is_stamp = |heard| matches!(heard, Message::Reply { reply: blindmesh_sync::Reply::Stamps(it), .. } if !it.is_empty());
+        assert!(ring.overhear(line).into_iter().any(is_stamp), "archive {archive} is no witness");
+    }
+}
