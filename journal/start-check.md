@@ -1,0 +1,54 @@
+# The roster at a start
+
+## The problem
+
+A card can be put back, or lose its last writes, and so forget a removal. Until now a gateway met that by asking the first 64 addresses, and after an unclean stop by
+waiting for more than half of those. With 120 or 300 archives that is a sample, and no longer a majority. The quorum design offered something that does not grow: three
+archives each make a certain read of the roster, and sign the gateway's nonce and their heads. The condition was that no removal which is heard today may be missed.
+
+## Options
+
+| | Catches | Misses that the old rule caught |
+|---|---|---|
+| Three findings alone, as designed | Every announced removal, at any size | One that a single reachable archive has. Any at all, if a thief has admitted the three signers. |
+| Three findings, with a bit for each archive that the signers heard | The same, and the single archive | Any at all, under that thief |
+| The old rule alone | A removal on any of the first 64 | Nothing, but it misses announced removals beyond 64 archives |
+| **Both** | All of these | Nothing |
+
+So the dials stay, all of them. I had hoped to save the 2 kB that thirty signed answers cost at each start, and could not: each answer that is dropped is a history in which
+a thief's three signers hide what that archive knows. They cost no more beyond 64 archives, and they hold up only the page.
+
+The findings then add little in a mesh of thirty, so they are asked for only when they could add something:
+
+- **Not if every archive has answered.** That is the usual storm, whose radio bytes and round trips are so unchanged.
+- **Not among five or fewer.** The three answers of any session are a majority there. Asking for a certain read would have stopped uploads after a power cut that hit every
+  archive while one was dead, since four restarted archives of five never become sure.
+- **With the first visit** if the stop was unclean or there are over 64 archives. Otherwise beside the dials to those that did not answer, which take a round trip anyway.
+
+An inquiry and three findings are about 260 bytes, by their encoding. I did not measure them on a link.
+
+## What I considered and dropped
+
+**Counting the gateway's own answers as its certain read,** once it has N − W + 3 of them. That would have spared the findings up to about 120 archives. But it is one round, and the
+model shows that one round is not enough; and a gateway knows only its roster's list, and not the live ones.
+
+**Making an archive's receipts wait for its certain read.** The small side of a split must go on replicating, so receipts still wait only for three rosters. That rule was to be deleted with
+`membership/quorum.rs`, and lives on as `freshness.rs`: each of a gateway's sessions needs it too, long after its start. Only keys wait for the read.
+
+## Two prices
+
+**An archive of three that restarts alone gives out no key.** It used to, once it had tried the others, so that two dark archives would cost no answer. That is how it served a removed laptop. It is unsure
+anyway, so no read from it would be certain. `--stale` now fails there too, until another archive is back, or the others are removed.
+
+**A laptop does not wait four seconds for a frozen archive.** Once its read is certain, its other dials get 150 ms and six round trips. This is the one history that is weaker than before: the laptop's disk has forgotten a
+removal, which was never announced, and the only archives that have it are slower than that and reach none of the others. The alternative was four seconds on every `put --wait` beside a frozen archive.
+
+## A wrong guess
+
+An archive that withholds the findings could at first stop a gateway for good, where withholding answers had only cost it dials. The gateway now goes to another archive when findings are all that it lacks.
+
+## `--trust-before` beside dead archives
+
+`remove --trust-before` refused two of eight honest gateways while ten of thirty archives were dead. It needs two archives that had the data in time, and only the three that signed receipts noted the time.
+Two of three are dead with a chance of 25%, which is just what was seen. Any archive that has a batch can say when it had it. But 64 stamps for each of 10,000 gateways are 25 MB on every archive. So about sixteen
+archives stamp each producer, chosen by a hash. With a third dead, fewer than two of those are left about three times in ten thousand, by arithmetic.
