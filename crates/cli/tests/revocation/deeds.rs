@@ -293,7 +293,8 @@ fn with_a_version_that_the_admin_has_not_heard_of() -> Result<Mesh> {
     mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
     mesh["analyst-0"].stop();
     mesh.of(Role::Archive).skip(3).for_each(|archive| _ = archive.stop());
-    mesh["gateway-0"].put_replicated("level", b"latest")?;
+    mesh["gateway-0"].put("level", b"latest")?;
+    mesh["gateway-0"].sync_without_quorum()?;
     mesh["gateway-0"].stop();
     mesh.of(Role::Archive).take(3).for_each(|archive| _ = archive.stop());
     mesh.of(Role::Archive).skip(3).try_for_each(|archive| archive.start())?;

@@ -10,7 +10,7 @@ use blindmesh_sync::limits::{TURNS, TURNS_AFTER_DIAL};
 
 use crate::attacker::{Attacker, roster_of};
 use crate::forger::Forger;
-use crate::mesh::{Mesh, await_reads, names, out, publish, recover};
+use crate::mesh::{Mesh, await_reads, names, out, publish, recover, write};
 
 const HONEST: &str = "analyst-0 archive-0 archive-1 archive-2";
 const THIEFS: &str = "analyst-1 archive-3 archive-4 archive-5";
@@ -44,7 +44,9 @@ fn surrounded_gateway() -> Result<Mesh> {
 
 fn assert_thief_opens_nothing_new(mesh: &Mesh) -> Result<()> {
     assert_eq!(out(&mesh["gateway-0"])?, names(THIEFS));
-    let after = publish(&mesh["gateway-0"], "after")?;
+    // Half of the list has gone, so nothing is announced until a restatement.
+    let after = write(&mesh["gateway-0"], "after", 300)?;
+    mesh["gateway-0"].sync_without_quorum()?;
     mesh["archive-0"].wait_for("the new object", |status| status.objects.held == 1)?;
     let thief = Attacker::stealing(&[&mesh["analyst-1"]]);
     assert!(!thief.opens(&after, &mesh["archive-0"]));

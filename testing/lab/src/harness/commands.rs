@@ -64,9 +64,18 @@ impl Node {
         })
     }
 
-    /// `sync`: returns once this node has caught up, and all that it saved is replicated.
+    /// `sync`: returns once this node has caught up, and all that it saved is replicated and announced.
     pub fn sync(&self) -> Result<Status> {
         self.json(&["sync", "--timeout", &format!("{}s", PATIENCE.as_secs())])
+    }
+
+    /// The same where no quorum is in reach: `sync` must say that the data is replicated, and is not announced.
+    pub fn sync_without_quorum(&self) -> Result<()> {
+        match self.sync() {
+            Err(Error::Failed { code: Some(3), stderr, .. }) if stderr.contains("readers may not see it yet") => Ok(()),
+            Err(error) => Err(error),
+            Ok(_) => Err(io::Error::other("`sync` succeeded with no quorum in reach").into()),
+        }
     }
 
     /// Saves one object.
