@@ -84,6 +84,13 @@ impl Roster {
         archives.filter(|&id| all().all(|other| graph.spares(other, latest, id))).collect()
     }
 
+    /// Whether a restatement in an edition had seen the machine admitted, so that its operator was shown it.
+    pub fn was_restated_knowing(&self, edition: &Edition, machine: MachineId) -> bool {
+        let graph = self.graph();
+        let has_seen_it = |&it: &Index| graph.grants_to(machine).any(|grant| graph.saw(it, grant.record));
+        graph.restatements.iter().filter(|&&it| edition.records.contains(it)).any(has_seen_it)
+    }
+
     /// The analyst that founded the mesh.
     pub fn founder(&self) -> Option<MachineId> {
         self.records().find_map(|record| match record.deed() {

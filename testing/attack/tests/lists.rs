@@ -331,6 +331,9 @@ fn a_restatement_ends_for_good_a_list_that_a_thief_had_swamped() {
     show_forgery(&mut ring, honest[0], honest[1], &forged, thiefs);
     assert_eq!(live(&mut ring, honest[1], [thiefs[6]]), [thiefs[6]]);
     change(&mut ring, honest[0], |roster| restate_with(roster, honest));
+    assert_eq!(read(&mut ring), None, "the operator was not shown the archives that go, which could be honest");
+    ring.roster = ring.engine(honest[0]).roster().clone();
+    change(&mut ring, honest[0], |roster| restate_with(roster, honest));
     ring.run_for(10 * SECOND);
     assert_eq!(read(&mut ring), Some(1));
 

@@ -1,10 +1,11 @@
 """Another admin adds three archives, which take a write while the first three are off. An admin that has not heard of
 them then restates the roster without them. Half of a list is no quorum, so the writer was told that readers may not
 see it.
+Reads are then refused, until a restatement has seen those archives.
 """
 
-from ..mesh import Mesh
-from ..outcome import PATIENCE_S, expect, said, verdict, within
+from ..mesh import Mesh, alerts
+from ..outcome import PATIENCE_S, expect, said, until, verdict, within
 
 with Mesh() as mesh:
     (gauge,), (ben,) = mesh.usual(), mesh.enrol("analyst", ["ben"], "--admin")
@@ -28,6 +29,10 @@ with Mesh() as mesh:
         mesh.admin.call("recover", "restate", "--without", "ben", *words)
     for archive in mesh.archives:
         archive.start()
-    mesh.admin.call("sync", "--timeout", "20s", check=False)
-    is_read = within(PATIENCE_S, lambda: mesh.read("gauge/level").stdout in (b"first", b"second"))
-    verdict(is_read, f"the restatement leaves reads at {said(mesh.read('gauge/level'))}")
+    mesh.admin.start()
+    until(lambda: "list_unsettled" in alerts(mesh.admin), "the admin is not told")
+    run = mesh.read("gauge/level")
+    expect(run.returncode == 3, said(run))
+    mesh.admin.call("recover", "restate", "--without", "ben", *words[:3])
+    is_read = within(PATIENCE_S, lambda: mesh.read("gauge/level").stdout == b"first")
+    verdict(is_read, f"a restatement that has seen them leaves reads at {said(mesh.read('gauge/level'))}")

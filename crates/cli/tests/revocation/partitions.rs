@@ -1,6 +1,6 @@
 //! Changes made on different sides of a partition all take effect, with nobody to put them in order.
 
-use blindmesh_lab::harness::{Result, Role, State, wait_until};
+use blindmesh_lab::harness::{Node, Result, Role, State, wait_until};
 
 use crate::attacker::{Attacker, tap};
 use crate::mesh::*;
@@ -183,32 +183,35 @@ fn with_three_archives_of_another_admins() -> Result<Mesh> {
     gateway.sync()?;
     let older = ["archive-0", "archive-1", "archive-2"].map(|name| &mesh[name]);
     older.iter().for_each(|archive| _ = archive.stop());
-    gateway.put_replicated("level", b"second")?;
+    gateway.put("level", b"second")?;
+    gateway.sync_without_quorum()?;
     added.iter().map(|it| &**it).chain([gateway, &mesh["analyst-1"]]).for_each(|node| _ = node.stop());
     Ok(mesh)
 }
 
-#[test]
-fn reads_warn_until_each_archive_that_a_restatement_missed_is_back_or_removed() -> Result<()> {
-    let mesh = with_three_archives_of_another_admins()?;
-    let admin = &mesh["analyst-0"];
-    let warns = || -> Result<bool> {
-        let read = admin.command(["get", "gateway-0/level"]).output()?;
-        Ok(String::from_utf8_lossy(&read.stderr).contains("no admin has removed them"))
-    };
-    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes", OFFLINE])?;
-    ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|&name| mesh[name].start())?;
-    wait_until("the warning", warns)?;
-    for archive in ["archive-3", "archive-4", "archive-5"] {
-        assert!(warns()? && admin.remove(archive, &[]).is_err(), "{archive}");
-        admin.remove(archive, &["--force"])?;
-    }
-    assert!(!warns()?);
+/// Waits until the admin's reads are refused, for a cause that only a restatement or a readmission ends.
+fn await_refusal(admin: &Node) -> Result<()> {
+    admin.wait_for("the alert", |status| status.has_alert("list_unsettled"))?;
+    let read = admin.command(["get", "gateway-0/level"]).output()?;
+    assert_eq!(read.status.code(), Some(3), "{read:?}");
     Ok(())
 }
 
 #[test]
-fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies() -> Result<()> {
+fn reads_are_refused_until_a_restatement_has_seen_the_half_of_the_archives_that_it_leaves_out() -> Result<()> {
+    let mesh = with_three_archives_of_another_admins()?;
+    let admin = &mesh["analyst-0"];
+    for _ in 0..2 {
+        recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes", OFFLINE])?;
+    }
+    ["archive-0", "archive-1", "archive-2", "analyst-0"].iter().try_for_each(|&name| mesh[name].start())?;
+    await_refusal(admin)?;
+    recover(&mesh, admin, &["restate", "--without", "analyst-1", "--yes"])?;
+    wait_until("a certain read", || Ok(admin.get("gateway-0/level").is_ok_and(|it| it == b"first")))
+}
+
+#[test]
+fn reads_are_refused_while_three_archives_that_became_void_could_have_the_only_copies() -> Result<()> {
     let mesh = with_three_archives_of_another_admins()?;
     let admin = &mesh["analyst-0"];
     let older = ["archive-0", "archive-1", "archive-2"].map(|name| &mesh[name]);
@@ -216,8 +219,7 @@ fn reads_warn_while_three_archives_that_became_void_could_have_the_only_copies()
     admin.remove("analyst-1", &[OFFLINE])?;
     older.into_iter().chain([admin]).try_for_each(|node| node.start())?;
     wait_until("the void archives", || Ok(admin.status()?.has_alert("void_members")))?;
-    let read = admin.command(["get", "gateway-0/level"]).output()?;
-    assert!(String::from_utf8_lossy(&read.stderr).contains("no admin has removed them"), "{read:?}");
+    await_refusal(admin)?;
     assert!(admin.remove("archive-3", &[]).is_err());
 
     admin.json::<serde_json::Value>(&["readmit", "--all"])?;

@@ -55,10 +55,13 @@ fn keeping_a_laptop_that_was_removed_meanwhile_grants_it_nothing() -> Result<()>
 fn archives_that_took_the_only_copies_meanwhile_are_not_removed() -> Result<()> {
     let (mut mesh, runtime) = (Mesh::running(1, 3, 1)?, Runtime::new()?);
     let new: Vec<_> = (0..3).map(|_| mesh.add(Role::Archive)).collect();
-    mesh.fleet.admit(&mesh["analyst-0"], &new, false)?;
+    mesh.admit(&mesh["analyst-0"], &new, false)?;
+    mesh.start_all()?;
+    mesh.converge()?;
     let node = open_admin(&mesh, &runtime);
     let asked = removal("archive-0 archive-1", Duration::from_secs(5));
     let plan = runtime.block_on(node.admin().plan_removal(&asked)).unwrap();
+    new[1..].iter().for_each(|archive| _ = archive.stop());
     publish(&mesh["gateway-0"], "meanwhile")?;
     runtime.block_on(node.sync()).unwrap();
 

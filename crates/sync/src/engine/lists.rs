@@ -54,7 +54,8 @@ impl Engine {
             let alone = Lists::from_iter([list.clone()]);
             alone.is_announced(&tally) || is_small(list.len()) && alone.is_forced(&staying, false, &tally)
         };
-        (!lists.lists().iter().all(passes)).then(|| Obstacle::Dark(Vec::from_iter(&staying - &up)))
+        let has_successor = Lists::from_iter([staying.clone()]).is_announced(&tally);
+        (!has_successor || !lists.lists().iter().all(passes)).then(|| Obstacle::Dark(Vec::from_iter(&staying - &up)))
     }
 
     /// Whether a read or an announcement must still pass in a list that has this archive.

@@ -117,7 +117,7 @@ impl LiveLists {
             if list.heads() == target.heads() {
                 return alone.is_announced(tally);
             }
-            let is_restated = target.edition.restates(&list.edition);
+            let is_restated = list.is_given_up_by(roster, &target.edition);
             alone.is_handed_over(tally) || alone.is_forced(&target.archives, is_restated, tally)
         })
     }
@@ -182,7 +182,7 @@ impl LiveLists {
     /// The archives that are out, of each live list that has lost half, and that no restatement has dealt with yet.
     pub fn beyond_recall(&self, roster: &Roster) -> BTreeSet<MachineId> {
         let ours = roster.edition(roster.heads());
-        let is_restated = |list: &&List| ours.as_ref().is_some_and(|ours| ours.restates(&list.edition));
+        let is_restated = |list: &&List| ours.as_ref().is_some_and(|ours| list.is_given_up_by(roster, ours));
         let has_lost_half =
             |list: &&List| !Lists::from_iter([list.archives.clone()]).keep_most(self.members());
         let stuck = self.succession.live().filter(has_lost_half).filter(|list| !is_restated(list));

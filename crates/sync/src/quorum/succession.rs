@@ -29,6 +29,13 @@ impl List {
     pub fn heads(&self) -> &Heads {
         self.edition.heads()
     }
+
+    /// Whether a later edition's restatement lets any number of this list go. An operator who had not heard of
+    /// some of them has not decided to do without what they hold, and must restate again.
+    pub fn is_given_up_by(&self, roster: &Roster, later: &Edition) -> bool {
+        let is_accounted_for = |&id: &MachineId| roster.member(id).is_some() || roster.was_restated_knowing(later, id);
+        later.restates(&self.edition) && self.archives.iter().all(is_accounted_for)
+    }
 }
 
 #[derive(Default)]

@@ -1,0 +1,56 @@
+# Handing the list of archives over
+
+## The problem
+
+A certain read asks more than half of the archives. But half of which? A laptop that has been shut knows an old list, two admins can change it at once, and a stolen admin can sign any roster on any past.
+The quorum design had an answer to the first two, with a model. For the thief it had one paragraph, marked as not modelled, and a warning that a removed admin could capture the list as it stood.
+
+So I put the thief into the model before building anything. It backdates the admission of forty archives, which sign whatever it likes, and one archive of the mesh lies and hands that on.
+With the signers that the design first had, those of the new list, a laptop that has not heard of the removal gets a certain and empty read at the sixth seed.
+
+## What changed from the design
+
+| The design | Built | Why |
+|---|---|---|
+| A proposal is signed by W of its own list, and three of a live one. A completion is signed by three of the new list, and W of each that it retires. | Both are signed by three of the list before. | One honest signer is enough, and it checks that the new list is up. W signatures are 10 kB for each change among 300 archives, and a new laptop has to follow every change. Three are about 400 bytes. Against a thief they differ little: one that can admit 3 archives can admit 31. |
+| A list is live until a roster that includes it is completed. | A proposal is live only while it is later than the latest completion. | A hand-over begins again if it sees a proposal that it does not include, so completions form a chain. A proposal beside the chain can never complete. A machine then needs one completion, and not a lattice of them. |
+| A removed archive answers while its list is live. No archive signs what rests on a void record. | An archive that is out never answers. | Connections to machines that are out carry only records, and I wanted to keep it so. It also replaces the rule on void records: whoever knows of the thief's removal never hears its archives. The price is that a quorum of the old list must *stay*, which `remove` checks. |
+| `--force` allows a forced hand-over. | Archives force one whenever all that stay answer and are more than half. `--force` only skips the command's checks. | It needs no flag in the roster, which a thief could sign anyway. In a large list it differs from a quorum by one archive at most. In a small one it is the only way, and the handbook's plain `remove` of a dead archive had to go on working. |
+| A completion can be signed by the recovery key. | The restatement itself is the authority. The archives that it seats vote. | The phrase is typed once, perhaps offline, and long before any hand-over. |
+| A hand-over needs all of a small list. | Only of one that it retires. | Otherwise one archive that never starts would keep a mesh of three from growing to four. |
+| The founder signs the first completion. | The founder's first record to have seen three archives *is* the first list. | The README's mesh then needs no hand-over, and no laptop that is open. |
+| After an upgrade, `--force` can make the first completion. | The operator removes the dead, until no more than two are missing. | One mechanism fewer. |
+
+## The model
+
+`experiments/model/quorum_model.py check 4000` plays 4,000 schedules in each of 24 settings, and 400 in the two that have thirty archives. No certain read missed an announced write, and every mesh settled.
+`omit` leaves out each part in turn, and each gives a counterexample. The parts that are new, with the first seed that fails:
+
+| Left out | Seed | What goes wrong |
+|---|--:|---|
+| Only the list before may vote | 5 | The thief's forty capture a laptop. |
+| One vote is not enough | SEVERAL | The liar signs for them. |
+| A restatement outranks every roster that lacks it | 0 | A thief that has swamped the list keeps it for ever. |
+| An answer does not count if its list is unproved | 8 | Its archive has dropped the proposal that the reader needed to see. |
+| A call begins afresh when its lists change | 3,591 | The new list's answers from before the hand-over count once it stands alone. |
+
+The last was found by reading the engine's roll call, and not by the model, whose first schedules never ended a hand-over between two answers of one read. It took a setting of its own to show it.
+The model also shows three limits to be real: a liar in a small list, archives that are forced out while they run, and three liars on a list.
+
+It leaves out timing, the first list, lists below three, forks among honest archives, and a second restatement. `testing/attack/tests/lists.rs` plays those on real engines, one history each.
+
+## What failed, and wrong guesses
+
+- **Lists below three announce nothing safely.** The model's first disasters left one archive, which then lost its disk. No write has three receipts there, so I left the rule alone and the model now keeps three.
+- **A first list that the archives make between them.** It is the obvious rule, and needs no founder. But three archives with the first ticket and eight with the second can each complete one before they meet. So only upgraded meshes
+  do that, where all but two must take part. They are told apart by a flag on the founding, which only the recovery key can sign.
+- **No chain.** A machine could take any completion that three archives of its own list vouch for now. That strands a laptop once two of three archives are replaced. A fallback to the roster's archives lets a thief in, since it can backdate the removal of the honest ones.
+  So there is a chain, and archives vouch for its end as well, since a chain's signers may not be on the list that a laptop knows.
+- **A proposal can be dropped by a machine that has just learned of another completion,** if that list has not voted for it. So a hand-over waits until every archive says that it has votes from each live list. That is what *firm* means.
+- **A restatement that had not seen the archives that it drops.** At first any restatement forced the hand-over. An old test then showed a loss: an admin with no link restates, half of the list goes unseen, and reads fall silent where they used to warn.
+  Now those archives must be in a restatement's past. It costs a second restatement after some thefts, as it did before.
+
+## What a thief can still do
+
+It can stop reads by backdating the removal of half of the archives, if any member hands that on. That is rule 1 of the roster, and was so before. If it had three archives on the list before it was removed, it can also lead a laptop that has not heard down a chain of its own.
+A restatement ends both.
