@@ -13,6 +13,10 @@ the choices that the model left open. Unless a figure is given, an option was ar
 2. **A separate exchange of pledges, after the third receipt** (chosen). It costs one round trip between archives, and receipts are untouched.
    One mechanism serves every case, and it coalesces: a producer is announced at once, and then at most twice a second.
 
+The first build announced twice a second whatever the line, had every holder step in after a random two to four seconds, and compared books every ten.
+In the simulator's storm on 20 archives of 2 Mbit/s, that was 8.1 MB beside 160 MB of bodies, and broke the test's bound on waste. Comparisons were 3.0 MB of it:
+they fetched what was already on its way. So the gap now grows on a thin line, holders take turns, and archives that are all connected compare only every five minutes.
+
 Each signer states its own start, and the run begins at the greatest. A liar can so shorten an announcement, and cannot lengthen one.
 
 ## When one replaces another

@@ -126,6 +126,14 @@ fn the_search_for_sieges_finds_each_hole_that_is_put_back() {
 }
 
 #[test]
+fn a_reader_that_does_not_refuse_for_too_few_answers_or_for_a_run_that_it_lacks_is_caught() {
+    for bug in ["read-while-uncertain", "read-without-missed-runs", "only-warn"] {
+        let violation = first_violation(bug, &["--reads"]);
+        assert!(violation.contains("which was announced"), "{bug}: {violation}");
+    }
+}
+
+#[test]
 fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out() {
     for part in [
         "three-announce",

@@ -15,10 +15,13 @@ use super::knowledge::Mark;
 use super::{CallId, Certainty, Knowledge, Roll, View};
 use crate::Now;
 use crate::cx::Cx;
+use crate::follower::Claimant;
 
 /// The pause after a read that was not certain, unless an archive connects.
 const RETRY: Duration = Duration::from_secs(1);
-const COMPARE_EVERY: Duration = Duration::from_secs(10);
+/// An archive hears nothing from one that it is not connected to, so then it compares often.
+const COMPARE_EVERY: Duration = Duration::from_secs(300);
+const COMPARE_IF_APART: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -28,7 +31,7 @@ pub(super) struct CatchUp {
     pub best_read: Option<Certainty>,
     to_compare: BTreeSet<MachineId>,
     is_comparing: bool,
-    next_comparison: Now,
+    compared_at: Now,
 }
 
 enum Stage {
@@ -95,12 +98,17 @@ impl CatchUp {
     }
 
     /// The archive to compare books with now, if any.
-    pub fn next_comparison(&mut self, cx: &mut Cx) -> Option<MachineId> {
+    pub fn next_comparison(&mut self, cx: &mut Cx, view: View) -> Option<MachineId> {
         if self.is_comparing {
             return None;
         }
-        if cx.now >= self.next_comparison {
-            self.next_comparison = cx.now + COMPARE_EVERY;
+        let is_apart = |(archive, it): (MachineId, &Claimant)| {
+            it.is_live && archive != cx.me() && cx.conns.to_archive(archive).is_none()
+        };
+        let since = cx.now.saturating_sub(self.compared_at);
+        if since >= COMPARE_EVERY || since >= COMPARE_IF_APART && view.follower.claims().iter().any(is_apart)
+        {
+            self.compared_at = cx.now;
             let connected = Vec::from_iter(cx.conns.archives().map(|(_, open)| open.peer));
             self.to_compare.extend(cx.random_choice(&connected));
         }

@@ -84,6 +84,7 @@ pub(crate) struct View<'a> {
     pub dialler: &'a Dialler,
     /// Whether the disk has the whole roster.
     pub is_roster_stored: bool,
+    pub line_bytes_per_s: u64,
 }
 
 /// The outcome of a job. Announcements are `None` if any signature was false.
@@ -177,7 +178,7 @@ impl RollCalls {
         if cx.role == Role::Archive {
             self.pledging.advance(cx, view, &mut self.knowledge);
             self.confirmations.advance(cx, view, &self.knowledge);
-            self.begin_own_calls(cx);
+            self.begin_own_calls(cx, view);
             if self.catch_up.finish(cx, view, &mut self.knowledge) {
                 cx.tell(News::Sure);
             }
@@ -260,11 +261,11 @@ impl RollCalls {
         self.calls.insert(who.0, Call::new(cx, &self.knowledge, who, what, give_up_after));
     }
 
-    fn begin_own_calls(&mut self, cx: &mut Cx) {
+    fn begin_own_calls(&mut self, cx: &mut Cx, view: View) {
         if let Some(id) = self.catch_up.next_read(cx) {
             self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
-        if let Some(archive) = self.catch_up.next_comparison(cx) {
+        if let Some(archive) = self.catch_up.next_comparison(cx, view) {
             let id = CallId(cx.next_number());
             self.begin_as(
                 cx,
