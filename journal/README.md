@@ -98,6 +98,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The simulator](simulation.md) | A seed replays a run; what 100,000 of them found |
 | [Mutants](mutants.md) | Two thousand small changes to `seal`, `roster` and receipts, and which of them no test noticed |
 | [Histories of a gateway](histories.md) | Every read by name against a model, and the wrong answers that it found |
+| [One fleet, and one judge](one-fleet-and-one-judge.md) | What four harnesses now share, and where each check of the older judge went |
+| [Runs of the first recorded check](runs-of-the-first-recorded-check.md) | What that older judge saw, and how it was wrong |
+| [The lab's reads and floors](lab-reads-and-floors.md) | What a certain read is, what the archives' lines allow, and two faults of the lab |
 | [Every feature together](together.md) | One test of real nodes against one model, and how many known bugs it finds by itself |
 | [A hunt on real processes](hunt.md) | What no test had drawn: rot of each small file, laptops that write, odd inputs, and the first release's folders |
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |

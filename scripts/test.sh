@@ -21,19 +21,26 @@ scripts/build-planted.py
 export BLINDMESH_PLANTED_IS_BUILT=1
 cargo nextest run --workspace --locked --test-threads="$RUST_TEST_THREADS" "$@"
 
-# The doctests, the driver for separate machines, the reader written from FORMAT.md, the wheel, the checks of the
-# promises, a few histories of every feature together, and the known issues, on the programs that were just built.
-if [ $# = 0 ]; then
-    cargo test --workspace --locked --doc
-    export BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
-    python3 -m unittest discover --start-directory testing/drivers
-    python3 -m unittest discover --start-directory tools/reader
-    python3 -m unittest discover --start-directory python/tests
-    python3 -m unittest testing.fleet.test_fleet
-    python3 -m unittest testing.promises.test_promises
-    python3 -m unittest testing.recorded.test_{judge,rows}
-    first_release="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
-    BLINDMESH_OLD="$first_release" python3 -m unittest testing.together.test_{oracle,coverage,histories}
-    scripts/test-first-release.sh
-    BLINDMESH_OLD="$first_release" python3 -m testing.known
-fi
+[ $# = 0 ] || exit 0
+
+cargo test --workspace --locked --doc
+BLINDMESH_OLD="${BLINDMESH_OLD:-$(scripts/build-first-release.sh)}"
+export BLINDMESH_OLD BLINDMESH_PROGRAMS="${CARGO_TARGET_DIR:-target}/debug"
+scripts/test-first-release.sh
+
+# The rest use the programs that were just built. They mostly wait, so one runs for every eight cores. The longest are first.
+steps=(
+    "testing.known"
+    "unittest testing.recorded.test_run"
+    "unittest testing.together.test_oracle testing.together.test_coverage testing.together.test_histories"
+    "unittest testing.recorded.test_judge testing.recorded.test_rows"
+    "unittest discover --start-directory python/tests"
+    "unittest discover --start-directory tools/reader"
+    "unittest discover --start-directory testing/drivers"
+    "unittest testing.fleet.test_fleet"
+)
+# A step's output is printed whole when it ends. One that fails stops no other, and fails this script.
+printf '%s\n' "${steps[@]}" | xargs --max-lines=1 --max-procs="$(((cores + 7) / 8))" bash -c '
+    output=$(python3 -m "$@" 2>&1) && result=passed || result=FAILED
+    printf "%s\n%s after %d s: python3 -m %s\n\n" "$output" "$result" "$SECONDS" "$*"
+    [ "$result" = passed ]' step

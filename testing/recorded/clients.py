@@ -14,12 +14,18 @@ import blindmesh
 import boto3
 import botocore.config
 import botocore.exceptions
+from blake3 import blake3
 
+from ..fleet.samples import tar
 from .content import MARK, ROW, body, sha
 
 heard = threading.local()
 warnings.simplefilter("always", blindmesh.Doubt)
 warnings.showwarning = lambda message, *_, **__: heard.__dict__.setdefault("doubts", []).append(str(message))
+
+
+def alerts_in(status):
+    return {alert["code"] for alert in status.get("alerts", [])}
 
 
 class Clients:
@@ -65,8 +71,9 @@ class Clients:
 
     # Writing
 
-    def put(self, m, dice, large=False, wait=None, name=None):
-        drafted, key, size = self.draft(dice, large)
+    def put(self, m, dice, large=False, wait=None, name=None, size=None):
+        drafted, key, drafted_size = self.draft(dice, large)
+        key, size = (key.replace("rows", "noise"), size) if size else (key, drafted_size)
         name, wait = name or drafted, dice.random() < 0.15 if wait is None else wait
         answer = m.call(
             "put", "--json", *["--wait"] * wait, "--name", name, "-", data=body(key, size), limit=8 if wait else 90
@@ -76,6 +83,23 @@ class Clients:
         if id and wait:
             self.record.add("confirm", who=m.name, way="put --wait", id=id[:16], **answer.facts)
         return id
+
+    def put_tar(self, m, dice, count=None, size=None):
+        """Many files in one command."""
+        drafts = (self.draft(dice) for _ in range(count or dice.choice([3, 20])))
+        files = {name: (key.replace("rows", "noise"), size) if size else (key, own) for name, key, own in drafts}
+        answer = m.call("put", "--json", "--tar", "-", data=tar({name: body(*file) for name, file in files.items()}))
+        ids = {line["name"].removeprefix(f"{m.station}/"): line["id"] for line in answer.lines()}
+        for name, file in files.items():
+            self.wrote(m, name, *file, ids.get(name), way="put", wait=False, **answer.facts)
+
+    def put_on_a_full_disk(self, m, dice):
+        """If it is refused, waits for the alert. The status that counts is asked for after that."""
+        if not self.put(m, dice, wait=False, size=200_000):
+            deadline = time.monotonic() + 5
+            while time.monotonic() < deadline and "disk_full" not in alerts_in(self.status(m)):
+                time.sleep(0.25)
+            self.status(m, occasion="refused")
 
     def s3_put(self, m, dice):
         (name, key, size), s3, id, said, again = self.draft(dice, True), self.s3(m), None, "", None
@@ -115,8 +139,8 @@ class Clients:
             held = [line["id"][:16] for line in listing.lines() if line["held"]]
             self.record.add("refill", who=m.name, held=held, t0=answer.t0, said=answer.said)
 
-    def logger(self, m):
-        """One file grows, one is rotated, and one is emptied and written again."""
+    def logger(self, m, rewrites=True):
+        """One file grows, one is rotated, and one is emptied or deleted, and written again."""
         folder, files, keys = m.config["watch"], {}, {}
 
         def look_again():
@@ -146,13 +170,15 @@ class Clients:
                 write(m, dice)
 
         def write(m, dice):
-            name = f"{MARK}-{dice.choice(['grows', 'grows', 'rotated', 'rewritten'])}.csv"
+            name = f"{MARK}-{dice.choice(['grows', 'grows', 'rotated'] + ['rewritten'] * rewrites)}.csv"
             (key, size), t0 = files.get(name) or (f"rows {next(self.counter)}", 0), self.record.now()
             if size and "grows" not in name and dice.random() < 0.12:
                 if "rotated" in name:
                     os.rename(f"{folder}/{name}", f"{folder}/{(old := f'{MARK}-old-{next(self.counter)}.csv')}")
                     self.wrote(m, old, key, size, way="watch", t0=t0)
                     files[old] = key, size
+                elif dice.random() < 0.5:
+                    os.unlink(f"{folder}/{name}")
                 key, size = f"rows {next(self.counter)}", 0
             files[name], keys[key] = (key, end := size + ROW * dice.choice([1, 1, 2, 5, 40])), True
             with open(f"{folder}/{name}", "ab" if size else "wb", buffering=0) as file:
@@ -242,7 +268,7 @@ class Clients:
             **facts,
         )
 
-    def get(self, m, dice, name=None, stale=None, id=None, span=None):
+    def get(self, m, dice, name=None, stale=None, id=None, span=None, **facts):
         if name is None:
             name, stale = self.pick(dice)[1], dice.random() < 0.15
             if (luck := dice.random()) < 0.2 and self.saved:
@@ -267,17 +293,29 @@ class Clients:
             id=id and id[:16],
             span=span,
             absent=answer.code == 1 and "not found" in answer.said,
+            **facts,
             **answer.facts,
         )
 
-    def ls(self, m, dice, prefix=None, view=None):
+    def get_raw(self, m, dice):
+        """An archive's ciphertext, whose hash is its id."""
+        id = dice.choice(self.saved[-200:])[1]
+        if (answer := m.call("get", "--raw", id)).code == 0:
+            self.record.add("raw", who=m.name, id=id, hash=blake3(answer.out).hexdigest(), **answer.facts)
+
+    def get_as_a_thief(self, m, dice):
+        id = dice.choice(self.saved[-30:])[1]
+        self.record.add("thief", who=m.name, id=id[:16], **m.call("get", "--stale", id, limit=5).facts)
+
+    def ls(self, m, dice, prefix=None, view=None, **facts):
         prefix, view = (
             f"{self.pick(dice)[0]}/" if prefix is None else prefix,
             view or dice.choice(["--names", "--versions", "--objects"]),
         )
-        answer = m.call("ls", "--json", view, prefix)
+        answer = m.call("ls", "--json", view, *[prefix] * (m.role != "archive"))
+        facts["uncopied"] = [line["id"][:16] for line in answer.lines() if line.get("copies") == 0]
         lines = [[line.get("name"), line["id"][:16], line["size"], line.get("suspect")] for line in answer.lines()]
-        self.record.add("list", who=m.name, way="ls", view=view, prefix=prefix, lines=lines, **answer.facts)
+        self.record.add("list", who=m.name, way="ls", view=view, prefix=prefix, lines=lines, **answer.facts, **facts)
 
     def mirror(self, m, dice, prefix=None, fresh=False, flags=(), **facts):
         prefix, folder = (
@@ -398,21 +436,20 @@ class Clients:
             )
             time.sleep(dice.uniform(1, 6))
 
-    def status(self, m, dice=None):
+    def status(self, m, dice=None, **facts):
         process = m.process
         answer = m.call("status", "--check", "--json", "--timeout", "10s", limit=30)
-        facts = {}
         with suppress(OSError, AttributeError, KeyError, ValueError):
             fields = dict(line.split(":", 1) for line in open(f"/proc/{process.pid}/status"))
             # If it has ended meanwhile, its id may be another process's or thread's by now.
             if process.poll() is None:
-                facts = {"peak_kib": int(fields["VmHWM"].split()[0]), "threads": int(fields["Threads"])}
+                facts |= {"peak_kib": int(fields["VmHWM"].split()[0]), "threads": int(fields["Threads"])}
         for status in answer.lines():
             facts |= {
                 key: status.get(key) for key in ["state", "offline", "roster", "objects", "holders", "access", "alerts"]
             }
             facts["live"] = [archive["name"] for archive in status.get("archives", []) if archive["live"]]
-            if m.role == "gateway" and status["roster"]["removed"]:
+            if m.role != "archive" and status["roster"]["removed"]:
                 facts["out"] = [line["name"] for line in m.call("members", "--json").lines() if line["removed"]]
         self.record.add("status", who=m.name, **{**answer.facts, "t1": self.record.now(), "polled": answer.t1}, **facts)
         return facts

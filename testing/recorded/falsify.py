@@ -132,6 +132,25 @@ class Lies:
     def p111_an_archive_takes_a_gigabyte(self):
         self.last_status()["peak_kib"] = 1 << 20
 
+    def p112_a_gateway_has_five_threads(self):
+        [e for e in self.all("status", who="plain") if "threads" in e][-1]["threads"] = 5
+
+    def p26_a_node_ends_by_itself(self):
+        self.events.append({"k": "crash", "who": "a1", "what": "run", "code": 101, "said": "panicked"})
+
+    def p1_a_saved_object_reaches_no_archive(self):
+        self.events.append({**self.all("write", who="late")[0], "id": "0", "t0": 9999, "t1": 9999})
+
+    def p9_a_saved_object_rots_and_no_alert_says_so(self):
+        self.events.append({**self.all("write", who="late")[0], "id": "0"})
+        self.events.append({"k": "fault", "who": "late", "kind": "card-rot", "t0": 9999, "t1": 9999})
+
+    def p59_a_watched_file_has_other_rows(self):
+        [e for e in self.all("read", way="get", said="") if "grows" in e["name"] and "sha" in e][-1]["sha"] = "0"
+
+    def p30_a_range_has_other_bytes(self):
+        [e for e in self.all("read", way="get", said="") if e.get("span") and "sha" in e][-1]["sha"] = "0"
+
     def p2_saves_fail(self):
         for write in self.all("write", who="late"):
             write["id"] = None
@@ -139,6 +158,145 @@ class Lies:
 
     def p101_no_message_comes(self):
         self.drop(lambda e: e["k"] == "message")
+
+
+class Forgeries(Lies):
+    """Each method that has a docstring tells one lie, which must be caught as the breach that the docstring names.
+
+    The record must be of a mild run. Each has its own breach, so no check can hide behind another of the same promise.
+    """
+
+    def __init__(self, events, truth):
+        self.events, self.truth = copy.deepcopy(events), truth
+        self.last_disks = self.all("disk", occasion="end")
+        self.kept = next(w for w in self.all("write", who="bucket") if w["id"] in self.last_disks[0]["held"])
+
+    def add(self, k, **facts):
+        self.events.append({"k": k, "t0": self.events[-1]["t1"], "t1": self.events[-1]["t1"], **facts})
+
+    def signers(self):
+        return next(e for e in self.all("replicated") if self.kept["id"] in e["ids"])
+
+    def last_folders(self):
+        folders = [e for e in self.all("folder", way="get -r", prefix="") if e["t0"] > self.truth.phases["final"]]
+        for folder in folders:
+            folder.update(code=0, said="")
+        return folders
+
+    def an_event_names_one_archive_twice(self):
+        """an event names fewer than three archives"""
+        self.signers()["holders"] = ["a0", "a1", "a1"]
+
+    def a_receipt_does_not_outlive_a_power_cut(self):
+        """an archive lacks what it signed for"""
+        self.add("disk", who=self.signers()["holders"][0], occasion="power cut", held=[], opened=[])
+
+    def a_replicated_part_is_on_no_disk(self):
+        """what an event calls replicated is lost"""
+        self.signers()["ids"].append("0")
+
+    def a_watched_file_lacks_a_part_that_an_event_confirmed(self):
+        """an older version, with no warning"""
+        name, end = "logger1/forged-grows.csv", self.events[-1]["t1"]
+        self.add("write", who="logger1", name=name, way="watch", key="rows 0", size=2 * ROW, id=None)
+        part = {"name": name, "offset": ROW, "size": ROW, "sha": digest("rows 0", 2 * ROW, ROW)}
+        next(disk for disk in self.last_disks if "recovered" in disk)["recovered"]["0"] = part
+        self.add("announced" if self.all("announced") else "replicated", who="logger1", ids=["0"], holders=[])
+        read = {"name": name, "size": ROW, "sha": digest("rows 0", ROW), "t0": end + 1, "t1": end + 1}
+        self.add("read", who="ada", way="get", code=0, said="", **read)
+
+    def ciphertext_is_not_its_id(self):
+        """an archive serves other ciphertext"""
+        self.add("raw", who="a1", id="0", hash="1")
+
+    def a_name_is_called_missing_in_the_dark(self):
+        """not found, while it says that three archives are dark"""
+        self.add("read", who="ada", way="get", name="plain/x", code=1, absent=True, said="3 archives are dark")
+
+    def a_read_is_refused_while_two_signers_are_dark(self):
+        """a write is not read while two of its signers are dark"""
+        next(e for e in self.all("list") if "missed" in e)["code"] = 3
+
+    def an_archive_lists_a_name(self):
+        """an archive lists names"""
+        next(e for e in self.all("list") if self.truth.roles.get(e["who"]) == "archive")["lines"][0][0] = "plain/x"
+
+    def a_listing_invents_a_name(self):
+        """a name is listed that nobody wrote"""
+        self.all("list", who="ada", view="--objects")[-1]["lines"].append(["plain/x", "0", 1, None])
+
+    def a_removal_is_refused(self):
+        """an admin cannot remove a machine by itself"""
+        self.add("admin", who="ada", what="remove x", needs_nobody=True, code=1)
+
+    def a_removed_laptop_is_still_a_member(self):
+        """a removal has no effect"""
+        self.all("members")[-1]["present"].append("zoe")
+
+    def the_second_stolen_laptop_opens_a_late_backlog(self):
+        """a removed laptop opens what was published later"""
+        self.last_disks[0]["opened_by"]["zoe"].append(self.all("write", who="late")[0]["id"])
+
+    def a_stolen_laptop_that_still_runs_reads_a_late_backlog(self):
+        """a removed laptop opens what was published later"""
+        self.add("thief", who="zoe", id=self.all("write", who="late")[0]["id"], code=0)
+
+    def a_full_disk_raises_no_alert(self):
+        """a full disk refused a save, and no alert says so"""
+        self.all("status", who="plain", occasion="last")[-1]["occasion"] = "refused"
+
+    def a_sound_card_reports_a_loss(self):
+        """a sound card reports a loss"""
+        self.all("status", who="plain", occasion="last")[-1]["alerts"].append({"code": "saved_lost"})
+
+    def one_archive_has_an_object_more(self):
+        """an archive lacks what another holds at the end"""
+        self.last_disks[0]["held"].append("0")
+
+    def one_generation_differs(self):
+        """members differ on the generation of keys"""
+        self.all("status", occasion="last")[-1]["roster"]["generation"] = "0"
+
+    def one_count_differs(self):
+        """a member counts other objects than the disks hold"""
+        self.all("status", occasion="last")[-1]["objects"]["known"] += 1
+
+    def a_last_listing_has_no_copy_of_an_object(self):
+        """a healed mesh lists other objects than the disks hold"""
+        self.all("list", occasion="last")[-1]["uncopied"].append(self.kept["id"])
+
+    def two_readers_pick_different_versions(self):
+        """readers of a healed mesh pick different versions"""
+        self.last_folders()[-1]["files"][self.kept["name"]][1] = "0"
+
+    def a_later_version_that_was_never_confirmed_is_passed_over(self):
+        """a later version survives, and is not read"""
+        self.last_folders()
+        self.add("write", who="bucket", name=self.kept["name"], way="put", key="noise 0", size=1, id="0", wait=True)
+        self.last_disks[0]["held"].append("0")
+
+    def the_phrase_gives_other_bytes(self):
+        """the phrase does not give an object back as it was written"""
+        next(disk for disk in self.last_disks if "recovered" in disk)["recovered"][self.kept["id"]]["sha"] = "0"
+
+    def an_object_that_is_safe_counts_as_below_three(self):
+        """a healed mesh counts other objects below three than those that are lost"""
+        next(e for e in self.all("list") if "below_three" in e)["below_three"] += 1
+
+    def an_object_is_not_reported_with_two_archives_left(self):
+        """two archives are left, and not every object is reported"""
+        self.all("status", occasion="two left")[-1]["objects"]["below_three"] = len(self.last_disks[0]["held"]) - 1
+
+
+def uncaught_forgeries(events):
+    truth = Judge(copy.deepcopy(events)).run()
+
+    def is_caught(tell):
+        tell(forgeries := Forgeries(events, truth))
+        count = lambda judge: sum(what == tell.__doc__ for _, what, _ in judge.breaches)
+        return count(Judge(forgeries.events).run()) > count(truth)
+
+    return [name for name, tell in vars(Forgeries).items() if callable(tell) and tell.__doc__ and not is_caught(tell)]
 
 
 def uncaught_lies(events):

@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from contextlib import contextmanager
@@ -159,6 +160,18 @@ class Machine(machine.Machine):
             process = self.launch()
             self.fleet.record.add("start", who=self.name)
             spawn(self._notice_end, process)
+            if self.role != "archive":
+                spawn(self._follow, process)
+
+    def _follow(self, process):
+        while self.process is process and self.is_starting():
+            time.sleep(0.02)
+        with self.spawn("events", "--json", stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as events:
+            for event in (json.loads(line) for line in events.stdout if line.endswith(b"\n")):
+                if event["event"] in ("replicated", "announced"):
+                    ids, holders = [id[:16] for id in event["ids"]], event.get("holders", [])
+                    self.fleet.record.add(event["event"], who=self.name, ids=ids, holders=holders)
+                    self.fleet.signers.update(dict.fromkeys(ids if holders else [], holders))
 
     def _notice_end(self, process):
         code = process.wait()
@@ -198,7 +211,7 @@ class Machine(machine.Machine):
 class Fleet:
     def __init__(self, root, record, program, links):
         self.root, self.record, self.program, self.links, self.machines = root, record, program, links, {}
-        self.shim, self.slow = shim.build(root / "shim.so"), {}
+        self.shim, self.slow, self.signers = shim.build(root / "shim.so"), {}, {}
         address = links.add("outside")
         with links.inside("outside"):
             self.outside = Outside(address, record)

@@ -11,23 +11,22 @@ import json
 import re
 import sys
 from collections import Counter, defaultdict
-from functools import lru_cache
 from itertools import product
 from math import inf
 
-from .content import MARK, ROW, body, sha
+from .content import MARK, ROW
+from .evidence import digest
+from .judge_ending import ending
+from .judge_events import confirm_writes, receipts
 
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
 NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files")
-HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
+HARMLESS = ("cut", "partition", "clock", "busy", "thin", "throttle")  # To a machine's own work.
+BULKY = ("files", "lines", "held", "opened", "opened_by", "recovered", "ids", "uncopied")  # Left out of a breach.
+WEAR = ("card-rot", "any-rot", "glitch")
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
-
-
-@lru_cache(None)
-def digest(key, size, first=None, end=None):
-    return sha(body(key, size)[first:end])
 
 
 class Judge:
@@ -93,6 +92,8 @@ class Judge:
                 if w.get("unsure"):
                     self.cuts[name, before["key"]].append(w)
         self.by_id = {w["id"]: w for w in self.of["write"] if w["id"]}
+        self.archives = list(self.of["mesh"][0]["roles"].values()).count("archive")
+        confirm_writes(self)
 
     def covers(self, confirm, w):
         if w.get("unsure") or not confirm.get("is_all", True):
@@ -125,7 +126,7 @@ class Judge:
                     ids,
                     what,
                     {
-                        **{k: v for k, v in (event or {}).items() if k not in ("files", "lines", "held", "opened")},
+                        **{k: v for k, v in (event or {}).items() if k not in BULKY},
                         **more,
                     },
                 )
@@ -294,6 +295,23 @@ class Judge:
                     read,
                 )
 
+    def special_reads(self):
+        for read in self.of["raw"]:
+            self.check("P22 B14", read["hash"] == read["id"], "an archive serves other ciphertext", read)
+        for read in self.of["read"] + self.of["folder"]:
+            says_none = read.get("absent") or read["code"] == 1 and "no name matches" in read["said"]
+            if says_none and read["way"] in ("get", "get -r") and not read.get("stale"):
+                is_dark = any(int(count) > 2 for count in re.findall(r"(\d+) archives are dark", read["said"]))
+                self.check("P32", not is_dark, "not found, while it says that three archives are dark", read)
+        for read in self.of["read"] + self.of["list"]:
+            if "missed" in read:
+                has_it = read["code"] == 0 and (
+                    any(line[1] == read["missed"] for line in read["lines"])
+                    if "lines" in read
+                    else any(w["id"] == read["missed"] for w, _ in self.matches(read["name"], read, read))
+                )
+                self.check("P34 P14", has_it, "a write is not read while two of its signers are dark", read)
+
     def names_under(self, read):
         return [name for name in list(self.writes) if name.startswith(read["prefix"]) and self.writes[name]]
 
@@ -333,6 +351,9 @@ class Judge:
     def listings(self):
         for read in self.of["list"]:
             ids = [line[1] for line in read["lines"]]
+            if self.roles.get(read["who"]) == "archive":
+                self.check("B6 P68", not any(line[0] for line in read["lines"]), "an archive lists names", read)
+                continue
             if read["view"] == "--names":
                 lines = {
                     name: {"size": size}
@@ -351,6 +372,8 @@ class Judge:
                 for line in read["lines"]
                 if line[0] and (w := self.by_id.get(line[1])) and (w["name"], w["size"]) != (line[0], line[2])
             ]
+            invented = [line for line in read["lines"] if line[0] and not self.writes.get(line[0])]
+            self.check("P33 P84", not invented, "a name is listed that nobody wrote", read, wrong=invented[:3])
             self.check("P33 P84", not wrong, "an object is listed under another name or size", read, wrong=wrong[:3])
             if read["code"] == 0:
                 listed = set(ids)
@@ -420,6 +443,10 @@ class Judge:
                 )
             if w.get("again"):
                 self.check("P54", w["again"] == w["id"], "completing again saved another object", w)
+        for event in self.of["admin"]:
+            is_worn = any(f["kind"] in WEAR and f["t0"] < event["t1"] for f in self.faults[event["who"]])
+            if event.get("needs_nobody") and not is_worn and not self.struck(event["who"], event["t0"], event["t1"]):
+                self.check("B9 P76", event["code"] == 0, "an admin cannot remove a machine by itself", event)
         for event in self.of["spoilt"]:
             self.check("P53", not event["taken"], "an upload with a wrong checksum was taken", event)
         for event in self.of["outcast"]:
@@ -459,18 +486,18 @@ class Judge:
         }
         for id, w in self.by_id.items():
             copies = sum(id in held["end", disk["who"]] for disk in ends)
-            if len(ends) == 7 and w["safe"] < inf:
+            if len(ends) == self.archives and w["safe"] < inf:
                 self.check("B3 B16", copies, "a replicated object is lost", w)
                 self.check(
                     "P19 B4 P15 P28",
-                    copies in (0, 7),
+                    copies in (0, self.archives),
                     "an archive lacks a replicated object at the end",
                     w,
                     lacking=[d["who"] for d in ends if id not in held["end", d["who"]]],
                 )
-            if len(ends) == 7 and w["dropped"] == w["rotted"] == inf and w["after_rot"]:
+            if len(ends) == self.archives and w["dropped"] == w["rotted"] == inf and w["after_rot"]:
                 self.check("B16 P1 P9 P22", copies, "a save that was confirmed after the card's damage is lost", w)
-            elif len(ends) == 7 and w["dropped"] == inf and w["rotted"] < inf:
+            elif len(ends) == self.archives and w["dropped"] == inf and w["rotted"] < inf:
                 is_told = any(
                     s["who"] == w["who"]
                     and s["t1"] > w["rotted"]
@@ -478,14 +505,14 @@ class Judge:
                     for s in self.of["status"]
                 )
                 self.check("P9 P98", copies or is_told, "a saved object rotted, and no alert said so", w)
-            elif len(ends) == 7 and w["dropped"] == inf and w["who"] != "stolen":
+            elif len(ends) == self.archives and w["dropped"] == inf and w["who"] != "stolen":
                 self.check(
                     f"B1 B16 P1 P6 {special.get(w['who'], '')}",
                     copies,
                     "a saved object is lost, though its disk was not",
                     w,
                 )
-            if len(black) == 7 and w["safe"] < min(disk["t0"] for disk in black):
+            if len(black) == self.archives and w["safe"] < min(disk["t0"] for disk in black):
                 has = [disk["who"] for disk in black if id in held["blackout", disk["who"]]]
                 lost = [
                     disk["who"]
@@ -502,7 +529,7 @@ class Judge:
                     )
                 ]
                 lost += [f["who"] for f in self.of["fault"] if f["kind"] == "retired" and w["t0"] < f["t1"]]
-                promise = {"sync": "P4", "put --wait": "P3", "import": "P67"}[w["by"]["way"]]
+                promise = {"sync": "P4", "put --wait": "P3", "import": "P67", "events": "P3"}[w["by"]["way"]]
                 self.check(
                     f"B2 P5 {promise}",
                     len(has) + len(lost) >= 3,
@@ -529,13 +556,19 @@ class Judge:
         for event in self.of["confirm"]:
             if "exposed" in event:
                 self.check("P65", not event["exposed"], "a courier's file has a name or plaintext", event)
-        if not any(a["what"] in ("remove dan", "restate") and a["code"] == 0 for a in self.of["admin"]):
-            return
-        opened = {id for disk in self.of["disk"] for id in disk["opened"]}
+        done = {a["what"] for a in self.of["admin"] if a["code"] == 0}
+        if done & {"remove dan", "restate"}:
+            self.theft("dan", lambda disk: disk["opened"])
+        if "remove zoe" in done:
+            self.theft("zoe", lambda disk: disk.get("opened_by", {}).get("zoe", []))
+
+    def theft(self, thief, opened_on):
+        opened = {id for disk in self.of["disk"] for id in opened_on(disk)}
+        opened |= {read["id"] for read in self.of["thief"] if read["who"] == thief and read["code"] == 0}
         self.seen["(opened by the attack, as they may be)"] += len(opened)
         sightings = defaultdict(list)
         for status in self.of["status"]:
-            if "dan" in status.get("out", []):
+            if thief in status.get("out", []):
                 sightings[status["who"]].append(status)
         has_seen = lambda who, t0, t1: any(
             s["t1"] < t0 and not any("back_to" in f and s["t0"] < f["t1"] and f["t0"] < t1 for f in self.faults[who])
@@ -557,10 +590,10 @@ class Judge:
             if disk["occasion"] == "end" and disk["who"] != "a4":
                 self.check(
                     "P93",
-                    not disk["opened"],
+                    not opened_on(disk),
                     "a removed laptop opens objects after the erasure",
                     disk,
-                    count=len(disk["opened"]),
+                    count=len(opened_on(disk)),
                 )
 
     # Alarms, convergence and bounds
@@ -662,6 +695,14 @@ class Judge:
                     "a gateway's alert never shows on an archive",
                     waiting[-1],
                 )
+        for s in self.of["status"]:
+            codes = {alert["code"] for alert in s.get("alerts", [])}
+            if s.get("occasion") == "refused":
+                self.check("P98", "disk_full" in codes, "a full disk refused a save, and no alert says so", s)
+            if "roster" in s:
+                disks = [s["who"], *["twin"] * (s["who"] == "twin-copy")]
+                is_worn = any(f["kind"] in WEAR and f["t0"] < s["t1"] for who in disks for f in self.faults[who])
+                self.check("P20", is_worn or "saved_lost" not in codes, "a sound card reports a loss", s)
         self.seen["P104"] += shown(["twin", "twin-copy"], ["cloned"])
         self.seen["P28"] += shown(["a5"], ["cold_store_down"])
 
@@ -685,7 +726,7 @@ class Judge:
                 )
                 if s["roster"]["removed"] and self.roles[s["who"]] != "gateway":
                     self.check("P92", not s["access"]["to_rewrap"], "the rewrap never ends", s)
-                if calm["occasion"] != "healed" and s["state"] != "stopped":
+                if calm["occasion"] == "written off" and s["state"] != "stopped":
                     s["alerts"] = [
                         alert for alert in s["alerts"] if "list of pins is damaged" not in alert.get("message", "")
                     ]  # That one is true.
@@ -757,6 +798,7 @@ class Judge:
     def run(self):
         for check in (
             self.reads,
+            self.special_reads,
             self.folders,
             self.listings,
             self.warnings,
@@ -769,6 +811,8 @@ class Judge:
             self.messages,
         ):
             check()
+        receipts(self)
+        ending(self)
         return self
 
 
@@ -776,17 +820,10 @@ def load(path):
     return [json.loads(line) for line in (gzip.open if str(path).endswith(".gz") else open)(path, "rt")]
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("records", nargs="+")
-    parser.add_argument("--show", type=int, default=1, help="how many breaches of each kind to print in full")
-    parser.add_argument("--width", type=int, default=1500)
-
-    parser.add_argument("--tally", help="write the count of observations and breaches for each promise to this file")
-    options = parser.parse_args()
-
+def report(records, show=1, width=1500, tally=None):
+    """Prints the verdicts, and says whether any run failed."""
     seen, broken, is_whole = Counter(), defaultdict(Counter), True
-    for path in options.records:
+    for path in records:
         judge, kinds = Judge(load(path)).run(), defaultdict(list)
         seen += judge.seen
         is_whole &= "done" in judge.phases and not judge.of["harness"]
@@ -807,8 +844,17 @@ if __name__ == "__main__":
                 f"[{' '.join(sorted({id for ids, _ in breaches for id in ids.split()}))}] on "
                 f"{' '.join(sorted({str(e.get('who')) for _, e in breaches}))}"
             )
-            for _, event in breaches[: options.show]:
-                print("     ", json.dumps(event)[: options.width])
-    if options.tally:
-        json.dump({"observations": seen, "breaches": broken}, open(options.tally, "w"), indent=1, sort_keys=True)
-    sys.exit(bool(broken) or not is_whole)
+            for _, event in breaches[: show]:
+                print("     ", json.dumps(event)[: width])
+    if tally:
+        json.dump({"observations": seen, "breaches": broken}, open(tally, "w"), indent=1, sort_keys=True)
+    return bool(broken) or not is_whole
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", nargs="+")
+    parser.add_argument("--show", type=int, default=1, help="how many breaches of each kind to print in full")
+    parser.add_argument("--width", type=int, default=1500)
+    parser.add_argument("--tally", help="write the count of observations and breaches for each promise to this file")
+    sys.exit(report(**vars(parser.parse_args())))

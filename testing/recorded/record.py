@@ -1,10 +1,10 @@
 """Plays one seed on a mesh of real processes, and writes what happened as JSON lines, for judge.py."""
 
-import argparse
 import json
 import os
 import random
 import re
+import resource
 import shutil
 import signal
 import sqlite3
@@ -19,9 +19,11 @@ from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 from ..fleet.disks import sh, spoil
+from ..fleet.links import Line
+from ..fleet.packets import PacketLinks
 from ..fleet.streams import StreamLinks
 from . import REPOSITORY
-from .clients import Clients
+from .clients import Clients, alerts_in
 from .content import MARK
 from .fleet import Fleet, Machine, Record, spawn
 from .liar import Liar
@@ -29,11 +31,19 @@ from .liar import Liar
 FAULTS = """kill restart pause cut partition power clock wipe rollback rot hollow catalog bucket hook outage slow full
     card-rot ambush any-rot stall glitch bad-sector nearly-full thin""".split()
 STORIES = "theft restate clone retract first-release retire refill rivals".split()
+# Each of these has dice of its own, so that adding one leaves a seed's other choices as they were.
+EXTRAS = "liar two-thefts wrong-clocks starve throttle split crowd backlog".split()
+MILD = set("kill restart pause cut partition power wipe rollback rot theft two-thefts split backlog".split())
+# With --packets. Gateways take the radios in turn, and those that send much have the first.
+RADIOS = [Line(2_000, 4_000, 100, 0.002), Line(1_000, 2_000, 200, 0.01), Line(256, 1_000, 600, 0.03)]
+SERVER, LOPSIDED, THIN, LAPTOP = Line(), Line(2_000, 100_000), Line(20_000, 20_000), Line(10_000, 50_000)
+# Heartbeats expire within 30 s. The rest allows for the node's next look at its clock.
+NOTICE_S = 32
 ROTS = {"card-rot", "any-rot", "bad-sector"}
 
 
-def each(work, items):
-    with ThreadPoolExecutor(32) as pool:
+def each(work, items, at_once=32):
+    with ThreadPoolExecutor(at_once) as pool:
         return list(pool.map(work, list(items)))
 
 
@@ -49,29 +59,38 @@ class Run:
         self.dice, self.over, self.threads = random.Random(options.seed), threading.Event(), []
         # Each seed leaves some things out, so that the rest meet more often.
         drawn = {kind for kind in FAULTS + STORIES if self.dice.random() < 0.7} | {"kill"}
-        drawn |= {"liar"} if random.Random(f"{options.seed} has a liar").random() < 0.5 else set()
+        drawn |= {kind for kind in EXTRAS if random.Random(f"{options.seed} has a {kind}").random() < 0.5}
+        drawn = MILD if options.mild else drawn
         self.on = (set(options.only.split(",")) if options.only else drawn) - set(options.without.split(","))
         self.on -= {"power"} if os.geteuid() else set()
         self.on -= set() if os.environ.get("BLINDMESH_OLD") else {"first-release"}
         self.most_down, self.is_split = self.dice.choice([2, 2, 2, 3]), False
+        self.most_down = max(self.most_down, options.archives // 3)
+        self.on -= set() if "theft" in self.on else {"two-thefts"}
+        # The machines whose disks lose nothing any more that was synced.
+        self.spared = set()
         self.on -= {"outage"} if "ambush" in self.on else set()
 
     def build(self):
         fleet, dice, power = self.fleet, self.dice, "power" in self.on
         self.archives = []
-        for i in range(7):  # a0 sends messages, a4 keeps old seals for ever, a5 has a cold store, and a6 only dials.
+        # a0 sends messages, a4 keeps old seals for ever, a5 has a cold store, a6 only dials, and a7 may come later.
+        for i in [*range(7), *range(8, self.options.archives + 1)]:
             config = {
                 "retire_after": "7d" if i == 4 else "4s",
                 "scrub_interval": "20s",
                 "audit_interval": "3s",
                 "uplink": "100mbit",
             }
-            config |= {"listen": True} if i < 6 else {}
+            config |= {"listen": True} if i != 6 else {}
             config |= {
                 0: {"notify": f"{fleet.outside.url}/hook", "notify_after": "3s"},
                 5: {"cold_store": "s3://cold/archives", "hot_bytes": "0B"},
             }.get(i, {})
-            self.archives.append(Machine(fleet, f"a{i}", "archive", own_disk=power, **config))
+            line = LOPSIDED if i and i % 6 == 0 else THIN if i % 10 == 2 else SERVER
+            if line is not SERVER and self.options.packets:
+                del config["uplink"]
+            self.archives.append(Machine(fleet, f"a{i}", "archive", own_disk=power, line=line, **config))
         self.m["a5"].env |= {
             "AWS_ACCESS_KEY_ID": "a",
             "AWS_SECRET_ACCESS_KEY": "b",
@@ -81,11 +100,14 @@ class Run:
         }
         self.losers = dice.sample(self.archives, 2)
         ada, ben, cara, dan = (
-            Machine(fleet, "ada", "analyst", own_disk=power, s3=True),
+            Machine(fleet, "ada", "analyst", own_disk=power, line=LAPTOP, s3=True),
             Machine(fleet, "ben", "analyst", runs=False),
-            Machine(fleet, "cara", "analyst", own_disk=power, s3=True),
+            Machine(fleet, "cara", "analyst", own_disk=power, line=LAPTOP, s3=True),
             Machine(fleet, "dan", "analyst", runs=False),
         )
+        names = [f"reader{i}" for i in range(self.options.laptops - 3)] + ["zoe"] * ("two-thefts" in self.on)
+        others = [Machine(fleet, name, "analyst", own_disk=power, line=LAPTOP) for name in names]
+        self.readers = [m for m in others if m.name != "zoe"]
         watch = lambda name, **more: {
             "watch": str(fleet.root / f"{name}.logger"),
             "watch_interval": "200ms",
@@ -108,9 +130,20 @@ class Run:
             "deleter": watch("deleter", watch_delete=True, watch_finished_after="3s"),
         } | {f"more{i}": {} for i in range(self.options.gateways - 13)}
         gateways = [
-            Machine(fleet, name, "gateway", own_disk=power and "more" not in name, **config)
-            for name, config in kinds.items()
+            Machine(
+                fleet,
+                name,
+                "gateway",
+                own_disk=power and ("more" not in name or n % 3 == 2),
+                line=RADIOS[0 if name in ("plain", "large", "bucket") else n % 3],
+                **config,
+            )
+            for n, (name, config) in enumerate(kinds.items())
         ]
+        luck = random.Random(f"{self.options.seed} clocks")
+        for m in list(self.m.values())[1::4] if "wrong-clocks" in self.on else []:
+            if "s3" not in m.config:  # S3 refuses a request whose signature has another time.
+                m.shim.set_clock(wrong_offset_s(luck))
         self.m["logger2"].config["watch"] = str(self.m["logger2"].dir.with_name("logger"))  # On the gateway's own card.
         for name in ("logger1", "logger2", "deleter"):
             os.mkdir(self.m[name].config["watch"])
@@ -129,7 +162,7 @@ class Run:
         each(Machine.start, self.archives)
         ada.start()
         fleet.enrol(ada, [ben], "--admin")
-        fleet.enrol(ada, [cara, dan])
+        fleet.enrol(ada, [cara, dan, *others])
         fleet.enrol(ada, gateways)
         if "rivals" in self.on:
             fleet.enrol(ada, [Machine(fleet, f"spare-{name}", "gateway", runs=False) for name in ("ada", "ben")])
@@ -137,9 +170,10 @@ class Run:
         ada.call("allow", "100kB", "allowed", must=True)
         for name in ("courier", "late"):  # These have no link until the end.
             fleet.links.cut(name, {name}, None, "reset")
-        each(Machine.start, [cara, *gateways])
-        each(lambda m: m.call("sync", "--timeout", "60s", must=True), [ada, ben, cara, dan])
+        each(Machine.start, [cara, *others, *gateways])
+        each(lambda m: m.call("sync", "--timeout", "60s", must=True), [ada, ben, cara, dan, *others])
         self.do.put(self.m["plain"], dice, wait=True)
+        self.do.put(self.m["late"], random.Random(self.options.seed), wait=False)  # It has this to keep from a thief.
         dan.call("ls")
         each(self.do.s3, [ada, cara, self.m["bucket"]])
         dan.copy_to(fleet.root / "loot")
@@ -153,52 +187,67 @@ class Run:
     def client(self, name, pause, *steps):
         def loop(dice):
             while not self.over.wait(dice.expovariate(self.options.pace / pause)) and name not in self.retired:
-                self.guarded(dice.choice(steps), self.m[name], dice)
+                with self.m[name].inside():
+                    self.guarded(dice.choice(steps), self.m[name], dice)
 
         self.threads.append(spawn(loop, random.Random(f"{self.options.seed} {name} {len(self.threads)}")))
 
     def writer(self, name, step=None, pause=0.5):
-        self.client(name, pause, step or self.do.put)
+        self.writers.add(name)
+        self.client(name, pause * self.slowness(name), *[step] if step else [self.do.put] * 9 + [self.do.put_tar])
         if name not in ("courier", "late", "ben"):
-            self.client(name, 3, self.do.sync)
+            self.client(name, 3 * self.slowness(name), self.do.sync)
+
+    def slowness(self, name):
+        """However many the further gateways are, they do the work of ten."""
+        return max(1, (self.options.gateways - 13) / 10) if "more" in name else 1
 
     def load(self):
-        do, self.retired = self.do, set()
-        for name in [
-            "plain",
-            "twin",
-            "elder",
-            "stolen",
-            "budget",
-            "allowed",
-            *(name for name in self.m if "more" in name),
-        ]:
+        do, self.retired, self.writers = self.do, set(), set()
+        for name in ["plain", "twin", "elder", "stolen", *(name for name in self.m if "more" in name)]:
             self.writer(name)
-        for name in ("courier", "late"):
-            self.writer(name, lambda m, dice: do.put(m, dice, wait=False), 0.8)
+        self.writer("late", lambda m, dice: do.put(m, dice, wait=False), 0.8)
+        self.writer("logger1", do.logger(self.m["logger1"], rewrites=not self.options.mild), 0.15)
+        self.writer("ada", pause=1)
+        for name in ("ada", "cara"):
+            self.client(name, 0.1, do.get)
+            self.client(name, 0.6, do.mirror)
+        for m in self.readers:
+            self.client(m.name, 0.4, do.get, do.get, do.get, do.ls, do.mirror)
+        if "zoe" in self.m:
+            self.client("zoe", 0.5, do.get_as_a_thief)
+        for m in self.losers:
+            self.client(m.name, 1, do.get_raw)
+        for m in list(self.m.values()):
+            if m.runs and m.name != "zoe":
+                self.client(m.name, (3 if m.role == "gateway" else 1.5) * self.slowness(m.name), do.status)
+        if self.options.mild:
+            self.client("ada", 0.5, do.ls)
+            self.client("cara", 0.5, do.ls)
+        else:
+            self.load_every_feature()
+
+    def load_every_feature(self):
+        do = self.do
+        self.writer("budget")
+        self.writer("allowed")
+        self.writer("courier", lambda m, dice: do.put(m, dice, wait=False), 0.8)
         self.writer("large", lambda m, dice: do.put(m, dice, large=True))
         self.writer("bucket", do.s3_put)
         self.writer("deleter", do.short_file)
-        self.writer("logger1", do.logger(self.m["logger1"]), 0.15)
         self.writer("logger2", do.logger(self.m["logger2"]), 0.4)
-        self.writer("ada", pause=1)
         self.writer("cara", do.s3_put, 1)
         self.writer("ben", pause=3)
         self.client("courier", 3, do.courier)
         for name in ("ada", "cara"):
-            self.client(name, 0.1, do.get)
             self.client(name, 0.1, do.s3_read)
             self.client(name, 0.5, do.python, do.ls)
-            self.client(name, 0.6, do.mirror)
         self.client("ben", 0.4, do.get, do.get, do.get, do.ls, do.mirror, do.python)
         self.client("cara", 8, self.train)
         for m in self.losers:
             self.client(m.name, 5, do.refill)
         if "retract" in self.on:
             self.client("ada", 2, do.retract)
-        for m in list(self.m.values()):
-            if m.runs:
-                self.client(m.name, 3 if m.role == "gateway" else 1.5, do.status)
 
     def train(self, m, dice):
         with self.fault(m, "train"):
@@ -215,7 +264,9 @@ class Run:
 
     def strike(self, m, kind, seconds, dice):
         with self.fault(m, kind) as facts:
-            if kind in ("kill", "restart"):
+            if kind in ("wipe", "rollback") and m in self.spared:
+                facts["spared"] = True
+            elif kind in ("kill", "restart"):
                 m.stop(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
                 facts["from"] = self.record.now()
                 time.sleep(seconds)
@@ -233,9 +284,7 @@ class Run:
                 time.sleep(seconds)
                 self.fleet.links.mend((m.name, kind))
             elif kind == "clock":
-                facts["by"] = dice.choice(
-                    [300, -300, 2 * 86400, -2 * 86400, 40 * 86400, 3650 * 86400, 3600 - int(time.time())]
-                )
+                facts["by"] = wrong_offset_s(dice)
                 with m.shim.set(facts, clock_offset_s=facts["by"]):
                     time.sleep(2 * seconds)
             elif kind == "glitch":  # No read of its data works, and then all do again. Nothing is damaged.
@@ -250,8 +299,15 @@ class Run:
             elif kind == "thin":
                 with self.slowed(m, dice.choice([32e3, 64e3]), dice.choice([0.05, 0.3])):
                     time.sleep(8 + 2 * seconds)
+            elif kind == "throttle":  # The line carries far less than is offered to it.
+                with self.slowed(m, dice.choice([8e3, 32e3]), 0):
+                    time.sleep(1 + seconds)
+            elif kind == "starve":
+                m.starve(1 + seconds)
             elif kind == "full":
                 with m.disk.full():
+                    if m.role == "gateway" and m.station not in ("stolen", "elder"):
+                        self.do.put_on_a_full_disk(m, dice)
                     time.sleep(seconds / 2)
                     if dice.random() < 0.4:
                         m.stop()
@@ -309,6 +365,8 @@ class Run:
         image, logger = self.fleet.root / f"{m.name}.image", m.home / "logger"
         if kind == "power":
             m.disk.cut_power()
+            if m.role == "archive":
+                self.examine(m, "power cut", facts["at"])
         elif kind == "wipe":
             shutil.rmtree(m.dir / "data", ignore_errors=True)
             m.image, facts["back_to"] = None, 0
@@ -348,11 +406,13 @@ class Run:
             "glitch",
             "glitch",
             "nearly-full",
+            "starve",
+            "throttle",
         ]
         while not self.over.wait(dice.expovariate(1 / self.options.fault_every)):
             m = dice.choice(
                 dice.choice(
-                    [self.archives, self.archives, self.losers, [self.m["ada"], self.m["ben"], self.m["cara"]]]
+                    [self.archives, self.archives, self.losers, [self.m["ada"], self.m["ben"], self.m["cara"], *self.readers]]
                     + 3 * [self.gateways()]
                 )
             )
@@ -382,7 +442,8 @@ class Run:
             thread.join()
 
     def gateways(self):
-        return [m for m in list(self.m.values()) if m.role == "gateway" and m.process and m.name not in self.retired]
+        at_work = self.writers - self.retired
+        return [m for m in list(self.m.values()) if m.role == "gateway" and m.process and m.name in at_work]
 
     def later(self, share, work, needs=None):
         def wait():
@@ -393,20 +454,34 @@ class Run:
             self.threads.append(spawn(wait))
             return self.threads[-1]
 
-    def admin(self, who, what, *words):
+    def admin(self, who, what, *words, **facts):
         """Tries until the command succeeds, since its laptop is struck too."""
         for _ in range(20):
             answer = self.m[who].call(*words)
-            self.record.add("admin", who=who, what=what, **answer.facts)
+            self.record.add("admin", who=who, what=what, **answer.facts, **facts)
             if answer.code == 0:
                 return answer
             words = with_offered_stretches(words, answer.said)
             time.sleep(1)
 
+    def remove(self, who, target, *flags):
+        if self.options.mild:  # A removal that no other machine has yet would be lost with this disk.
+            with self.m[who].trouble:
+                self.spared.add(self.m[who])
+        return self.admin(who, f"remove {target}", "remove", target, "--yes", *flags, target=target, needs_nobody=True)
+
+    def two_thefts(self):
+        """Each admin removes a laptop, from its own side of a split."""
+        side = {"ben", *(m.name for m in self.archives[::2] + self.gateways()[::2])}
+        with self.split("two thefts", side, "hang"):
+            each(lambda pair: self.remove(*pair, "--sync-timeout", "1s"), [("ada", "dan"), ("ben", "zoe")])
+            time.sleep(self.options.seconds / 10)
+        self.do.sync(self.m["ben"], seconds=20)  # It runs no node, so nothing else would spread its removal.
+
     def theft(self, dice):
         """A laptop is stolen, and then a gateway, whose thief writes on. Another admin admits two gateways "
         "meanwhile."""
-        self.admin("ada", "remove dan", "remove", "dan", "--yes")
+        self.two_thefts() if "two-thefts" in self.on else self.remove("ada", "dan")
         stolen, ada, ben = self.m["stolen"], self.m["ada"], self.m["ben"]
         self.retired.add("stolen")
         time.sleep(9)
@@ -418,7 +493,7 @@ class Run:
             admitting = spawn(self.guarded, self.fleet.enrol, ben, new[:2])
             t0, answer = (
                 self.record.now(),
-                self.admin("ada", "remove stolen", "remove", "--json", "stolen", "--trust-through", honest, "--yes"),
+                self.admin("ada", "remove stolen", "remove", "--json", "stolen", "--trust-through", honest, "--yes", target="stolen"),
             )
             if answer and "--trust-nothing" in answer.words:
                 self.forged = [id[:16] for name, id in self.do.saved if name.startswith("stolen/")]
@@ -509,7 +584,8 @@ class Run:
             m = next((m for m in self.losers if "listen" in m.config), None)
             if m and sum(a.trouble.locked() for a in self.archives) < self.most_down and not self.is_split:
                 with self.fault(m, "liar") as facts, m.switched_off():
-                    liar = Liar(m, self.archives, dice)
+                    with m.inside():
+                        liar = Liar(m, self.archives, dice)
                     self.over.wait(dice.uniform(8, 25))
                     liar.end()
                     facts["told"] = liar.told
@@ -521,7 +597,7 @@ class Run:
         def act(admin):
             removed, new = f"spare-{admin.name}", Machine(self.fleet, f"pick-{admin.name}", "gateway")
             self.record.add("mesh", roles={new.name: new.role})
-            assert self.admin(admin.name, f"remove {removed}", "remove", removed, "--trust-nothing", "--yes")
+            assert self.remove(admin.name, removed, "--trust-nothing")
             self.fleet.enrol(admin, [new])
             self.record.add("rival", who=admin.name, removed=removed, admitted=new.name)
             new.start()
@@ -566,7 +642,8 @@ class Run:
                 [*self.losers, *dice.sample([a for a in self.archives if a not in self.losers], 3 - len(self.losers))],
                 3,
             )
-            side, t0 = {m.name for m in trio + dice.sample(self.gateways(), 7)}, self.record.now()
+            gateways, t0 = self.gateways(), self.record.now()
+            side = {m.name for m in trio + dice.sample(gateways, min(7, len(gateways)))}
             self.fleet.links.cut("ambush", side, None, dice.choice(["reset", "reset", "hang"]))
             self.is_split = True
             time.sleep(dice.uniform(4, 9))
@@ -590,6 +667,51 @@ class Run:
                 thread.join()
             self.is_split = False
             self.fleet.links.mend("ambushed")
+
+    @contextmanager
+    def split(self, key, side, how):
+        t0 = self.record.now()
+        self.fleet.links.cut(key, side, None, how)
+        try:
+            yield
+        finally:
+            self.fleet.links.mend(key)
+            self.record.add("fault", who="mesh", kind="split", side=sorted(side), t0=t0)
+
+    def splits(self, dice):
+        """The whole mesh falls into two sides."""
+        while not self.over.wait(dice.uniform(0, self.options.seconds / 2)):
+            share = dice.choice([0.1, 0.3, 0.5])
+            with self.split("split", {name for name in list(self.m) if dice.random() < share}, "hang"):
+                self.over.wait(dice.uniform(0, min(20, self.options.seconds / 3)))
+
+    def crowd(self, dice):
+        """A third of the gateways save with no link, and then all reconnect at once."""
+        while not self.over.wait(dice.uniform(0, self.options.seconds / 2.5)):
+            crowd = {m: random.Random(dice.random()) for m in self.gateways() if dice.random() < 1 / 3}
+            with self.split("crowd", {m.name for m in crowd}, "hang"):
+                each(lambda m: self.do.put(m, crowd[m], wait=False), crowd)
+            each(lambda m: self.do.sync(m, seconds=1), crowd, at_once=150)
+
+    def backlog(self, dice):
+        """A slow link carries one large object, or a backlog that the newest object jumps. Often a fault comes first."""
+        m, name = self.m["plain"], f"{MARK}-same-0"
+        while not self.over.wait(dice.uniform(0, 4)):
+            with self.split("backlog", {m.name}, "hang"):
+                self.do.put(m, dice, wait=False, name=name)
+                if dice.random() < 0.5:
+                    self.do.put_tar(m, dice, dice.randint(60, 200), 15_000)
+                else:
+                    self.do.put(m, dice, wait=False, size=dice.randint(400_000, 2_500_000))
+                self.do.put(m, dice, wait=False, name=name)
+            with self.slowed(m, 256e3, 0):
+                self.do.sync(m, seconds=2)
+                self.do.put(m, dice, wait=True, name=name)
+                self.do.get(self.m[dice.choice(["ada", "cara"])], dice, f"{m.name}/{name}")
+                kinds = [kind for kind in ("kill", "pause", "cut", "power", "wipe", "rollback") if kind in self.on]
+                if kinds and dice.random() < 0.7:
+                    self.strike(m, dice.choice(kinds), dice.choice([0, 1, 3]), dice)
+                self.do.sync(m, seconds=10)
 
     def outside_down(self, what):
         def down(dice):
@@ -619,6 +741,8 @@ class Run:
         self.later(luck(0, 0.8), self.outside_down("hook"), "hook")
         self.later(0, self.ambush, "ambush")
         self.later(luck(0.1, 0.6), self.rivals, "rivals")
+        for story, needs in [(self.splits, "split"), (self.crowd, "crowd"), (self.backlog, "backlog")]:
+            self.later(0, story, needs)
         refilling = self.later(0, self.refill, "refill")
         lying = self.later(0, self.liar, "liar")
         retiring = self.later(luck(0.1, 0.5), self.retire, "retire")
@@ -648,7 +772,7 @@ class Run:
                     self.examine(m, "blackout", t0)
                     together.wait()
 
-        each(black, self.archives)
+        each(black, self.archives, at_once=len(self.archives))
 
     @contextmanager
     def whole_folder(self, m):
@@ -668,21 +792,27 @@ class Run:
 
     def examine(self, m, occasion, t0):
         """Gives the names of the large files whose batches it has."""
+        laptops = {"dan": self.fleet.root / "loot"}
+        if "zoe" in self.m and occasion == "end":  # That one was stolen while it ran, and has run since.
+            laptops["zoe"] = self.m["zoe"].dir
+        how = "open" if occasion == "end" and m in [self.archives[0], *self.losers] else "count"
         with self.whole_folder(m) as folder:
             found = subprocess.run(
-                [sys.executable, "-m", "testing.recorded.disks", folder, self.phrase, self.fleet.root / "loot"],
+                [sys.executable, "-m", "testing.recorded.disks", folder, self.phrase, how]
+                + [f"{name}={path}" for name, path in laptops.items()],
                 capture_output=True,
                 cwd=REPOSITORY,
             )
             assert found.returncode == 0, found.stderr.decode()[-900:]
             disk = json.loads(found.stdout)
-            large = disk.pop("large")
+            large, disk["opened"] = disk.pop("large"), disk["opened_by"].pop("dan")
             self.record.add("disk", who=m.name, occasion=occasion, t0=t0, **disk)
             return large
 
     def search(self, m):
         places = [self.fleet.root / f"{m.name}.log"] + [m.dir] * (m.role != "analyst")
         found = subprocess.run(["grep", "-rlF", "-Dskip", MARK, *places], capture_output=True, text=True).stdout.split()
+        found += [str(path) for path in m.dir.rglob("opening.key") if m.role != "analyst"]
         found += [
             key for key, data in list(self.fleet.outside.objects.items()) if m.name == "a5" and MARK.encode() in data
         ]
@@ -707,7 +837,7 @@ class Run:
                     for m, s in pairs
                 )
                 and len({s["objects"]["held"] for m, s in pairs if m.role == "archive"}) == 1
-                and (occasion == "healed" or not any(s["alerts"] for m, s in pairs if m.runs))
+                and (occasion != "written off" or not any(s["alerts"] for m, s in pairs if m.runs))
             )
             if is_calm or time.monotonic() > deadline:
                 return self.record.add(
@@ -725,18 +855,19 @@ class Run:
             m["budget"].configure(monthly_budget=None)
         each(lambda a: do.sync(a, seconds=60), [m["ben"], m["ada"], *self.archives])
         each(do.status, self.archives)
-        self.record.add("links")
-        self.fleet.links.mend_all()
-        time.sleep(5)
         for loser in self.losers:  # Rot that no scrub has met yet.
             self.record.add("verify", who=loser.name, **loser.call("verify", limit=180).facts)
         members = [
             each
             for each in m.values()
-            if each.name != "dan"
+            if each.name not in ("dan", "zoe")
             and not (each.name == "stolen" and "heir" in m)
             and (each.role != "archive" or each in self.archives)
         ]
+        # Two gateways have had no link yet, so every archive knows of each removal before they first connect.
+        self.await_calm([each for each in members if each.name not in ("courier", "late")], 200, "linked")
+        self.record.add("links")
+        self.fleet.links.mend_all()
         self.await_calm(members, 200, "healed")
         if copy := m.get("twin-copy"):  # As the handbook says.
             copy.stop()
@@ -746,6 +877,8 @@ class Run:
         self.record.add("phase", phase="healed")
         for laptop in ("ada", "ben", "cara"):
             do.mirror(m[laptop], dice, "")
+        for laptop in (m["ada"], m["cara"]):
+            do.ls(laptop, dice, "", "--objects", below_three=do.status(laptop)["objects"]["below_three"])
         for machine in members:
             codes = {alert["code"] for alert in do.status(machine).get("alerts", [])}
             if codes & {"below_three", "saved_lost", "cloned"} or machine.role == "analyst" and ROTS & self.on:
@@ -754,10 +887,48 @@ class Run:
         for machine in members:
             present = [line["name"] for line in machine.call("members", "--json").lines() if not line["removed"]]
             self.record.add("members", who=machine.name, present=present)
+        self.members = members
         self.record.add("links")
+
+    def read_in_the_dark(self):
+        """A laptop misses a write, and comes back when two of the archives that signed for it have gone."""
+        do, dice, name = self.do, random.Random(f"{self.options.seed} reads in the dark"), f"{MARK}-same-0"
+        for _ in range(1 + len(self.m) // 50):
+            laptop, writer = self.m[dice.choice(["ada", "cara"])], self.m["bucket"]
+            self.fleet.links.cut("away", {laptop.name}, None, "hang")
+            id, deadline = do.put(writer, dice, wait=False, name=name)[:16], time.monotonic() + 180
+            while not (do.sync(writer, seconds=10) and id in self.fleet.signers):
+                assert time.monotonic() < deadline, f"{id} was not replicated in a healthy mesh"
+            with self.split("signers", set(dice.sample(self.fleet.signers[id], 2)), "hang"):
+                if dice.random() < 0.5:
+                    self.strike(laptop, "kill", 0, dice)
+                self.fleet.links.mend("away")
+                get = lambda: do.get(laptop, dice, f"{writer.name}/{name}", missed=id)
+                ls = lambda: do.ls(laptop, dice, f"{writer.name}/", "--objects", missed=id)
+                for read in dice.sample([get, ls], 2):  # Whichever comes first has to find out what is new.
+                    read()
+        self.await_calm(self.members, 120, "signers are back")
+        each(lambda m: do.status(m, occasion="last"), self.members)
+
+    def leave_two_archives(self):
+        """Every object is then below three. Odd seeds do it in silence."""
+        left = [m for m in self.archives if m not in self.dark and "listen" in m.config][:2]
+        for archive in (m for m in self.archives if m not in left + self.dark):
+            archive.send(signal.SIGSTOP) if self.options.seed % 2 else archive.stop()
+        deadline = time.monotonic() + NOTICE_S
+
+        def watch(m):
+            while True:
+                is_last, status = time.monotonic() > deadline, self.do.status(m, occasion="two left")
+                if is_last or len(status.get("live", "unknown")) <= 2 and "below_three" in alerts_in(status):
+                    return
+                time.sleep(0.5)
+
+        each(watch, [*left, self.m["ada"], self.m["cara"], *self.readers])
 
     def read_all(self):
         do, m, dice, root = self.do, self.m, self.dice, self.fleet.root
+        self.read_in_the_dark()
         self.record.add("phase", phase="final")
         self.fleet.enrol(m["ada"], [eve := Machine(self.fleet, "eve", "analyst")])  # Admitted after the erasure.
         do.sync(m["ada"], seconds=60)
@@ -766,13 +937,16 @@ class Run:
         time.sleep(3)
         if ROTS & self.on:
             eve.call("write-off")
-        for laptop in ("ada", "ben", "cara", "eve"):
-            do.ls(m[laptop], dice, "", "--objects")
+        for archive in self.archives[:2]:
+            do.ls(archive, dice, "", "--objects", occasion="last")
+        for laptop in ("ada", "ben", "cara", "eve", *(reader.name for reader in self.readers)):
+            do.ls(m[laptop], dice, "", "--objects", occasion="last")
             do.ls(m[laptop], dice, "", "--versions")
             do.mirror(m[laptop], dice, "", fresh=laptop == "eve")
             shutil.rmtree(root / f"{laptop}.kept", ignore_errors=True)
         for step in [do.s3_read] * 60 + [do.get] * 60 + [do.python] * 10:
-            step(m[dice.choice(["ada", "cara"])], dice)
+            with (laptop := m[dice.choice(["ada", "cara"])]).inside():
+                step(laptop, dice)
         self.train(m["cara"], dice)
         if "heir" in m:
             self.record.add("outcast", who="dan", **m["dan"].call("get", "--stale", do.saved[0][1]).facts)
@@ -797,13 +971,15 @@ class Run:
             "left", who="deleter", names=[f"deleter/{name}" for name in os.listdir(deleter.config["watch"])]
         )
         self.record.add("phase", phase="two dark")
-        for archive in dice.sample(self.archives, 2):
+        self.dark = dice.sample(self.archives, 2)
+        for archive in self.dark:
             if dice.random() < 0.5:
                 archive.send(signal.SIGSTOP)
             else:
                 archive.stop()
         for _ in range(20):
             do.get(dice.choice([m["ada"], m["cara"], eve, eve, m["ben"]]), dice)
+        self.leave_two_archives()
         self.record.add("phase", phase="stopped")
         for machine in m.values():
             machine.runs = False
@@ -858,6 +1034,11 @@ def with_offered_stretches(words, refusal):
     return (*words[:at], *flags, *words[at + 2 :])
 
 
+def wrong_offset_s(dice):
+    """Minutes, days or years out, or back in 1970."""
+    return dice.choice([300, -300, 2 * 86400, -2 * 86400, 40 * 86400, 3650 * 86400, 3600 - int(time.time())])
+
+
 def any_file(dice, *paths):
     """Each kind of file is as likely as any other, however many there are of it."""
     paths = [path for path in sorted(paths) if path.is_file() and not path.name.endswith("-shm")]
@@ -882,31 +1063,19 @@ def miscount_rows(path, dice):
     return at // step
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("out", type=Path, help="the record; the nodes' logs go beside it")
-    parser.add_argument("--program", type=Path, default=Path("target/release/blindmesh"))
-    parser.add_argument("--seconds", type=float, default=90, help="of load and faults")
-    parser.add_argument("--gateways", type=int, default=14, help="at the start; 13 at least")
-    parser.add_argument("--fault-every", type=float, default=0.6, help="seconds, on average")
-    parser.add_argument("--pace", type=float, default=1, help="how fast the clients go")
-    parser.add_argument(
-        "--only", default="", help="these, and not those that the seed draws: " + ",".join([*FAULTS, *STORIES, "liar"])
-    )
-    parser.add_argument("--without", default="")
-    options = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+def play(options):
+    """Writes the record. If the run does not finish, it says why, and the record has no phase called "done"."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     program = options.program.resolve(strict=True)
     os.environ["PATH"] = f"{program.parent}:{os.environ['PATH']}"  # That is where the Python package looks.
-    fleet, code = Fleet(Path(tempfile.mkdtemp()), Record(options.out), program, StreamLinks()), 1
+    links = PacketLinks() if options.packets else StreamLinks()
+    fleet = Fleet(Path(tempfile.mkdtemp()), Record(options.out), program, links)
     try:
         run = Run(options, fleet)
         run.build()
         run.play()
         run.heal()
         run.read_all()
-        code = 0
     except BaseException:
         traceback.print_exc()
     finally:
@@ -920,4 +1089,3 @@ if __name__ == "__main__":
                 *(path.name for path in fleet.root.glob("*.log")),
             )
         fleet.close()
-        os._exit(code)  # Clients may still be waiting.

@@ -37,7 +37,8 @@ class Rows(unittest.TestCase):
 
     def test_every_row_has_a_check_or_a_test(self):
         # A promise that is only counted has no check that can fail.
-        judge = ast.unparse(WithoutCounts().visit(ast.parse((REPOSITORY / "testing/recorded/judge.py").read_text())))
+        source = "".join(path.read_text() for path in (REPOSITORY / "testing/recorded").glob("judge*.py"))
+        judge = ast.unparse(WithoutCounts().visit(ast.parse(source)))
         promises = ids_in(section("The list"))
         self.assertGreaterEqual(len(promises), 130)
         self.assertEqual(sorted(promises - set(re.findall(ID, judge)) - ids_in(self.others)), [])

@@ -1,1 +1,0 @@
-"""What `together`, `promises` and `known` share: running the program, cutting links, and things to save."""

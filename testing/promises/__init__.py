@@ -1,1 +1,0 @@
-"""The recorded check of a whole fleet: see docs/PROMISES.md."""
