@@ -11,7 +11,7 @@ impl From<Seal> for Reason {
         Self(match error {
             Seal::Truncated => "truncated",
             Seal::TrailingBytes => "trailing-bytes",
-            Seal::UnknownVersion(_) | Seal::WithdrawnVersion(_) => "unknown-version",
+            Seal::UnknownVersion(_) | Seal::UnknownField(_) | Seal::WithdrawnVersion(_) => "unknown-version",
             Seal::UnknownSuite(_) => "unknown-suite",
             Seal::OutOfBounds(_) => "out-of-bounds",
             Seal::BadSignature => "bad-signature",
@@ -53,7 +53,7 @@ impl From<Roster> for Reason {
             Roster::NotRecoveryKey => "not-recovery-key",
             Roster::Barred(_) => "barred",
             Roster::AlreadyMember(_) => "already-member",
-            Roster::NameTaken(_) => "name-taken",
+            Roster::NameTaken(_) | Roster::NameSpent(_) => "name-taken",
             Roster::CannotReplace(_) => "cannot-replace",
             Roster::UnknownMachine(_) => "unknown-machine",
             Roster::BadName(_) => "bad-name",
