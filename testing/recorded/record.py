@@ -988,7 +988,7 @@ class Run:
         # A large object whose batch never came is not held, so its loss is no damage.
         large = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
         source = dice.choice(self.archives)
-        for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=3)]:
+        for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=0 if self.options.mild else 3)]:
             source.copy_to(copy := root / "rescue")
             paths = [
                 path
@@ -999,7 +999,9 @@ class Run:
             path = dice.choice(paths)
             facts = {"damage": damage, "file": f"{path.parent.name}/{path.name}"}
             if damage in ("flip", "zeros"):
-                spoil(path, dice, damage == "zeros")
+                sound = path.read_bytes()
+                while any(sound) and path.read_bytes() == sound:  # An erased seal is zeros already.
+                    facts["where"] = spoil(path, dice, damage == "zeros")
             elif damage:
                 if damage == "short":
                     os.truncate(path, dice.randrange(path.stat().st_size))
