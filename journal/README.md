@@ -13,6 +13,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Lives](lives.md) | Proving the order of versions, and which of forks, twins, eras and shifts still pay |
 | [Positions](positions.md) | How an object gets its place in its producer's log |
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
+| [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
+| [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
@@ -73,6 +75,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Alerts](alerts.md) | Raised where faults come from, and carried in a bit each |
 | [Telling a person](telling.md) | What counts as data, what is usual, and why a storm is one message |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
+| [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |

@@ -296,6 +296,8 @@ class Clients:
             **facts,
             **answer.facts,
         )
+        if answer.code == 3 and not stale and "add --stale" in answer.said:
+            self.get(m, dice, name, True, id, span)
 
     def get_raw(self, m, dice):
         """An archive's ciphertext, whose hash is its id."""
