@@ -12,8 +12,8 @@ The lab read by id, which says nothing about whether a reader is up to date. Eve
 | Save one name again and again | It would change the objects of a workload, and the checker's rule that each name is listed once. |
 | **The same draw, but every tenth read asks for the newest confirmed write** | Chosen. The other nine can be compared with a run by id. |
 
-A write is confirmed when it is announced. The lab must also drive a program that announces nothing, and there it takes "replicated". It tells the two apart by whether it has heard
-any announcement. In a small run with one to three of six archives dark, `090a275` had 2.6% of 190 reads certain, since it warns of every dark archive.
+A write is confirmed when it is announced. The lab must also drive a program that announces nothing, and there it takes "replicated". It asks the program which kind it is.
+The first version went by whether it had heard any announcement, which would have taken a mesh with no quorum for an older program. In a small run with one to three of six archives dark, `090a275` had 2.6% of 190 reads certain, since it warns of every dark archive.
 
 ## The lines' floor
 

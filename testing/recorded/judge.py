@@ -665,7 +665,7 @@ class Judge:
                 or (s["who"] == "a7" and s["t0"] < self.starts["a7"][0]["t0"] + 31)
             ):
                 continue
-            long = [f for f in outages if f.get("from", f["t0"]) + 30 < s["t0"] and s["polled"] < f["t1"]]
+            long = [f for f in outages if f.get("from", f["t0"]) + 30 < s["t0"] and s["polled"] < f.get("until", f["t1"])]
             dark = {f["who"] for f in long if f["kind"] == "cut" or f["who"] not in stand_ins}
             for name in dark - {f["who"] for f in self.of["fault"] if f["kind"] == "retired"}:
                 self.check(

@@ -270,10 +270,13 @@ class Run:
                 m.stop(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
                 facts["from"] = self.record.now()
                 time.sleep(seconds)
+                facts["until"] = self.record.now()
                 m.start()
             elif kind == "pause":
                 m.send(signal.SIGSTOP)
+                facts["from"] = self.record.now()
                 time.sleep(seconds)
+                facts["until"] = self.record.now()
                 m.send(signal.SIGCONT)
             elif kind in ("cut", "partition"):
                 others = (
@@ -281,7 +284,9 @@ class Run:
                 )
                 facts |= {"how": dice.choice(["reset", "hang"]), "others": others and sorted(others)}
                 self.fleet.links.cut((m.name, kind), {m.name}, others, facts["how"])
+                facts["from"] = self.record.now()
                 time.sleep(seconds)
+                facts["until"] = self.record.now()
                 self.fleet.links.mend((m.name, kind))
             elif kind == "clock":
                 facts["by"] = wrong_offset_s(dice)
@@ -531,6 +536,10 @@ class Run:
                 "dan",
                 "--yes",
             )
+            # It voids whatever the other admin admits before hearing of it. Each story that admits waits for this laptop.
+            for _ in range(20):
+                if self.do.sync(self.m["ben"]) and self.do.sync(self.m["ada"]):
+                    break
 
     def retire(self, dice):
         """One of the two archives that may lose their disks is replaced, as the handbook says."""

@@ -141,7 +141,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
-    use crate::record::{Claim, Fate};
+    use crate::record::{Claim, Confirmation, Fate, Readable};
     use crate::workload::Action;
 
     fn violations(record: &Record) -> usize {
@@ -168,22 +168,26 @@ mod tests {
 
     #[test]
     fn no_fault_excuses_a_name_that_is_not_found_once_its_write_is_confirmed() {
-        let (record, start, id) = (Record::new(1, 3, true), Instant::now(), Id([1; 32]));
+        let (start, id) = (Instant::now(), Id([1; 32]));
         let at = |seconds| start + Duration::from_secs(seconds);
-        record.mark(&Action::Partition { sides: Vec::new() }, at(0));
-        record.update(0, |book| {
-            book.saved(1, id, Phase::Live, at(0));
-            book.claimed(Claim { at: at(2), ids: vec![id], holders: Vec::new() });
-        });
-        let save = record.readable.newest_confirmed().unwrap().save;
-        let absent = |second| read(save, at(second), true, Answer::Absent("no".into()));
-        record.reads.lock().extend([1, 3, 5].map(absent));
-        assert_eq!(violations(&record), 2, "with no announcements, what is replicated is confirmed");
+        let absent_thrice = |confirmation| {
+            let record = Record::new(1, 3, Readable::new(confirmation));
+            record.mark(&Action::Partition { sides: Vec::new() }, at(0));
+            record.update(0, |book| {
+                book.saved(1, id, Phase::Live, at(0));
+                book.claimed(Claim { at: at(2), ids: vec![id], holders: Vec::new() });
+            });
+            let save = record.readable.pick(|_| 0).unwrap().save;
+            let absent = |second| read(save, at(second), true, Answer::Absent("no".into()));
+            record.reads.lock().extend([1, 3, 5].map(absent));
+            record
+        };
+        assert_eq!(violations(&absent_thrice(Confirmation::Replicated)), 2);
 
-        record.readable.announced(&[Id([2; 32])], at(0));
+        let record = absent_thrice(Confirmation::Announced);
         assert_eq!((violations(&record), record.readable.newest_confirmed().is_some()), (0, false));
         record.readable.announced(&[id], at(4));
-        assert_eq!(violations(&record), 1);
+        assert_eq!((violations(&record), record.readable.newest_confirmed().is_some()), (1, true));
     }
 
     #[test]

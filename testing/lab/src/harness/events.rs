@@ -34,7 +34,13 @@ pub struct Events {
 impl Node {
     /// Follows this running node. Nothing that happens after this returns is missed.
     pub fn events(&self) -> Result<Events> {
-        let mut process = self.command(["events"]).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        self.events_with(&[])
+    }
+
+    /// The same, with any further `flags`.
+    pub fn events_with(&self, flags: &[&str]) -> Result<Events> {
+        let mut command = self.command([&["events"], flags].concat());
+        let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let stdout = process.stdout.take().expect("stdout was piped");
         let _ = rustix::pipe::fcntl_setpipe_size(&stdout, PIPE_BYTES);
         let mut events = Events { process, lines: BufReader::with_capacity(1 << 16, stdout) };

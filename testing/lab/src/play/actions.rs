@@ -93,7 +93,7 @@ impl Stage {
             machine.link.disconnect();
             machine.launch(true)?;
             let (events, record, gateway) =
-                (machine.node.events()?, self.record.clone(), machine.name.number);
+                (machine.node.events_with(self.events_flags)?, self.record.clone(), machine.name.number);
             *machine.follower.lock() =
                 Some(thread::Builder::new().spawn(move || follow(events, record, gateway))?);
             if machine.condition().connected {

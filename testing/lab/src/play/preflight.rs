@@ -64,15 +64,19 @@ fn knows_shares(workload: &Workload, options: &Options) -> Result<()> {
         (workload.links.iter().any(|link| link.room.is_some()), "`room`", &["request", "--room", "1TB"]),
     ];
     for (_, key, words) in asks.into_iter().filter(|(is_given, ..)| *is_given) {
-        let is_known = Command::new(&options.binary).args(words).arg("--help").output()?.status.success();
         ensure!(
-            is_known,
+            understands(options, words)?,
             "this workload gives {key}, and {} has no `{}`: it keeps everything on every archive",
             options.binary.display(),
             words[..words.len() - 1].join(" ")
         );
     }
     Ok(())
+}
+
+/// Whether the program has this command, with these flags.
+pub fn understands(options: &Options, words: &[&str]) -> Result<bool> {
+    Ok(Command::new(&options.binary).args(words).arg("--help").output()?.status.success())
 }
 
 fn enough(what: &str, needed: u64, free: u64) -> Result<()> {

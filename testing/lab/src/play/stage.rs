@@ -16,16 +16,19 @@ use parking_lot::Mutex;
 use super::Options;
 use super::machine::{Life, Machine};
 use super::patience::slowest_step;
+use super::preflight::understands;
 use crate::check::Findings;
 use crate::dataset::Dataset;
 use crate::harness::{Fleet, Id, Launcher, Role};
-use crate::record::Record;
+use crate::record::{Confirmation, Readable, Record};
 use crate::workload::{Action, Name, Workload};
 
 /// The image is sparse, so only what is written costs anything.
 const POWER_CUT_DISK_BYTES: u64 = 64 << 30;
 /// Rot is found by the scrub, which a run cannot wait days for.
 const SCRUB_SOON: [&str; 2] = ["--scrub-interval", "5s"];
+/// It costs a gateway radio bytes to hear of announcements, so the lab asks only if it will read by name.
+const NO_ANNOUNCEMENTS: &str = "--no-announced";
 
 /// The fleet of one run. Dropping it ends every process, unmounts every disk and deletes every file.
 pub struct Stage {
@@ -49,6 +52,8 @@ pub struct Stage {
     pub rotted: Mutex<BTreeMap<Name, Vec<Id>>>,
     /// The longest that a healthy link could take between two receipts.
     pub slowest_step: Duration,
+    /// The flags with which gateways' events are followed.
+    pub events_flags: &'static [&'static str],
     created: Instant,
     closing: AtomicBool,
     // Dropped in this order: the disks are mounted inside the fleet's folder.
@@ -63,8 +68,12 @@ impl Stage {
     /// Founds the mesh. Only its founder is a member yet, and nothing runs.
     pub fn new(workload: Workload, dataset: Dataset, options: Options) -> Result<Self> {
         let has_reads = workload.live.as_ref().is_some_and(|live| live.reads_per_s > 0.0);
+        let reads_by_name = workload.live.as_ref().is_some_and(|live| live.by_name);
+        let announces = understands(&options, &["events", NO_ANNOUNCEMENTS])?;
+        let confirmation = if announces { Confirmation::Announced } else { Confirmation::Replicated };
+        let readable = if has_reads { Readable::new(confirmation) } else { Readable::default() };
         let record =
-            Record::new(workload.headcount(Role::Gateway), workload.headcount(Role::Archive), has_reads);
+            Record::new(workload.headcount(Role::Gateway), workload.headcount(Role::Archive), readable);
         let launcher = options
             .env
             .iter()
@@ -93,6 +102,7 @@ impl Stage {
         Ok(Self {
             recovery: RecoveryKey::from_phrase(fleet.recovery_phrase())?,
             slowest_step: slowest_step(&workload, largest_object.unwrap_or(0)),
+            events_flags: if announces && !reads_by_name { &[NO_ANNOUNCEMENTS] } else { &[] },
             findings: Findings::default(),
             snapshots: Mutex::default(),
             seized: Mutex::default(),

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 pub use book::{Book, Claim, Fate, Save};
 pub use custody::{Custody, Look};
-pub use reads::{Answer, Read, Readable, Wanted};
+pub use reads::{Answer, Confirmation, Read, Readable, Wanted};
 
 use crate::harness::{Id, Role};
 use crate::measure::Lines;
@@ -70,11 +70,11 @@ pub struct Record {
 
 impl Record {
     /// An empty record for a fleet of this size.
-    pub fn new(gateways: usize, archives: usize, has_reads: bool) -> Self {
+    pub fn new(gateways: usize, archives: usize, readable: Readable) -> Self {
         Self {
             books: (0..gateways).map(|_| Mutex::default()).collect(),
             custodies: (0..archives).map(|_| Mutex::default()).collect(),
-            readable: Readable::new(has_reads),
+            readable,
             ..Self::default()
         }
     }

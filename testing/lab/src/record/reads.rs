@@ -68,19 +68,30 @@ pub struct Wanted {
     pub save: Save,
 }
 
+/// The event from which a program promises that readers have an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// It is `announced`.
+    Announced,
+    /// It is `replicated`, in a program that announces nothing.
+    Replicated,
+}
+
 /// The replicated objects, oldest first. In a run with no live reads it stays empty.
 #[derive(Debug, Default)]
 pub struct Readable(Option<Mutex<Objects>>);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Objects {
+    confirmation: Confirmation,
     replicated: Vec<Wanted>,
     announced: HashMap<Id, Instant>,
 }
 
 impl Readable {
-    pub(super) fn new(has_reads: bool) -> Self {
-        Self(has_reads.then(Mutex::default))
+    /// For a run that has live reads.
+    pub fn new(confirmation: Confirmation) -> Self {
+        Self(Some(Mutex::new(Objects { confirmation, replicated: Vec::new(), announced: HashMap::new() })))
     }
 
     pub(super) fn extend<'a>(&self, gateway: usize, saves: impl Iterator<Item = &'a Save>) {
@@ -116,11 +127,10 @@ impl Readable {
 }
 
 impl Objects {
-    /// A program that tells of announcements promises readers only what is announced. An older one promised them all
-    /// that was replicated. History is saved with `--wait`, which waits for whichever it is.
+    /// History is saved with `--wait`, which ends only once it is confirmed.
     fn confirmed_at(&self, save: &Save) -> Option<Instant> {
         let Fate::Replicated { at: replicated_at, .. } = save.fate else { return None };
-        if self.announced.is_empty() || save.phase == Phase::History {
+        if self.confirmation == Confirmation::Replicated || save.phase == Phase::History {
             return Some(replicated_at);
         }
         self.announced.get(&save.id).map(|at| replicated_at.max(*at))
