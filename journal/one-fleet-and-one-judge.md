@@ -77,4 +77,3 @@ A failed run keeps its record and its logs, and no longer the machines' folders.
 
 **What counts as confirmed.** A read must have what `events` has called announced. In the record of a program that announces nothing, it must have what was called replicated.
 
-RESULTS
