@@ -132,3 +132,21 @@ fn a_reader_that_does_not_refuse_for_too_few_answers_or_for_a_run_that_it_lacks_
         assert!(violation.contains("which was announced"), "{bug}: {violation}");
     }
 }
+
+#[test]
+fn a_certain_read_misses_an_announced_write_if_any_part_of_the_rule_is_left_out() {
+    for part in [
+        "three-announce",
+        "no-margin",
+        "one-fault",
+        "count-the-unsure",
+        "sure-without-a-quorum",
+        "keep-in-memory",
+        "count-the-unlearnt",
+        "one-signer",
+        "one-round",
+    ] {
+        let violation = first_violation(part, &["--quorums"]);
+        assert!(violation.contains(": read: "), "{part}: {violation}");
+    }
+}

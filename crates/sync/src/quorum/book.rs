@@ -117,6 +117,19 @@ impl Book {
             || announcements.iter().any(|it| it.covers(run, roster, store))
     }
 
+    /// The same, by an announcement whose three signers are still members.
+    pub fn is_covered_by_members(
+        &self,
+        producer: MachineId,
+        run: &Run,
+        roster: &Roster,
+        store: &Store,
+    ) -> bool {
+        self.of(producer)
+            .iter()
+            .any(|it| it.spans(run) && it.is_current(roster) && it.covers(run, roster, store))
+    }
+
     /// Whether to add this one would change nothing. A run that members pledge afresh is worth having, since a
     /// newcomer may not know the keys of archives that left long ago.
     pub(super) fn has(&self, new: &super::Announcement, roster: &Roster, store: &Store) -> bool {

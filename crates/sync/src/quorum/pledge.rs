@@ -1,7 +1,7 @@
 //! Making announcements: three archives pledge a run, and the one that asked them tells all the others.
 //!
 //! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
-//! like one whose holders are dark. It announces only a producer's newest batch, and not more often than twice a second.
+//! like one whose holders are dark. It announces only a producer's newest batch, at most twice a second, and more seldom on a thin line.
 //! Whatever that leaves out, `sweep` finds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +15,8 @@ use super::announcement::{Announcement, in_frames, is_behind};
 use super::{Knowledge, View};
 use crate::cx::Cx;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, FLIGHTS, PASSED_TIPS, QUERY_SILENCE, REREADS,
+    ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE, REREADS,
+    RUNS_PER_PRODUCER,
 };
 use crate::refusal::Handled;
 use crate::wire::{self, Message, Passes, Pledge};
@@ -23,6 +24,15 @@ use crate::{ConnId, Now, Refusal};
 
 /// The least time between two announcements of one producer, unless it waits for them.
 const GAP: Duration = Duration::from_millis(500);
+/// On a thin line it is longer, up to this, so that one producer's announcements take a hundredth of the line.
+const LONGEST_GAP: Duration = Duration::from_secs(4);
+const SHARE_OF_LINE: u64 = 100;
+const USUAL_BYTES: u64 = 650;
+
+pub(super) fn gap(cx: &Cx, view: View) -> Duration {
+    let bytes = USUAL_BYTES * cx.roster.archives().len() as u64;
+    Duration::from_millis(1000 * SHARE_OF_LINE * bytes / view.line_bytes_per_s).clamp(GAP, LONGEST_GAP)
+}
 
 #[derive(Default)]
 pub(super) struct Pledging {
@@ -34,10 +44,12 @@ pub(super) struct Pledging {
 /// What is to be announced of one producer.
 #[derive(Default)]
 struct Queue {
+    /// Those for the next round, and those left of this one. Each has the newest last.
     wishes: Vec<Wish>,
+    round: Vec<Wish>,
     attempt: Option<Attempt>,
     not_before: Now,
-    /// Until it has nothing left, its publisher waits.
+    /// Its publisher waits for the next round.
     is_awaited: bool,
 }
 
@@ -74,7 +86,7 @@ impl Pledging {
         let wishes = &mut self.producers.entry(producer).or_default().wishes;
         if wishes.iter().all(|earlier| earlier.run != wish.run) {
             wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
-            wishes.drain(..wishes.len().saturating_sub(FLIGHTS));
+            wishes.drain(..wishes.len().saturating_sub(RUNS_PER_PRODUCER));
         }
         cx.wake_by(cx.now);
     }
@@ -85,7 +97,7 @@ impl Pledging {
     }
 
     pub fn is_busy_with(&self, producer: MachineId) -> bool {
-        self.producers.get(&producer).is_some_and(|queue| queue.attempt.is_some() || !queue.wishes.is_empty())
+        self.producers.get(&producer).is_some_and(Queue::is_busy)
     }
 
     pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
@@ -96,8 +108,7 @@ impl Pledging {
                 knowledge.add(cx, announcement.iter().cloned().collect());
                 made.extend(announcement);
             }
-            let has_work = queue.attempt.is_none() && !queue.wishes.is_empty();
-            if has_work && (queue.is_awaited || cx.is_due(queue.not_before)) {
+            if queue.attempt.is_none() && queue.has_work_due(cx, view) {
                 queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
                 if let Some(Attempt { batch, passes, .. }) = &queue.attempt {
                     let request = Request::of(cx, view, None, *batch, passes.clone());
@@ -106,8 +117,7 @@ impl Pledging {
             }
             queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
         }
-        self.producers
-            .retain(|_, it| it.attempt.is_some() || !it.wishes.is_empty() || cx.now < it.not_before);
+        self.producers.retain(|_, it| it.is_busy() || cx.now < it.not_before);
         for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
             cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
         }
@@ -190,7 +200,7 @@ impl Request {
         passes: Passes,
     ) -> Option<(WriteNumber, Self)> {
         let chain = Run { start: 0, end: batch.end(), base: None, tip: batch.id };
-        let start = cx.store.cover(Shelf::Held, batch.producer, &chain)?.last()?.1.start;
+        let start = held_from(cx, batch.producer, &chain)?;
         let is_true =
             |&pass: &(u64, BatchId)| pass.0 <= start || is_behind(&cx.store, batch.producer, &chain, pass);
         if !passes.0.iter().all(is_true) {
@@ -208,6 +218,20 @@ impl Request {
 }
 
 impl Queue {
+    fn is_busy(&self) -> bool {
+        self.attempt.is_some() || !self.round.is_empty() || !self.wishes.is_empty()
+    }
+
+    /// Begins the next round, if the last is over and the gap has passed.
+    fn has_work_due(&mut self, cx: &mut Cx, view: View) -> bool {
+        if self.round.is_empty() && !self.wishes.is_empty() && (self.is_awaited || cx.is_due(self.not_before))
+        {
+            self.round = std::mem::take(&mut self.wishes);
+            (self.not_before, self.is_awaited) = (cx.now + gap(cx, view), false);
+        }
+        !self.round.is_empty()
+    }
+
     /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
     fn next_attempt(
         &mut self,
@@ -216,10 +240,8 @@ impl Queue {
         knowledge: &Knowledge,
         producer: MachineId,
     ) -> Option<Attempt> {
-        while let Some(Wish { run, holders }) = self.wishes.pop() {
-            let is_covered =
-                |it: &super::Verified| it.is_current(cx.roster) && it.covers(&run, cx.roster, &cx.store);
-            if knowledge.book.of(producer).iter().any(is_covered) {
+        while let Some(Wish { run, holders }) = self.round.pop() {
+            if knowledge.book.is_covered_by_members(producer, &run, cx.roster, &cx.store) {
                 continue;
             }
             let tips = cx
@@ -230,15 +252,12 @@ impl Queue {
             let head = match cx.store.batch(&batch) {
                 Ok(batch) => batch.head().bytes().clone(),
                 Err(Error::Cold) => {
-                    self.wishes.push(Wish { run, holders });
-                    (self.not_before, self.is_awaited) = (cx.now + COLD_WAIT / 20, false);
-                    cx.wake_by(self.not_before);
+                    self.round.push(Wish { run, holders });
+                    cx.wake_by(cx.now + COLD_WAIT / 100);
                     return None;
                 }
                 Err(_) => continue,
             };
-            self.not_before = cx.now + GAP;
-            self.is_awaited &= !self.wishes.is_empty();
             return Some(Attempt {
                 run,
                 head,
@@ -251,14 +270,24 @@ impl Queue {
                 pledges: Vec::new(),
             });
         }
+        if !self.wishes.is_empty() {
+            cx.wake_by(cx.now);
+        }
         None
     }
+}
+
+/// How far back we hold the chain behind a run's tip. `None` if we do not hold the tip.
+fn held_from(cx: &Cx, producer: MachineId, run: &Run) -> Option<u64> {
+    Some(cx.store.cover(Shelf::Held, producer, &Run { start: 0, ..*run })?.last()?.1.start)
 }
 
 /// The latest announced tips that a run's chain passes through.
 fn passes_for(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> Passes {
     let tips = knowledge.book.of(producer).iter().rev().map(|it| (it.run().end, it.run().tip));
-    let passed = tips.filter(|&tip| tip.0 < run.end && is_behind(&cx.store, producer, run, tip));
+    let start = held_from(cx, producer, run).unwrap_or(run.start);
+    let passed =
+        tips.filter(|&tip| start < tip.0 && tip.0 < run.end && is_behind(&cx.store, producer, run, tip));
     Passes(passed.take(PASSED_TIPS).collect())
 }
 

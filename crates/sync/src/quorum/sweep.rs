@@ -11,7 +11,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 
-use super::pledge::{Pledging, Wish};
+use super::pledge::{Pledging, Wish, gap};
 use super::{Knowledge, View};
 use crate::Now;
 use crate::cx::Cx;
@@ -69,7 +69,7 @@ impl Sweep {
 
     pub fn on_changed(&mut self, cx: &mut Cx, view: View, producer: MachineId) {
         match self.looks.get_mut(&producer) {
-            Some(look) if look.at > cx.now + GRACE && !look.has_waited_its_turn => {
+            Some(look) if look.at > cx.now + gap(cx, view) + GRACE && !look.has_waited_its_turn => {
                 *look = Look::after(cx, view, producer, GRACE)
             }
             Some(_) => {}
@@ -89,7 +89,9 @@ impl Sweep {
             let Some(look) = self.looks.remove(&producer) else { continue };
             knowledge.tidy(cx, producer);
             let unannounced =
-                Vec::from_iter(look.runs.iter().filter(|run| !is_announced(cx, knowledge, producer, run)));
+                Vec::from_iter(look.runs.iter().filter(|run| {
+                    !knowledge.book.is_covered_by_members(producer, run, cx.roster, &cx.store)
+                }));
             // What the store holds is claimed only after a commit.
             if unannounced.is_empty()
                 && (!look.runs.is_empty() || cx.store.runs(Shelf::Held, producer).is_empty())
@@ -119,22 +121,18 @@ impl Sweep {
 impl Look {
     fn after(cx: &Cx, view: View, producer: MachineId, pause: Duration) -> Self {
         let runs = view.follower.claims().runs(cx.me(), producer).to_vec();
-        Self { at: cx.now + pause, runs, pause: (2 * pause).min(LONGEST_PAUSE), has_waited_its_turn: false }
+        Self {
+            at: cx.now + gap(cx, view) + pause,
+            runs,
+            pause: (2 * pause).min(LONGEST_PAUSE),
+            has_waited_its_turn: false,
+        }
     }
 }
 
 fn holders_ahead(cx: &Cx, producer: MachineId, wish: &Wish) -> u32 {
     let ahead = wish.holders.iter().filter(|&&it| affinity(producer, it) < affinity(producer, cx.me()));
     blindmesh_seal::saturating_u32(ahead.take(TURNS).count())
-}
-
-/// Whether archives that are still members have announced all of a run, in one piece.
-pub(super) fn is_announced(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> bool {
-    knowledge
-        .book
-        .of(producer)
-        .iter()
-        .any(|it| it.is_current(cx.roster) && it.covers(run, cx.roster, &cx.store))
 }
 
 /// As much of a run of ours as two other live archives claim too, up to the latest batch that they share.
