@@ -41,11 +41,12 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
         let (key, name) = (MachineKey::generate(&mut entropy), format!("{role}-{n}"));
         // Now and then the third archive is a home server that can only dial out.
         let address = (role == Role::Archive && (n != 2 || dice.bool())).then(|| format!("{name}:1"));
-        let sealing_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy).sealing_key());
+        let opening_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy));
+        let sealing_key = opening_key.as_ref().map(OpeningKey::sealing_key);
         requests.push(
             Request::new(&key, role, &name, address.as_deref(), None, sealing_key).expect("a valid request"),
         );
-        signers.push((role, name, Signer::new(key, recovery.mesh_id())));
+        signers.push((role, name, Signer::new(key, recovery.mesh_id()), opening_key));
     }
     let mut roster =
         Roster::found(&recovery.signer(), recovery.sealing_key(), &requests[0]).expect("founding");
@@ -55,9 +56,9 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     }
     roster.admit(founder, &requests[counts[0].1..], false).expect("admitting the rest");
     roster.mint(founder, OpeningKey::generate(&mut entropy).sealing_key()).expect("minting");
-    let machines = signers.into_iter().map(|(role, name, signer)| {
+    let machines = signers.into_iter().map(|(role, name, signer, opening_key)| {
         let config = config(role, dice);
-        Machine::new(name, role, signer, config, roster.clone(), dice)
+        Machine { opening_key, ..Machine::new(name, role, signer, config, roster.clone(), dice) }
     });
     (recovery, machines.collect())
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{Capsule, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Signer};
 use blindmesh_store::disk::Snapshot;
-use blindmesh_store::{MemDisk, Options, Outbox, Saved, SavedBody, Store};
+use blindmesh_store::{MemDisk, Options, Outbox, QueuedIo, Saved, SavedBody, Store};
 use blindmesh_sync::{Config, Engine, Now};
+use blindmesh_unseal::OpeningKey;
 use fastrand::Rng;
 
 use crate::cards::Card;
@@ -18,6 +19,8 @@ pub struct Machine {
     pub name: String,
     pub role: Role,
     pub signer: Signer,
+    /// Only an analyst has one.
+    pub opening_key: Option<OpeningKey>,
     pub config: Config,
     /// The copy in its identity folder, which a wipe leaves alone.
     pub roster: Roster,
@@ -38,6 +41,8 @@ pub struct Node {
     pub engine: Engine,
     pub outbox: Option<Arc<Outbox>>,
     pub card: Card,
+    /// The reads and writes that wait for the disk.
+    pub queued_io: Option<QueuedIo>,
     chain: Option<Chain>,
     started_at: Now,
     /// When its next tick is on the agenda.
@@ -59,6 +64,7 @@ impl Machine {
             name,
             role,
             signer,
+            opening_key: None,
             config,
             roster,
             disk: MemDisk::with_seed(dice.u64(..)),
@@ -100,6 +106,7 @@ impl Machine {
             ..Options::default()
         };
         let store = Store::open(disk, mesh, options)?;
+        let queued_io = store.queued_io();
         let card = Card::new(self.disk.clone(), mesh);
         let outbox = (self.role != Role::Archive)
             .then(|| Outbox::open(Arc::new(card.clone()), mesh, &mut entropy(dice)))
@@ -114,6 +121,7 @@ impl Machine {
             engine,
             outbox,
             card,
+            queued_io,
             chain: None,
             started_at: now,
             tick_at: None,

@@ -129,17 +129,20 @@ fn a_disk_that_publishes_where_its_predecessors_are_unknown_wins_and_its_next_wr
 
     east.iter().for_each(|archive| archive.kill());
     for disk in ["first", "second"] {
-        gateway.put_replicated("config", disk.as_bytes())?;
+        gateway.put_unannounced("config", disk.as_bytes())?;
         gateway.wipe()?;
     }
     west.iter().for_each(|archive| archive.kill());
     // An era is dated to the second, and a card is not replaced as quickly as here.
     east.iter().for_each(|archive| set_clock(archive, "+1h"));
     start_all(east)?;
-    gateway.put_replicated("config", b"third")?;
+    gateway.put_unannounced("config", b"third")?;
 
     start_all(west)?;
     station.mesh.converge()?;
+    wait_until("all three to be announced", || {
+        Ok(station.versions("config").is_ok_and(|all| all.len() == 3))
+    })?;
     assert_eq!(station.read("config")?, Read::against("third", &["second", "first"]));
     wait_until("the gateway to hear of both other disks", || {
         gateway.sync()?;

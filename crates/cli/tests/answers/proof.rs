@@ -110,12 +110,11 @@ fn a_large_object_that_rotted_behind_newer_ones_can_be_written_off_and_a_live_ba
     gateway.set_flags(["--rate-limit", "20kB"]);
     gateway.start()?;
     wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
-    let is_waiting = || -> Result<bool> {
+    let written_off = || -> Result<serde_json::Value> {
         analyst.sync()?;
-        warning(analyst, &["write-off"])?;
-        Ok(warning(analyst, &["ls"])?.contains("on the way"))
+        Ok(analyst.json::<serde_json::Value>(&["write-off"])?["objects"].take())
     };
-    assert!(is_waiting()?);
+    assert_eq!(written_off()?, 0);
 
     gateway.stop();
     spoil(&largest.expect("the photo is there"), 2 * MIB as u64 - 5000, 16)?;
@@ -125,7 +124,7 @@ fn a_large_object_that_rotted_behind_newer_ones_can_be_written_off_and_a_live_ba
     warning(gateway, &["write-off"])?;
     gateway.sync()?;
     wait_for_no_alert(analyst, "gateway_saved_lost")?;
-    assert!(!is_waiting()?);
+    assert_eq!(written_off()?, 1);
     assert_eq!(warning(analyst, &["ls"])?, "");
     assert!(warning(analyst, &["get", "gateway-0/old"])?.contains("written off"));
     Ok(())

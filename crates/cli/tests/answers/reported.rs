@@ -489,10 +489,10 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     fleet.converge()?;
 
     east.iter().for_each(|archive| _ = archive.stop());
-    gateway.put_replicated("first", &noise_bytes(1, 70_000))?;
+    gateway.put_unannounced("first", &noise_bytes(1, 70_000))?;
     west.iter().for_each(|archive| _ = archive.stop());
     east.iter().try_for_each(|archive| archive.start())?;
-    gateway.put_replicated("second", &noise_bytes(2, 70_000))?;
+    gateway.put_unannounced("second", &noise_bytes(2, 70_000))?;
     // It tells these archives how far it is done.
     attempt(gateway, &["sync", "--timeout", "2s"])?;
     let said = String::from_utf8_lossy(&attempt(analyst, &GET)?.stderr).into_owned();

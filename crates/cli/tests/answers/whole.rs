@@ -87,28 +87,6 @@ fn an_analyst_whose_link_has_died_silently_gives_no_old_version_unasked() -> Res
 }
 
 #[test]
-fn two_frozen_or_dead_archives_only_warn_and_three_stop_a_read() -> Result<()> {
-    let mesh = Fleet::running(BINARY, 1, 9, 1)?;
-    let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
-    mesh.converge()?;
-    mesh["archive-0"].pause();
-    for (version, dead) in [("a", "archive-1"), ("b", "archive-2"), ("c", "archive-3")] {
-        mesh[dead].kill();
-        gateway.put_replicated("level", version.as_bytes())?;
-        if version == "a" {
-            let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
-            assert!(text == version && warning.contains(dead), "{text} {warning}");
-        } else {
-            assert_not_whole(analyst, &["get", "gateway-0/level"], dead)?;
-        }
-    }
-    assert_not_whole(analyst, &["ls", "gateway-0/nothing"], "dark")?;
-    assert_not_whole(analyst, &["pin", "gateway-0/"], "dark")?;
-    assert_not_whole(analyst, &["get", "-r", "gateway-0/nothing"], "dark")?;
-    assert_not_whole(analyst, &["get", "gateway-0/nothing"], "may exist")
-}
-
-#[test]
 fn a_stale_read_beside_two_frozen_archives_has_what_the_others_hold() -> Result<()> {
     let mesh = Fleet::running(BINARY, 1, 5, 1)?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
@@ -130,18 +108,19 @@ fn a_stale_read_beside_two_frozen_archives_has_what_the_others_hold() -> Result<
 }
 
 #[test]
-fn a_read_that_does_without_one_frozen_archive_says_so() -> Result<()> {
+fn a_read_of_a_small_mesh_is_silent_about_one_dark_archive_and_warns_of_two() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     gateway.put_replicated("level", b"old")?;
     analyst.start()?;
-    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
-    // For all that the laptop knows, it alone has a newer version.
+    mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
     mesh["archive-0"].pause();
-    for _ in 0..2 {
-        let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
-        assert!(text == "old" && warning.contains("archive-0"), "{text} {warning}");
-    }
+    assert_eq!(sure(analyst, "gateway-0/level")?, "old");
+
+    // The one that is left could be lying.
+    mesh["archive-1"].kill();
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "old" && warning.contains("archive-0, archive-1"), "{text} {warning}");
     mesh["archive-0"].resume();
     wait_until("the warning to end", || Ok(answer(analyst, &["get", "gateway-0/level"])?.1.is_empty()))
 }
@@ -587,8 +566,8 @@ fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -
     gateway.start()?;
     wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
     gateway.kill();
-    let (text, warning) = answer(analyst, &["get", "gateway-0/old"])?;
-    assert!(text == "1.21" && warning.contains("still on the way"), "{warning}");
+    assert_eq!(sure(analyst, "gateway-0/old")?, "1.21");
+    assert_eq!(answer(analyst, &["ls"])?.1, "");
     assert_eq!(sure(analyst, "gateway-0/newest")?, "1.42");
 
     gateway.wipe()?;
@@ -643,7 +622,7 @@ fn overtake_a_backlog(mesh: &Fleet) -> Result<()> {
     wait_until("the newest", || Ok(analyst.get("gateway-0/newest").is_ok()))?;
     gateway.kill();
     gateway.set_flags([""; 0]);
-    assert!(answer(analyst, &["ls"])?.1.contains("on the way"));
+    assert!(!answer(analyst, &["ls"])?.0.contains("photo-49"), "there is no backlog");
     Ok(())
 }
 
@@ -906,7 +885,7 @@ fn a_name_whose_known_versions_are_hidden_is_not_said_to_have_no_other_while_thr
     answer(analyst, &["retract", &wrong])?;
     analyst.stop();
     near.iter().for_each(|archive| _ = archive.stop());
-    gateway.put_replicated("notes", b"right")?;
+    gateway.put_unannounced("notes", b"right")?;
     gateway.stop();
     far.iter().for_each(|archive| _ = archive.stop());
     near.iter().try_for_each(|archive| archive.start())?;
@@ -1222,10 +1201,10 @@ fn what_its_last_holder_has_lost_is_not_said_never_to_have_existed() -> Result<(
     ["archive-1", "archive-2"].iter().try_for_each(|name| fs::remove_dir_all(mesh[*name].data_dir()))?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     mesh.of(Role::Archive).try_for_each(|archive| archive.sync().map(drop))?;
-    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive (archive-0)")?;
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "three archives had them")?;
 
-    wait_until("the archive's operator to accept the loss", || {
-        attempt(holder, &["write-off"])?;
+    wait_until("the operator to accept the loss", || {
+        attempt(analyst, &["write-off"])?;
         Ok(exit_code(analyst, &["get", "gateway-0/level"])? == 1)
     })
 }
@@ -1250,8 +1229,8 @@ fn the_last_archive_that_knows_of_a_file_is_not_removed_without_force() -> Resul
     let mesh = with_a_file_that_only_one_archive_knows_of()?;
     let analyst = &mesh["analyst-0"];
     let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
-    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
-    assert_not_whole(analyst, &["get", "gateway-0/level"], "known to an archive (archive-0)")?;
+    assert!(refusal.contains("archive-0 signed for objects"), "{refusal}");
+    assert_not_whole(analyst, &["get", "gateway-0/level"], "three archives had them")?;
     analyst.remove("archive-3", &["--sync-timeout=60s"]).map(drop)
 }
 
@@ -1260,19 +1239,26 @@ fn what_only_one_archive_knows_of_is_not_forgotten_while_that_is_stopped() -> Re
     let mesh = with_a_file_that_only_one_archive_knows_of()?;
     let (analyst, last, get) = (&mesh["analyst-0"], &mesh["archive-0"], ["get", "gateway-0/level"]);
     last.stop();
-    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    assert_not_whole(analyst, &get, "three have signed for them")?;
     for name in ["archive-1", "archive-2", "archive-3"] {
         mesh[name].stop();
         mesh[name].start()?;
         mesh[name].sync()?;
     }
-    assert_not_whole(analyst, &get, "known to an archive (archive-0)")?;
+    assert_not_whole(analyst, &get, "three have signed for them")?;
     let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
-    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+    assert!(refusal.contains("archive-0 signed for objects"), "{refusal}");
 
-    // It may have made that up, so its removal ends it.
+    // Three have signed for it, so it outlasts their removal, until it is written off.
     analyst.remove("archive-0", &["--force"])?;
-    wait_until("it to be forgotten", || Ok(exit_code(analyst, &get)? == 1))
+    wait_until("the loss to be known", || {
+        let read = attempt(analyst, &get)?;
+        assert_eq!(read.status.code(), Some(UNHEALTHY), "{read:?}");
+        Ok(String::from_utf8_lossy(&read.stderr).contains("three archives had them"))
+    })?;
+    answer(analyst, &["write-off"])?;
+    assert_eq!(exit_code(analyst, &get)?, 1);
+    Ok(())
 }
 
 #[test]
@@ -1291,14 +1277,14 @@ fn a_write_off_counts_the_file_that_only_its_archive_knew_of() -> Result<()> {
 }
 
 #[test]
-fn a_read_that_is_told_of_a_lack_does_not_say_that_it_has_all_that_was_replicated() -> Result<()> {
+fn a_read_that_lacks_an_announced_run_does_not_say_that_it_has_all_that_was_replicated() -> Result<()> {
     let mesh = with_a_file_that_only_one_archive_knows_of()?;
     let (analyst, folder) = (&mesh["analyst-0"], mesh.root().join("copy"));
     mesh["archive-3"].stop();
     let copy = ["get", "-r", "gateway-0/", "-o", folder.to_str().expect("a plain path")];
     for args in [&["get", "gateway-0/level"][..], &["ls"], &copy] {
         let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
-        assert!(said.contains("known to an archive") && said.contains("archive-3"), "{args:?}: {said}");
+        assert!(said.contains("three have signed for them"), "{args:?}: {said}");
         assert!(!said.contains("You still have all"), "{args:?}: {said}");
     }
     Ok(())
@@ -1311,7 +1297,7 @@ fn an_emptied_signer_takes_back_what_two_others_claim_whatever_the_allowance() -
     let absent = [&mesh["archive-3"], &mesh["archive-4"], &mesh["archive-5"]];
     mesh.converge()?;
     absent.iter().for_each(|archive| _ = archive.stop());
-    mesh["gateway-0"].put_replicated("photo", &noise_bytes(1, 2 * MIB))?;
+    mesh["gateway-0"].put_unannounced("photo", &noise_bytes(1, 2 * MIB))?;
     mesh["gateway-0"].stop();
     answer(&mesh["analyst-0"], &["allow", "100kB", "gateway-0"])?;
     holders.iter().chain([&emptied]).for_each(|archive| _ = archive.stop());
@@ -1470,14 +1456,14 @@ fn the_other_side_of_a_fork_does_not_stand_for_what_an_archive_has_lost() -> Res
     start_and_sync_archives(&mesh)?;
     assert!(holder.status()?.has_alert("damaged"));
     let (text, warning) = despite(analyst, &["get", "gateway-0/level"])?;
-    assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
+    assert!(text == "older" && warning.contains("three archives had them"), "{text}: {warning}");
     let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();
-    assert!(refusal.contains("archive-0 knows of objects"), "{refusal}");
+    assert!(refusal.contains("archive-0 signed for objects"), "{refusal}");
 
-    wait_until("the archive's operator to accept the loss", || {
-        attempt(holder, &["write-off"])?;
-        Ok(attempt(analyst, &["get", "gateway-0/level"])?.stderr.is_empty())
-    })?;
+    answer(analyst, &["write-off"])?;
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "older" && warning.contains("written off"), "{text}: {warning}");
+    wait_until("the archive's operator to accept the loss", || Ok(exit_code(holder, &["write-off"])? == 0))?;
     holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
     Ok(())
 }
@@ -1548,12 +1534,12 @@ fn a_fork_that_comes_after_a_loss_does_not_hide_it() -> Result<()> {
     start_and_sync_archives(&mesh)?;
     assert!(holder.status()?.has_alert("damaged"));
     let (text, warning) = despite(analyst, &["get", "gateway-0/level"])?;
-    assert!(text == "older" && warning.contains("known to an archive (archive-0)"), "{text}: {warning}");
+    assert!(text == "older" && warning.contains("three archives had them"), "{text}: {warning}");
 
-    wait_until("the archive's operator to accept the loss", || {
-        attempt(holder, &["write-off"])?;
-        Ok(attempt(analyst, &["get", "gateway-0/level"])?.stderr.is_empty())
-    })?;
+    answer(analyst, &["write-off"])?;
+    let (text, warning) = answer(analyst, &["get", "gateway-0/level"])?;
+    assert!(text == "older" && warning.contains("written off"), "{text}: {warning}");
+    wait_until("the archive's operator to accept the loss", || Ok(exit_code(holder, &["write-off"])? == 0))?;
     holder.wait_for("the alert to end", |status| !status.has_alert("damaged"))?;
     Ok(())
 }

@@ -141,7 +141,7 @@ fn the_log_names_an_archive_that_cannot_be_dialled() {
 }
 
 #[test]
-fn events_name_every_replicated_object_and_end_with_the_node() {
+fn events_name_every_object_as_replicated_and_then_as_announced_and_end_with_the_node() {
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
     let gateway = &fleet["gateway-0"];
     let mut follower =
@@ -152,10 +152,15 @@ fn events_name_every_replicated_object_and_end_with_the_node() {
     let mut awaited = std::collections::BTreeSet::new();
     let objects = (0..5000).map(|n| (n.to_string(), b"1.42"));
     gateway.put_many(&[], objects, |saved| assert!(awaited.insert(saved.id))).unwrap();
+    let mut replicated = std::collections::BTreeSet::new();
     while !awaited.is_empty() {
         let event: blindmesh_lab::harness::Event = serde_json::from_str(&lines.next().unwrap()).unwrap();
-        assert!(event.ids.is_empty() || event.holders.len() >= 3);
-        awaited.retain(|id| !event.ids.contains(id));
+        if event.event == "replicated" {
+            assert!(event.holders.len() >= 3);
+            replicated.extend(event.ids);
+        } else if event.event == "announced" {
+            assert!(event.ids.iter().all(|id| replicated.remove(id) && awaited.remove(id)));
+        }
     }
     assert!(fs::read_dir(format!("/proc/{}/task", gateway.pid().unwrap())).unwrap().count() <= 4);
     gateway.kill();

@@ -54,7 +54,7 @@ fn an_analyst_that_hears_none_of_an_objects_holders_does_not_say_not_found() -> 
         (["archive-0", "archive-1", "archive-2"], ["archive-3", "archive-4", "archive-5"]);
     fleet.converge()?;
     others.iter().chain(&["analyst-0"]).for_each(|name| fleet[name].kill());
-    let saved = fleet["gateway-0"].put_replicated("new.csv", b"1.42")?;
+    let saved = fleet["gateway-0"].put_unannounced("new.csv", b"1.42")?;
     holders.iter().chain(&["gateway-0"]).for_each(|name| fleet[name].kill());
     others.iter().chain(&["analyst-0"]).try_for_each(|name| fleet[name].start())?;
 

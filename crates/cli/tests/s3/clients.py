@@ -247,7 +247,7 @@ def no_form_of_signature_outlives_its_date():
         assert send(url, headers=signed, method="GET")[0] == status, age
 
 
-def a_backlog_stops_no_read_and_no_listing_and_shows_in_the_header():
+def a_backlog_stops_no_read_and_no_listing():
     analyst, level = client("analyst-0"), "gateway-0/level"
     client("gateway-0").put_object(Bucket=BUCKET, Key="level", Body=b"older")
     settle()
@@ -263,7 +263,7 @@ def a_backlog_stops_no_read_and_no_listing_and_shows_in_the_header():
 
     assert analyst.get_object(Bucket=BUCKET, Key="gateway-0/newest")["Body"].read() == b"1.42"
     reply = analyst.get_object(Bucket=BUCKET, Key=level)
-    assert reply["Body"].read() == b"older" and "unsent" in doubt(reply)
+    assert reply["Body"].read() == b"older" and not doubt(reply)
     assert refusal(analyst.get_object, Key="gateway-0/photo-49") == "NoSuchKey"
     assert {level, "gateway-0/newest"} <= {file["Key"] for file in analyst.list_objects_v2(Bucket=BUCKET)["Contents"]}
 

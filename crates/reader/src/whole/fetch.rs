@@ -89,7 +89,7 @@ impl Fetcher {
         missed
     }
 
-    /// Lists what lies behind the batches that could not be had. True if every archive has said what it holds.
+    /// Lists what lies behind the batches that could not be had. True if no archive has anything more.
     async fn is_all_that_is_left(&self, producers: &BTreeSet<MachineId>) -> bool {
         let archives = BTreeSet::from_iter(self.network.roster().archives().map(|archive| archive.id));
         if producers.is_empty() {
@@ -99,7 +99,7 @@ impl Fetcher {
     }
 
     /// Lists what these archives claim of these producers, as far as they hand it over. There is an item as each archive
-    /// is done, which says whether that one has told of all that it holds.
+    /// is done, which says whether that one has told of all that it holds, and handed it over.
     pub fn fetch_claimed<'a>(
         &'a self,
         archives: &BTreeSet<MachineId>,
@@ -113,7 +113,7 @@ impl Fetcher {
                     let _turn = self.turns_at_claims.take(*producer).await;
                     // An archive that does not hand over one thing that it claims is not given time for each.
                     if matches!(self.fetch_run(*producer, run, Sources::Claimer(archive)).await, Ok(false)) {
-                        break;
+                        return false;
                     }
                 }
             }

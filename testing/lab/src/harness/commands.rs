@@ -97,6 +97,13 @@ impl Node {
         Ok(saved)
     }
 
+    /// The same, on the small side of a split, where it cannot be announced.
+    pub fn put_unannounced(&self, name: &str, bytes: &[u8]) -> Result<Saved> {
+        let saved = self.put(name, bytes)?;
+        self.sync_without_quorum()?;
+        Ok(saved)
+    }
+
     /// Saves many objects through one `put --tar -`, with any further `flags`.
     ///
     /// Each is handed to `saved` as it is acknowledged, so the caller knows which were if the node dies.

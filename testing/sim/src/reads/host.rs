@@ -8,7 +8,7 @@ use std::time::Duration;
 use blindmesh_reader::{Host, KeyStore, Logs, Member, Network, Store};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Batch, BatchRef, Capsule, CapsuleId, MachineId, Note};
-use blindmesh_store::{Cursor, Disk, Holdings, MemDisk, Outbox, Result, Run, Shelf};
+use blindmesh_store::{Cursor, Disk, Error, Holdings, MemDisk, Outbox, Result, Run, Shelf};
 use blindmesh_sync::wire::RewrapReport;
 use blindmesh_sync::{Alerts, Engine, Now, Purpose, Query, Reach, Reply, Roll, Scope, Unlisted};
 use bytes::Bytes;
@@ -43,6 +43,23 @@ impl Laptop {
 
     fn with_engine<R>(&self, call: impl FnOnce(&mut Engine, Now) -> R) -> R {
         self.world.lock().call(self.process, call)
+    }
+
+    fn when_warm<T>(&self, read: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            match read() {
+                Err(Error::Cold) => self.warm(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Does at once what waits for the disk, as a node's thread does.
+    fn warm(&self) {
+        let mut world = self.world.lock();
+        let node = world.machines[self.process.0].node.as_ref().expect("the laptop runs");
+        node.queued_io.iter().for_each(|queued| _ = queued.run());
+        world.call(self.process, |engine, now| engine.warmed(now));
     }
 
     fn look<R>(&self, read: impl FnOnce(&mut Holdings) -> R) -> R {
@@ -161,7 +178,7 @@ impl Store for Laptop {
     }
 
     fn batch(&self, batch: &BatchRef) -> Result<Batch> {
-        self.look(|store| store.batch(batch))
+        self.when_warm(|| self.look(|store| store.batch(batch)))
     }
 
     fn is_held(&self, batch: &BatchRef) -> bool {
@@ -169,7 +186,7 @@ impl Store for Laptop {
     }
 
     fn prove(&self, batch: &BatchRef, index: u32, range: Range<u64>) -> Result<Bytes> {
-        self.look(|store| store.prove(batch, index, range.clone()))
+        self.when_warm(|| self.look(|store| store.prove(batch, index, range.clone())))
     }
 
     fn copies(&self, batch: &BatchRef) -> usize {
@@ -207,7 +224,12 @@ impl Logs for Laptop {
     }
 
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted> {
-        self.with_engine(|engine, now| engine.list_batch(now, batch))
+        loop {
+            match self.with_engine(|engine, now| engine.list_batch(now, batch)) {
+                Err(Unlisted::Store(Error::Cold)) => self.warm(),
+                outcome => return outcome,
+            }
+        }
     }
 
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished {
@@ -226,7 +248,7 @@ impl KeyStore for Laptop {
     }
 
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>> {
-        self.look(|store| store.capsule(id))
+        self.when_warm(|| self.look(|store| store.capsule(id)))
     }
 
     fn envelopes(&self) -> Result<Vec<Note>> {

@@ -34,7 +34,7 @@ const LONGEST_READ: Duration = Duration::from_secs(180);
 /// What a world needs in order to run the real reader.
 pub struct Readings {
     key: OpeningKey,
-    /// It grants the reader the generation to which all is sealed.
+    /// It grants the reader the generation to which all is sealed until the first removal.
     envelope: Note,
     /// Each gateway's versions of its one name, the oldest first.
     versions: BTreeMap<usize, Vec<(ObjectId, Vec<u8>)>>,
@@ -54,7 +54,10 @@ impl Readings {
     /// Gives the mesh a generation whose key the reader has. No machine may have started.
     pub fn grant(machines: &mut [Machine], reader: usize, dice: &mut Rng) -> Self {
         let mut entropy = entropy(dice);
-        let (key, secret) = (OpeningKey::generate(&mut entropy), OpeningKey::generate(&mut entropy));
+        let (key, secret) = (
+            machines[reader].opening_key.clone().expect("it is an analyst"),
+            OpeningKey::generate(&mut entropy),
+        );
         let (founder, mut roster) = (machines[0].signer.clone(), machines[0].roster.clone());
         roster.mint(&founder, secret.sealing_key()).expect("the founder may mint");
         let generation = roster.current_generation().expect("it has just been minted");
