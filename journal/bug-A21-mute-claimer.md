@@ -11,4 +11,6 @@ with a warning, which is [W98](bug-W98-version-on-one-slow-archive.md) again. A 
 
 **Meanwhile,** remove the archive that the warning names.
 
-**Test.** Its script in `testing/known`.
+**The fix** came with [announcements](certain-reads.md): a read by name no longer asks what an archive claims.
+
+**Test.** `an_archive_that_claims_what_it_does_not_have_stops_no_read`, which now wants silence too.

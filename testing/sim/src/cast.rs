@@ -58,7 +58,9 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     roster.mint(founder, OpeningKey::generate(&mut entropy).sealing_key()).expect("minting");
     let machines = signers.into_iter().map(|(role, name, signer, opening_key)| {
         let config = config(role, dice);
-        Machine { opening_key, ..Machine::new(name, role, signer, config, roster.clone(), dice) }
+        let mut machine = Machine::new(name, role, signer, config, roster.clone(), dice);
+        machine.opening_key = opening_key;
+        machine
     });
     (recovery, machines.collect())
 }

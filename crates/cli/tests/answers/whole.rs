@@ -375,7 +375,7 @@ fn an_archive_that_claims_what_it_does_not_have_stops_no_read() -> Result<()> {
         liar.wait_for("its copy", |status| {
             status.objects.held == status.objects.known && status.objects.held > 0
         })?;
-        assert_eq!(answer(&mesh["analyst-0"], &["get", "gateway-0/level"])?.0, version);
+        assert_eq!(sure(&mesh["analyst-0"], "gateway-0/level")?, version);
     }
     Ok(())
 }
