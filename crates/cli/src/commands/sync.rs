@@ -109,7 +109,14 @@ impl Call for Args {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         let sync = async {
-            if self.follows_write {
+            if self.follows_write && node.role() == Role::Analyst {
+                // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
+                tokio::select! {
+                    replicated = node.replicate() => replicated?,
+                    announced = node.is_announced() => _ = announced?,
+                }
+                Ok(node.status())
+            } else if self.follows_write {
                 node.replicate().await.map(|()| node.status())
             } else {
                 node.sync_and_report().await

@@ -16,7 +16,7 @@ use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
-use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, RelayedReport, Report, Summary};
+use blindmesh_sync::wire::{self, Contents, Lane, Piece, ProducerRuns, RelayedReport, Report, Response, Summary};
 use blindmesh_sync::{Answer, Fault, Faults, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
 
@@ -92,14 +92,22 @@ impl Lair {
         })
         .unwrap();
         _ = line.say(Message::Have { changes, fresh: true, of: None });
-        let question = |heard| match heard {
-            Message::Query { number, query } | Message::PassOn { number, query, .. } => Some((number, query)),
+        let heads = self.roster.heads();
+        // Each answer, and whether it is to a roll call. We say that we are sure, and have nothing new.
+        let answer_to = |heard| match heard {
+            Message::Query { number, query } | Message::PassOn { number, query, .. } => {
+                Some((Message::Reply { number, reply: answer(query) }, false))
+            }
+            Message::Call { call, .. } | Message::PassCall { call, .. } => {
+                let (heads, differing, stage) = (heads.clone(), Vec::new(), Default::default());
+                let response = Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
+                Some((Message::Called { nonce: call.nonce, piece: Piece::Response(response.into(), None) }, true))
+            }
             _ => None,
         };
         thread::scope(|scope| {
-            while let Ok((number, query)) = line.hear(question) {
-                let is_roll_call = matches!(query, Query::Runs(..));
-                _ = line.say(Message::Reply { number, reply: answer(query) });
+            while let Ok((answer, is_roll_call)) = line.hear(answer_to) {
+                _ = line.say(answer);
                 then.take_if(|_| is_roll_call).map(|then| scope.spawn(then));
             }
         });
@@ -497,7 +505,7 @@ fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
     let resume = || honest.iter().for_each(|archive| archive.resume());
     let get = Lair::seize(&fleet).claim_and_deny(claims, &fleet["analyst-0"], "gateway-0/level", resume);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
-    assert!(String::from_utf8_lossy(&get.stderr).contains("archive-0"), "{get:?}");
+    assert!(get.stderr.is_empty(), "{get:?}");
 }
 
 #[test]
