@@ -1,5 +1,6 @@
 """Three of six archives are dead. A gateway is killed, and starts again. Its card may have lost a removal that only
-those three have, so it sends nothing and says why. It sends all once a fourth archive is back.
+those three have, so it sends nothing and says why. It sends all once enough are back.
+That takes two, since they have restarted and are unsure.
 """
 
 import signal
@@ -18,6 +19,7 @@ with Mesh() as mesh:
     gauge.put("c", b"three")
     until(lambda: "too_few_answer" in alerts(gauge), "the gateway does not say why it waits")
     expect(all(held(archive) <= 1 for archive in mesh.archives[3:]), "the gateway has published")
-    mesh.archives[0].start()
+    for archive in mesh.archives[:2]:
+        archive.start()
     sync = gauge.call("sync", "--timeout", "5m", check=False)
     verdict(sync.returncode == 0, f"sync gave {said(sync)}, with the alerts {alerts(gauge)}")

@@ -10,7 +10,7 @@ use super::Side;
 use super::alerts::list;
 use crate::limits::SILENCE;
 use crate::quorum::{
-    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, at_best, is_small,
+    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, Tally, at_best, is_small,
 };
 use crate::{Engine, Fault, Now};
 
@@ -74,10 +74,9 @@ impl Engine {
     pub fn list_trouble(&self) -> Option<String> {
         let lists = &self.roll_calls.knowledge.lists;
         if !lists.is_awaited() {
-            let gone = lists.beyond_recall(&self.roster).into_iter().map(|id| self.name_of(id));
             return Some(format!(
                 "half of the archives on its list are out of the mesh, so it takes `blindmesh recover restate` to go on without them: {}",
-                list(gone)?
+                self.list_names(&lists.beyond_recall(&self.roster))?
             ));
         }
         if self.roster.awaits_founder() {
@@ -87,7 +86,7 @@ impl Engine {
             ));
         }
         let awaited = lists.not_upgraded(self.list_keepers.hand_over.upgraded());
-        let names = list(awaited.into_iter().map(|id| self.name_of(id))).map(|it| format!(": {it}"));
+        let names = self.list_names(&awaited).map(|it| format!(": {it}"));
         Some(format!(
             "the mesh has been upgraded, and all but two archives must announce what they hold{}",
             names.unwrap_or_default()
@@ -209,7 +208,7 @@ impl Engine {
             Some(_) if is_upgrading && !is_slow => return None,
             Some(trouble) => trouble,
             None if is_slow => {
-                let dark = list(self.dark_archives().into_iter().map(|id| self.name_of(id)))?;
+                let dark = self.list_names(&self.dark_archives())?;
                 format!("it waits for archives that do not answer: {dark}")
             }
             None => return None,
@@ -221,20 +220,25 @@ impl Engine {
         if !self.is_in_touch() {
             return None;
         }
-        let (dark, lists) = (self.dark_archives(), &self.roll_calls.knowledge.lists);
+        let (dark, live) = (self.dark_archives(), self.tally_of_the_live());
+        let lists = &self.roll_calls.knowledge.lists;
         let said = lists.said_to_be_long_dark(cx!(self));
-        let names = |archives: &BTreeSet<MachineId>| list(archives.iter().map(|&id| self.name_of(id)));
-        let long_dark = names(&(&said & &dark)).map(|names| format!("dark for over a week: {names}"));
+        let long_dark = self.list_names(&(&said & &dark)).map(|names| format!("dark for over a week: {names}"));
         // A small list never has more to spare, so `holders_dark` says it all.
-        let spare = lists.lists().spare_for_writes(&at_best(lists.members() - &dark));
+        let not_dark: Tally = at_best(lists.members() - &dark).into_iter().chain(live).collect();
+        let spare = lists.lists().spare_for_writes(&not_dark);
         let is_thin = !is_small(lists.members().len()) && spare <= Some(FEW_TO_SPARE);
-        let thin = names(&dark).filter(|_| is_thin).map(|names| match spare {
+        let thin = self.list_names(&dark).filter(|_| is_thin).map(|names| match spare {
             Some(0) => format!("no more can be spared, with these dark: {names}"),
             Some(spare) => format!("only {spare} more can be spared, with these dark: {names}"),
             None => format!("too few answer for new data to be announced, with these dark: {names}"),
         });
         let reasons = Vec::from_iter(thin.into_iter().chain(long_dark));
         (!reasons.is_empty()).then(|| format!("{}: {}", Fault::QuorumAtRisk.cause(), reasons.join("; ")))
+    }
+
+    fn list_names(&self, archives: &BTreeSet<MachineId>) -> Option<String> {
+        list(BTreeSet::from_iter(archives.iter().map(|&id| self.name_of(id))).into_iter())
     }
 
     /// A laptop that reaches no archive cannot tell how the list stands.
