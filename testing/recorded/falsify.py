@@ -11,7 +11,7 @@ class Lies:
 
     def __init__(self, events, truth):
         self.events, self.truth, early = copy.deepcopy(events), truth, truth.phases["healing"] - 30
-        self.safe = [w for w in truth.of["write"] if w["id"] and w["safe"] < early and not truth.hidings.get(w["id"])]
+        self.safe = [w for w in truth.of["write"] if w["id"] and w["announced"] < early and not truth.hidings.get(w["id"])]
 
     def all(self, kind, **facts):
         return [e for e in self.events if e["k"] == kind and facts.items() <= e.items()]

@@ -93,6 +93,9 @@ class Judge:
             ]
             w["by"] = next((c for c in confirms[w["who"]] if self.covers(c, w)), None)
             w["safe"] = w["by"]["t1"] if w["by"] else inf
+            # An import, or a wait that exits 3, promises three copies and nothing to readers.
+            plain = (c for c in confirms[w["who"]] if c["code"] == 0 and c["way"] != "import" and self.covers(c, w))
+            w["announced"] = next((c["t1"] for c in plain), inf)
         self.cuts = defaultdict(list)  # By name and key: what the logger found of that file after a fault.
         for name, writes in self.writes.items():
             for before, w in zip(writes, writes[1:]):
@@ -174,9 +177,9 @@ class Judge:
         return found
 
     def missed(self, name, match, read):
-        """A write that was replicated before the read began, and is later than what it gave."""
+        """A write that was announced before the read began, and is later than what it gave."""
         for new in self.writes[name]:
-            if new["safe"] < read.get("pinned", read["t0"]) and self.hidden(new, read) is False:
+            if new["announced"] < read.get("pinned", read["t0"]) and self.hidden(new, read) is False:
                 if match is None or (
                     new["size"] > match[1] if new["key"] == match[0]["key"] else match[0]["end"] < new["t0"]
                 ):
@@ -285,10 +288,10 @@ class Judge:
                 id
                 and read.get("absent")
                 and not read.get("stale")
-                and self.by_id[id]["safe"] < read["t0"]
+                and self.by_id[id]["announced"] < read["t0"]
                 and self.hidden(self.by_id[id], read) is False
             ):
-                self.check("P32 P36", False, "a replicated id is not found", read)
+                self.check("P32 P36", False, "an announced id is not found", read)
             elif "sha" in read or read.get("absent"):
                 self.answer(
                     name, read if "sha" in read else None, read, {"get": "P31", "s3": "P50 P51", "python": "P56"}[way]
@@ -393,7 +396,7 @@ class Judge:
                     w
                     for w in self.by_id.values()
                     if w["name"].startswith(read["prefix"])
-                    and w["safe"] < read["t0"]
+                    and w["announced"] < read["t0"]
                     and w["id"] not in listed
                     and not self.doubts(read, w["name"])
                 ]

@@ -18,6 +18,7 @@ def confirm_writes(evidence: Evidence) -> None:
     for event in evidence.of["announced"] or evidence.of["replicated"]:
         for id in event["ids"]:
             for write in [evidence.by_id[id]] if id in evidence.by_id else _ending_with(evidence, parts.get(id)):
+                write["announced"] = min(write["announced"], event["t1"])
                 if event["t1"] < write["safe"]:
                     write["by"], write["safe"] = {"way": "events", "t1": event["t1"]}, event["t1"]
 

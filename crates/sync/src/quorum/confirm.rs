@@ -14,7 +14,7 @@ use super::pledge::{Pledging, Wish};
 use super::sweep::wish_for;
 use super::{CallId, Certainty, Knowledge, Roll, View};
 use crate::cx::Cx;
-use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS};
+use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::statement::{key_prefix, prefix};
@@ -76,6 +76,7 @@ struct Check {
     producer: MachineId,
     runs: Vec<Run>,
     since: Now,
+    not_before: Now,
     next_search: Now,
     /// The call that it waits for, and whether the book covered the runs when that began.
     call: Option<(CallId, bool)>,
@@ -112,6 +113,7 @@ impl Confirmations {
                 producer,
                 runs,
                 since: cx.now,
+                not_before: cx.now,
                 next_search: cx.now + PAUSE,
                 call: None,
             });
@@ -133,6 +135,9 @@ impl Confirmations {
         }
         let (mut id, mut producers) = (None, BTreeSet::new());
         for check in self.checks.iter_mut().filter(|check| check.call.is_none()) {
+            if !cx.is_due(check.not_before) {
+                continue;
+            }
             let is_covered = are_covered(cx, knowledge, check.producer, &check.runs);
             if (is_covered || cx.is_due(check.next_search)) && producers.len() < NAMED_PRODUCERS {
                 check.call = Some((*id.get_or_insert_with(|| CallId(cx.next_number())), is_covered));
@@ -148,6 +153,12 @@ impl Confirmations {
             Vec::from_iter(self.checks.extract_if(.., |it| it.call.is_some_and(|call| call.0 == id)))
         {
             let was_covered = check.call.take().is_some_and(|(_, was_covered)| was_covered);
+            // A split may only just have healed, and the archives not have dialled each other yet.
+            if !has_quorum && cx.now < check.since + REDIAL + 2 * PAUSE {
+                check.not_before = cx.now + PAUSE;
+                self.checks.push(check);
+                continue;
+            }
             if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
                 if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
                     wish_all(cx, view, pledging, check.producer, &check.runs);
