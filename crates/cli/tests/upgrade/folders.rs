@@ -78,8 +78,10 @@ fn opens_and_sends_its_backlog(name: &str) -> Result<()> {
     assert_eq!(analyst.get("gateway-0/rewritten")?, b"second");
     assert_eq!(analyst.get("gateway-0/large")?, [0; 270_000]);
     let rows = fs::read(logger.join("level.csv"))?;
+    // That build recorded no order between a gateway's runs, so rows from two of them are a conflict, which now exits 3.
+    let flags: &[&str] = if name == "second-format.tar.gz" { &["--stale"] } else { &[] };
     wait_until("the rest of the rows", || {
-        let read = analyst.get("gateway-0/level.csv")?;
+        let read = analyst.output(analyst.command([&["get", "gateway-0/level.csv"], flags].concat()))?;
         assert!(read.starts_with(b"row 1\nrow 2\nrow 3\nrow 4\n") && rows.starts_with(&read), "{read:?}");
         Ok(read == rows)
     })?;

@@ -10,7 +10,8 @@ use super::Side;
 use super::alerts::list;
 use crate::limits::SILENCE;
 use crate::quorum::{
-    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, Tally, at_best, is_small,
+    Absences, Caller, Certainty, HandOver, Inquiries, Lists, Outlook, Purpose, Scope, Tally, at_best,
+    is_small,
 };
 use crate::{Engine, Fault, Now};
 
@@ -223,7 +224,8 @@ impl Engine {
         let (dark, live) = (self.dark_archives(), self.tally_of_the_live());
         let lists = &self.roll_calls.knowledge.lists;
         let said = lists.said_to_be_long_dark(cx!(self));
-        let long_dark = self.list_names(&(&said & &dark)).map(|names| format!("dark for over a week: {names}"));
+        let long_dark =
+            self.list_names(&(&said & &dark)).map(|names| format!("dark for over a week: {names}"));
         // A small list never has more to spare, so `holders_dark` says it all.
         let not_dark: Tally = at_best(lists.members() - &dark).into_iter().chain(live).collect();
         let spare = lists.lists().spare_for_writes(&not_dark);
