@@ -113,7 +113,7 @@ impl Call for Args {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
                 tokio::select! {
                     replicated = node.replicate() => replicated?,
-                    announced = node.is_announced() => _ = announced?,
+                    announced = node.is_announced() => announced.map(drop)?,
                 }
                 Ok(node.status())
             } else if self.follows_write {

@@ -1243,7 +1243,9 @@ fn what_only_one_archive_knows_of_is_not_forgotten_while_that_is_stopped() -> Re
     for name in ["archive-1", "archive-2", "archive-3"] {
         mesh[name].stop();
         mesh[name].start()?;
-        mesh[name].sync()?;
+        wait_until("it to be sure", || {
+            Ok(mesh[name].json::<serde_json::Value>(&["status"])?["reads"]["spare"] == 1)
+        })?;
     }
     assert_not_whole(analyst, &get, "three have signed for them")?;
     let refusal = analyst.remove("archive-0", &["--sync-timeout=10s"]).unwrap_err().to_string();

@@ -16,7 +16,9 @@ use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
-use blindmesh_sync::wire::{self, Contents, Lane, Piece, ProducerRuns, RelayedReport, Report, Response, Summary};
+use blindmesh_sync::wire::{
+    self, Contents, Lane, Piece, ProducerRuns, RelayedReport, Report, Response, Summary,
+};
 use blindmesh_sync::{Answer, Fault, Faults, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
 
@@ -100,8 +102,12 @@ impl Lair {
             }
             Message::Call { call, .. } | Message::PassCall { call, .. } => {
                 let (heads, differing, stage) = (heads.clone(), Vec::new(), Default::default());
-                let response = Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
-                Some((Message::Called { nonce: call.nonce, piece: Piece::Response(response.into(), None) }, true))
+                let response =
+                    Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
+                Some((
+                    Message::Called { nonce: call.nonce, piece: Piece::Response(response.into(), None) },
+                    true,
+                ))
             }
             _ => None,
         };
