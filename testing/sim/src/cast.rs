@@ -55,11 +55,12 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
         roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");
     }
     roster.admit(founder, &requests[counts[0].1..], false).expect("admitting the rest");
-    roster.mint(founder, OpeningKey::generate(&mut entropy).sealing_key()).expect("minting");
+    let generation_key = OpeningKey::generate(&mut entropy);
+    roster.mint(founder, generation_key.sealing_key()).expect("minting");
     let machines = signers.into_iter().map(|(role, name, signer, opening_key)| {
         let config = config(role, dice);
         let mut machine = Machine::new(name, role, signer, config, roster.clone(), dice);
-        machine.opening_key = opening_key;
+        machine.opening_keys = opening_key.map(|own| (own, generation_key.clone()));
         machine
     });
     (recovery, machines.collect())

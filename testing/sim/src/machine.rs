@@ -19,8 +19,8 @@ pub struct Machine {
     pub name: String,
     pub role: Role,
     pub signer: Signer,
-    /// Only an analyst has one.
-    pub opening_key: Option<OpeningKey>,
+    /// An analyst's own key, and that of the mesh's first generation.
+    pub opening_keys: Option<(OpeningKey, OpeningKey)>,
     pub config: Config,
     /// The copy in its identity folder, which a wipe leaves alone.
     pub roster: Roster,
@@ -42,7 +42,7 @@ pub struct Node {
     pub outbox: Option<Arc<Outbox>>,
     pub card: Card,
     /// The reads and writes that wait for the disk.
-    pub queued_io: Option<QueuedIo>,
+    pub queued_io: QueuedIo,
     chain: Option<Chain>,
     started_at: Now,
     /// When its next tick is on the agenda.
@@ -64,7 +64,7 @@ impl Machine {
             name,
             role,
             signer,
-            opening_key: None,
+            opening_keys: None,
             config,
             roster,
             disk: MemDisk::with_seed(dice.u64(..)),
@@ -106,7 +106,7 @@ impl Machine {
             ..Options::default()
         };
         let store = Store::open(disk, mesh, options)?;
-        let queued_io = store.queued_io();
+        let queued_io = store.standing_io();
         let card = Card::new(self.disk.clone(), mesh);
         let outbox = (self.role != Role::Archive)
             .then(|| Outbox::open(Arc::new(card.clone()), mesh, &mut entropy(dice)))

@@ -65,7 +65,7 @@ pub fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violati
     let (recovery, mut machines) =
         cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
-    let readings = has_reader.then(|| Readings::grant(&mut machines, READER, &mut dice));
+    let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);
     world.readings = readings;
     let changes = if world.dice.u8(..3) == 0 { world.dice.usize(1..=3) } else { 0 };

@@ -58,7 +58,7 @@ impl Laptop {
     fn warm(&self) {
         let mut world = self.world.lock();
         let node = world.machines[self.process.0].node.as_ref().expect("the laptop runs");
-        node.queued_io.iter().for_each(|queued| _ = queued.run());
+        _ = node.queued_io.run();
         world.call(self.process, |engine, now| engine.warmed(now));
     }
 

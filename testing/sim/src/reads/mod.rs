@@ -51,19 +51,14 @@ pub fn run_reads(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 }
 
 impl Readings {
-    /// Gives the mesh a generation whose key the reader has. No machine may have started.
-    pub fn grant(machines: &mut [Machine], reader: usize, dice: &mut Rng) -> Self {
-        let mut entropy = entropy(dice);
-        let (key, secret) = (
-            machines[reader].opening_key.clone().expect("it is an analyst"),
-            OpeningKey::generate(&mut entropy),
-        );
-        let (founder, mut roster) = (machines[0].signer.clone(), machines[0].roster.clone());
-        roster.mint(&founder, secret.sealing_key()).expect("the founder may mint");
+    /// Grants the reader the mesh's first generation.
+    pub fn grant(machines: &[Machine], reader: usize, dice: &mut Rng) -> Self {
+        let (key, secret) = machines[reader].opening_keys.clone().expect("it is an analyst");
+        let Machine { signer: founder, roster, .. } = &machines[0];
         let generation = roster.current_generation().expect("it has just been minted");
         let recipient = (machines[reader].id(), &key.sealing_key());
-        let envelope = secret.seal_envelope(&founder, roster.heads(), generation, recipient, &mut entropy);
-        machines.iter_mut().for_each(|machine| machine.roster = roster.clone());
+        let envelope =
+            secret.seal_envelope(founder, roster.heads(), generation, recipient, &mut entropy(dice));
         let (versions, announced, queries, calls) = Default::default();
         Self { key, envelope, versions, announced, queries, calls }
     }
