@@ -41,6 +41,10 @@ we take it. So a call remembers the digests that it has learnt, and names those 
 stored my gift" cannot be read off digests: the other may have replaced our announcement by a link that only its own batches show. So it says
 that it has kept the gift, and signs the whole call if that was passed on.
 
+**Two holes in my first build,** both found by reading it again. A digest leaves out who signed, and a caller ignored announcements by strangers.
+So a liar could send the right runs under worthless signers, and the honest archives that named the same digest then counted as heard. And a liar that
+was asked for a page could keep the others waiting by never ending it. Now such a page counts for nothing, and after a second two archives are asked.
+
 ## What a round is
 
 The model asks in strict rounds, and starts again if the second round's answers are not from the first round's archives. On a real network the fastest

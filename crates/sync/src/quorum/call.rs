@@ -163,8 +163,10 @@ impl Call {
             }
         }
         let mut ours = Ours::new(&self.subject, knowledge);
-        let mut is_paging =
-            self.lines.values().filter_map(Line::paging_since).any(|at| !cx.is_due(at + HEDGE));
+        let mut paging =
+            self.lines.values().filter_map(Line::paging_since).filter(|&at| !cx.is_due(at + HEDGE)).count();
+        // One archive can lie, and send useless pages for ever. So after a moment a second is asked too.
+        let most_paging = if paging > 0 && cx.is_due(self.began + HEDGE) { 2 } else { 1 };
         for (&archive, line) in &mut self.lines {
             match line.unlearnt(&mut ours, &mut self.learnt) {
                 Some(0) => {
@@ -174,9 +176,9 @@ impl Call {
                     }
                 }
                 // Most archives have the same, so one is asked for much, and the others wait to see if that will do.
-                Some(unlearnt) if !is_paging || unlearnt <= self.subject.parts.count() / 8 => {
+                Some(unlearnt) if paging < most_paging || unlearnt <= self.subject.parts.count() / 8 => {
                     line.ask_for_page(cx, archive, self.rounds.next_moment(), &mut ours, &self.learnt);
-                    is_paging = true;
+                    paging += 1;
                     cx.wake_by(cx.now + HEDGE);
                 }
                 Some(_) | None => {}

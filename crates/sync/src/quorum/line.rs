@@ -281,7 +281,7 @@ impl Line {
             Way::Through(_) => question.heard_at.max(open.heard_at.min(question.at + earned)),
         };
         let is_silent = cx.now > heard_at + QUERY_SILENCE + 3 * open.rtt.max(shared_rtt);
-        if is_silent || cx.now > question.heard_at + QUERY_TIMEOUT + earned {
+        if is_silent || cx.now > question.at + QUERY_TIMEOUT + earned {
             match question.way {
                 Way::Direct(conn) => cx.penalise(conn),
                 Way::Through(_) => self.is_mute |= open.heard_at > question.at,
@@ -309,7 +309,9 @@ impl Line {
             }
             return None;
         }
-        let State::Answered(question, response) = std::mem::take(&mut self.state) else { return None };
+        let State::Answered(mut question, response) = std::mem::take(&mut self.state) else { return None };
+        // A digest leaves out who signed. So these would pass for a part that honest archives name, and add nothing to our book.
+        question.received.retain(|it| it.has_rightful_signers(cx.roster));
         let news = question.received.iter().filter(|it| knowledge.is_news(cx, it)).cloned().collect();
         let nonce = question.nonce;
         self.state = State::Checking(question, response);

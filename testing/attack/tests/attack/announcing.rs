@@ -302,3 +302,59 @@ fn an_archive_that_is_put_back_with_its_memory_is_unsure_once_it_notices_until_t
     ring.run_for(30 * SECOND);
     assert!(ring.engine(ARCHIVES[0]).is_sure());
 }
+
+/// More runs than an archive sends unasked.
+fn with_ten_runs() -> Ring {
+    let (mut ring, mut thief) = (archives(), Thief::of(STOLEN_GATEWAY));
+    (0..10).for_each(|run| _ = plant(&mut ring, &ARCHIVES, &mut thief, (2 * run, None)));
+    ring.run_for(20 * SECOND);
+    ring
+}
+
+#[test]
+fn a_page_with_the_right_runs_and_worthless_signers_does_not_stand_for_what_honest_archives_name() {
+    for liar in ARCHIVES {
+        let mut ring = with_ten_runs();
+        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+            Some(Message::Called { nonce, piece: Piece::Announcements(mut page) }) if from == liar => {
+                page.iter_mut().for_each(|it| it.pledges[0].signer = CAST.signers[STRANGER].id());
+                vec![frame(&Message::Called { nonce, piece: Piece::Announcements(page) })]
+            }
+            _ => vec![sent],
+        });
+        let roll = read(&mut ring);
+        assert_eq!((roll.certainty, roll.announced.values().flatten().count()), (Certainty::Certain, 10));
+    }
+}
+
+#[test]
+fn an_archive_whose_page_never_ends_holds_up_no_read() {
+    for liar in ARCHIVES {
+        let (mut ring, dripping) = (with_ten_runs(), Rc::new(RefCell::new(None)));
+        let nonce_of_page = dripping.clone();
+        ring.tap = Box::new(move |from, sent| match message(sent.clone()) {
+            Some(Message::Called { nonce, piece }) if from == liar => {
+                let mut known = nonce_of_page.borrow_mut();
+                if matches!(piece, Piece::Announcements(_)) {
+                    *known = Some(nonce);
+                }
+                Vec::from_iter((*known != Some(nonce)).then_some(sent))
+            }
+            _ => vec![sent],
+        });
+        ring.start(ADMIN, |config| config.keep = Keep::Own);
+        let began = ring.now;
+        ring.engine(ADMIN).call_roll(began, Purpose::Read, Scope::All, None);
+        while ring.rolls.is_empty() {
+            assert!(ring.now < began + 30 * SECOND, "the read waits for it");
+            let from_liar =
+                |line: &Line| line.0 == ADMIN && ring.far_end(*line).is_some_and(|far| far.0 == liar);
+            let (line, nonce) = (ring.lines().into_iter().find(from_liar), *dripping.borrow());
+            if let Some((line, nonce)) = line.zip(nonce) {
+                ring.say(line, &Message::Called { nonce, piece: Piece::Announcements(Vec::new()) });
+            }
+            ring.run_for(SECOND / 4);
+        }
+        assert_eq!(ring.rolls[0].certainty, Certainty::Certain);
+    }
+}
