@@ -29,7 +29,7 @@ With the signers that the design first had, those of the new list, a laptop that
 | Left out | Seed | What goes wrong |
 |---|--:|---|
 | Only the list before may vote | 5 | The thief's forty capture a laptop. |
-| One vote is not enough | SEVERAL | The liar signs for them. |
+| One vote is not enough | 4 | The liar signs for them. |
 | A restatement outranks every roster that lacks it | 0 | A thief that has swamped the list keeps it for ever. |
 | An answer does not count if its list is unproved | 8 | Its archive has dropped the proposal that the reader needed to see. |
 | A call begins afresh when its lists change | 3,591 | The new list's answers from before the hand-over count once it stands alone. |
