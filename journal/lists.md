@@ -49,6 +49,8 @@ It leaves out timing, the first list, lists below three, forks among honest arch
 - **A proposal can be dropped by a machine that has just learned of another completion,** if that list has not voted for it. So a hand-over waits until every archive says that it has votes from each live list. That is what *firm* means.
 - **A restatement that had not seen the archives that it drops.** At first any restatement forced the hand-over. An old test then showed a loss: an admin with no link restates, half of the list goes unseen, and reads fall silent where they used to warn.
   Now those archives must be in a restatement's past. It costs a second restatement after some thefts, as it did before.
+- **A bound that kept out its own cure.** At most 64 proposals are live, and I first refused any more. With one dead archive in a small list and 64 changes, the removal of that archive could then never be proposed, and a thief
+  with three votes could have shut out a restatement. Now the earliest go. That is outside the proof, and the model has no such bound.
 
 ## What a thief can still do
 

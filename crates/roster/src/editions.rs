@@ -33,9 +33,9 @@ impl Edition {
         &self.heads
     }
 
-    /// How many records it has.
-    pub fn record_count(&self) -> usize {
-        self.records.len()
+    /// Orders editions alike on every machine, and each after all that it is later than.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.restatements.len(), self.records.len())
     }
 
     /// Whether it has every record of the other.

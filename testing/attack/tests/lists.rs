@@ -450,3 +450,24 @@ fn a_gateway_gets_three_findings_at_its_start_and_leaves_an_archive_that_withhol
     assert!(sends_after_start(&mut ring, true));
     assert_eq!(delivered.get(), 3);
 }
+
+#[test]
+fn more_proposals_than_can_be_live_do_not_keep_out_the_one_that_ends_them() {
+    let all = spares(45);
+    let mut ring = mesh_of(&all[..5]);
+    ring.stop(all[0]);
+    for &archive in &all[5..] {
+        change(&mut ring, all[1], |roster| admit(roster, ADMIN, &[archive]));
+        change(&mut ring, all[1], |roster| without(roster, &[archive]));
+    }
+    assert_eq!(read(&mut ring), Some(1));
+    change(&mut ring, all[1], |roster| without(roster, &all[..1]));
+    assert_eq!(live(&mut ring, all[1], SPARES), &all[1..5]);
+}
+
+#[test]
+fn the_model_of_the_rule_finds_no_fault() {
+    let model = concat!(env!("CARGO_MANIFEST_DIR"), "/../../experiments/model/quorum_model.py");
+    let played = std::process::Command::new("python3").args(["-B", model, "check", "50"]).output().unwrap();
+    assert!(played.status.success(), "{played:?}");
+}

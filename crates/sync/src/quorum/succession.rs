@@ -146,14 +146,15 @@ impl Succession {
     fn take_proposals(&mut self, roster: &Roster, votes: &[&Vote]) {
         let earlier = std::mem::take(&mut self.proposals);
         let votes = Vec::from_iter(earlier.iter().flat_map(|it| &it.votes).chain(votes.iter().copied()));
-        for (edition, votes) in editions(roster, Step::Proposal, &votes) {
-            if self.proposals.len() == PROPOSALS || self.proof(roster, &edition, votes.clone()).is_none() {
-                continue;
-            }
+        let mut proved = editions(roster, Step::Proposal, &votes);
+        proved.retain(|(edition, votes)| self.proof(roster, edition, votes.clone()).is_some());
+        // Of too many, the earliest go. The latest is the one that can end them all.
+        proved.drain(..proved.len().saturating_sub(PROPOSALS));
+        for (edition, votes) in proved {
             let known = earlier.iter().find(|it| it.list.heads() == edition.heads());
             let list = known.map(|it| it.list.clone());
             let list = list.unwrap_or_else(|| List { archives: roster.archives_in(&edition), edition });
-            // Smaller editions come first, so every list that this one could follow is live by now.
+            // Earlier editions come first, so every list that this one could follow is live by now.
             let mut kept = Vec::new();
             for older in self.live() {
                 let voters = Voters::of(roster, Some(older), &list.edition);
@@ -174,14 +175,14 @@ impl Succession {
     }
 }
 
-/// Each roster that has votes for this step and that we have whole, the smallest first, with those votes.
+/// Each roster that has votes for this step and that we have whole, the earliest first, with those votes.
 fn editions<'a>(roster: &Roster, step: Step, votes: &[&'a Vote]) -> Vec<(Edition, Vec<&'a Vote>)> {
     let mut votes = Vec::from_iter(votes.iter().copied().filter(|vote| vote.step == step));
     votes.sort_by_key(|vote| &vote.roster);
     let groups = votes.chunk_by(|one, other| one.roster == other.roster);
     let mut editions =
         Vec::from_iter(groups.filter_map(|group| Some((roster.edition(&group[0].roster)?, group.to_vec()))));
-    editions.sort_by_key(|(edition, _)| edition.record_count());
+    editions.sort_by_key(|(edition, _)| edition.rank());
     editions
 }
 
