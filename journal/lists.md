@@ -29,7 +29,7 @@ With the signers that the design first had, those of the new list, a laptop that
 | Left out | Seed | What goes wrong |
 |---|--:|---|
 | Only the list before may vote | 5 | The thief's forty capture a laptop. |
-| One vote is not enough | SEVERAL | The liar signs for them. |
+| One vote is not enough | 4 | The liar signs for them. |
 | A restatement outranks every roster that lacks it | 0 | A thief that has swamped the list keeps it for ever. |
 | An answer does not count if its list is unproved | 8 | Its archive has dropped the proposal that the reader needed to see. |
 | A call begins afresh when its lists change | 3,591 | The new list's answers from before the hand-over count once it stands alone. |
@@ -49,6 +49,8 @@ It leaves out timing, the first list, lists below three, forks among honest arch
 - **A proposal can be dropped by a machine that has just learned of another completion,** if that list has not voted for it. So a hand-over waits until every archive says that it has votes from each live list. That is what *firm* means.
 - **A restatement that had not seen the archives that it drops.** At first any restatement forced the hand-over. An old test then showed a loss: an admin with no link restates, half of the list goes unseen, and reads fall silent where they used to warn.
   Now those archives must be in a restatement's past. It costs a second restatement after some thefts, as it did before.
+- **A bound that kept out its own cure.** At most 64 proposals are live, and I first refused any more. With one dead archive in a small list and 64 changes, the removal of that archive could then never be proposed, and a thief
+  with three votes could have shut out a restatement. Now the earliest go. That is outside the proof, and the model has no such bound.
 
 ## What a thief can still do
 
