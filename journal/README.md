@@ -37,6 +37,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Thin lines](thin-lines.md) | Why home servers collapsed, and one budget for all connections |
 | [First copies first](first-copies-first.md) | Further copies wait for uploads, one gauge for every rate, and each rule switched off |
 | [One budget](one-budget.md) | Counting what the kernel has had acknowledged, and what each rule for load buys |
+| [The scarcest first](scarcest-first.md) | Taking back a long request that keeps scarcer objects waiting |
 | [The census](census.md) | Counting runs, on heartbeats that answer our own question |
 | [Audits](audits.md) | Checking claims, scrubbing, and salvaging what rotted everywhere |
 | [Long copies](long-copies.md) | An object that takes minutes to copy goes once, and a slow archive is not accused |

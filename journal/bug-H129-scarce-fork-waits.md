@@ -1,6 +1,6 @@
 # H129: the scarce side of a fork waits behind objects that are safe
 
-**This bug is open.**
+**This bug is fixed:** see [The scarcest objects go first](scarcest-first.md). The rest of this page is from when it was open.
 
 **How it showed.** The lab's `chaos` once broke `noticed` on an overloaded host: after two faults, repair stood still for 60 s with one and two copies left to make. Nothing of that run was kept.
 Reading the fetcher for a cause found this one, and a script in `testing/known` shows it on real processes. An archive on a slow line fetches 30 photographs that have three copies, while one side of the same gateway's fork has only one.

@@ -18,6 +18,13 @@ pub(super) enum Need {
     Fork(Range<u64>),
 }
 
+impl Need {
+    pub fn overlaps(&self, other: &Range<u64>) -> bool {
+        let (Self::Gap(positions) | Self::Fork(positions)) = self;
+        positions.start < other.end && other.start < positions.end
+    }
+}
+
 /// The shelf that this node fills.
 pub(super) fn shelf(config: &Config) -> Shelf {
     if config.keep == Keep::Catalog { Shelf::Listed } else { Shelf::Held }
@@ -73,6 +80,12 @@ impl<'a> Ours<'a> {
         let reached = parts.last().map_or(run.end, |(_, positions)| positions.start);
         let step = (run.end - reached).max(1);
         (reached > run.start).then(|| Need::Fork(reached.saturating_sub(step).max(run.start)..reached))
+    }
+
+    /// The same of any run, if we have other batches where its chain goes on. So it is no mere gap, but a fork.
+    pub fn rival(self, run: &Run) -> Option<Need> {
+        let is_taken = |position| self.runs().iter().any(|our| our.positions().contains(&position));
+        self.fork(run).filter(|need| matches!(need, Need::Fork(positions) if is_taken(positions.end - 1)))
     }
 
     /// Whether we have all of some runs.

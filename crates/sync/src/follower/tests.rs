@@ -1192,3 +1192,71 @@ fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_res
         assert!(scene.follower.known_lacks(&scene.kit.cx()).is_empty());
     }
 }
+
+/// Three peers have ten objects, and the first of those is arriving from one of them, with no end. Then `scarce` is called
+/// with that peer. Gives it, its request's number, and the requests and withdrawals of the next three seconds.
+fn beside_a_safe_transfer(scarce: impl Fn(&mut Scene, usize)) -> (usize, u64, Vec<(usize, Message)>) {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    let (busy, number) = scene.request();
+    let (conn, began) = (scene.peers[busy], scene.kit.now);
+    scarce(&mut scene, busy);
+    let mut sent = Vec::new();
+    for _ in 0..12 {
+        sent.extend(scene.run_with(STEP, &Endless { conn, began, now: scene.kit.now, bytes_per_s: 100_000 }));
+    }
+    sent.retain(|(_, message)| matches!(message, Message::Want(_) | Message::Withdraw(_)));
+    (busy, number, sent)
+}
+
+#[test]
+fn a_safe_transfer_gives_way_to_scarce_objects_of_the_same_gateway() {
+    for claimed in [0..20, 10..20] {
+        let (busy, number, sent) = beside_a_safe_transfer(|scene, _| {
+            claim_runs(scene, 3, id(GATEWAYS[0]), vec![Run { start: claimed.start, ..runs(20)[0] }]);
+        });
+        let [(from, Message::Withdraw(withdrawn)), (3, Message::Want(want))] = &sent[..] else {
+            panic!("{sent:?}")
+        };
+        assert_eq!((*from, *withdrawn, want.positions.clone()), (busy, number, 10..20));
+    }
+}
+
+#[test]
+fn a_safe_transfer_gives_way_to_another_gateways_scarce_objects_only_if_they_need_its_source() {
+    let (busy, number, sent) =
+        beside_a_safe_transfer(|scene, it| claim_runs(scene, it, id(GATEWAYS[1]), runs(5)));
+    let is_withdrawal =
+        |it: &(usize, Message)| matches!(it, (from, Message::Withdraw(n)) if (*from, *n) == (busy, number));
+    assert!(sent.iter().any(is_withdrawal), "{sent:?}");
+
+    let (.., sent) = beside_a_safe_transfer(|scene, _| claim_runs(scene, 3, id(GATEWAYS[1]), runs(5)));
+    assert!(matches!(sent[..], [(3, Message::Want(_))]), "{sent:?}");
+}
+
+#[test]
+fn a_transfer_gives_way_that_was_asked_for_before_the_other_holders_had_been_heard() {
+    let mut scene = Scene::new();
+    scene.claim(0, 10);
+    let ((_, number), conn, began) = (scene.request(), scene.peers[0], scene.kit.now);
+    (1..3).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(3, 20);
+    let sent = (0..12).flat_map(|_| {
+        let now = scene.kit.now;
+        scene.run_with(STEP, &Endless { conn, began, now, bytes_per_s: 100_000 })
+    });
+    assert!(
+        sent.into_iter().any(|it| matches!(it, (0, Message::Withdraw(withdrawn)) if withdrawn == number))
+    );
+}
+
+#[test]
+fn the_scarce_side_of_a_fork_is_asked_for_before_safe_objects() {
+    let mut scene = Scene::new();
+    let ours = vec![(id(GATEWAYS[0]), vec![list_one(&mut scene, 0)])];
+    scene.follower.on_committed(&mut scene.kit.cx(), ours);
+    (0..3).for_each(|peer| scene.claim(peer, 40));
+    scene.claim(3, 1);
+    let asked = wants(scene.run_for(STEP));
+    assert_eq!(asked.first().map(|(peer, want)| (*peer, want.positions.clone())), Some((3, 0..1)));
+}

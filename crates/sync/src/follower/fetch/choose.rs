@@ -1,4 +1,4 @@
-//! What to ask for next of one producer: a gap, else the other side of a fork, else its own offer.
+//! What to ask for next of one producer: what is scarce, else a gap, else the other side of a fork, else its own offer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -46,7 +46,12 @@ impl Fetcher {
         }
         let gaps = self.without_what_is_coming(cx.now, producer, gaps);
         let is_only_gap = gaps.len() == 1;
-        let (mut positions, copies) = self.choose_gap(cx, view, producer, gaps.into_iter())?;
+        let gap = self.choose_gap(cx, view, producer, gaps.into_iter());
+        let fewest_copies = gap.as_ref().map_or(COPIES, |&(_, copies)| copies);
+        if let Some(fork) = self.choose_scarce_fork(cx, view, producer, &claims, fewest_copies) {
+            return Some(fork);
+        }
+        let (mut positions, copies) = gap?;
         let is_pressed = self.pending.get(&producer)?.scarce.is_some()
             || self.open_for(producer).any(|request| request.copies < COPIES);
         if copies >= COPIES && is_pressed && self.open_for(producer).next().is_some() {
@@ -176,6 +181,36 @@ impl Fetcher {
             Role::Archive => RELAY_GRACE,
             _ => Duration::ZERO,
         }
+    }
+
+    /// The side of a fork that has fewer copies than this. By their positions, each side would pass for a copy of the other.
+    fn choose_scarce_fork(
+        &mut self,
+        cx: &Cx,
+        view: &View,
+        producer: MachineId,
+        claims: &[(ConnId, Run)],
+        fewer_than: usize,
+    ) -> Option<Choice> {
+        let mut sources_by_run = BTreeMap::<Run, Vec<(ConnId, Run)>>::new();
+        claims.iter().for_each(|&claim| sources_by_run.entry(claim.1).or_default().push(claim));
+        let mut few = Vec::from_iter(sources_by_run.into_iter().filter(|(_, by)| by.len() < fewer_than));
+        few.sort_by_key(|(_, sources)| sources.len());
+        let ours = Ours::of(cx, producer);
+        for (run, sources) in few {
+            match ours.rival(&run) {
+                Some(need) if self.open_for(producer).any(|it| need.overlaps(&it.positions)) => {}
+                Some(need) => return Some(Choice { copies: sources.len(), need, sources }),
+                None => {
+                    // An archive that only lags is settled now, or each ranking would look its tip up in the index.
+                    let claimers = sources.iter().filter_map(|&(conn, _)| Some(cx.conns.get(conn)?.peer));
+                    for archive in claimers.filter(|&it| ours.has_all(view.claims.runs(it, producer))) {
+                        self.pending.get_mut(&producer)?.claimers.remove(&archive);
+                    }
+                }
+            }
+        }
+        None
     }
 
     /// With no gaps left, the fingerprints are compared. A claim that matches is settled.

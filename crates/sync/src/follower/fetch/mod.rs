@@ -6,8 +6,10 @@
 //!
 //! `schedule` gives a producer its turn, `choose` says what to ask for and `source` whom, and `request` sees
 //! it through. No more is asked for than our line carries, and `pause` lets first copies go first.
+//! `displace` takes back a long request that would keep scarcer objects waiting.
 
 mod choose;
+mod displace;
 mod pause;
 mod request;
 mod schedule;
@@ -40,6 +42,7 @@ pub(crate) struct Fetcher {
     /// Those of them whose turn came while all their sources were busy, the most pressing first.
     passed_over: VecDeque<MachineId>,
     next_ranking: Now,
+    next_displacing: Now,
     next_reconsidering: Now,
     /// When an archive last came within reach.
     met_at: Now,

@@ -39,6 +39,8 @@ pub(super) struct Request {
     pub conn: ConnId,
     pub positions: Range<u64>,
     pub copies: usize,
+    /// It is for the other side of a fork, whose copies cannot be counted by position.
+    pub is_for_fork: bool,
     /// How much the shelf had there when we asked.
     before: u64,
     asked_at: Now,
@@ -112,6 +114,7 @@ impl Fetcher {
             conn,
             positions: positions.clone(),
             copies,
+            is_for_fork: newest_first,
             before: Ours::of(cx, producer).count_within(&positions),
             asked_at: cx.now,
             expected_bytes: self.object_size.expect(&positions, max_bytes),

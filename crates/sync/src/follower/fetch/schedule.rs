@@ -35,6 +35,11 @@ impl Fetcher {
                 self.reconsider_claims_of(cx, view.claims, producer);
             }
         }
+        // Only a node that keeps the bodies makes a copy.
+        if cx.config.keep == Keep::All && cx.now >= self.next_displacing {
+            self.next_displacing = cx.now + RELAY_GRACE / 2 + pause_after_ranking(self.pending.len());
+            self.displace_for_the_scarce(cx, view);
+        }
         let is_stale = cx.now > self.next_ranking + RELAY_GRACE / 2;
         if (self.ranked.is_empty() || is_stale) && self.can_fetch(cx, view) && cx.is_due(self.next_ranking) {
             self.rank_producers(cx, view);
@@ -86,13 +91,18 @@ impl Fetcher {
         by_source.values().map(|&bytes| bytes.min(share_bytes)).sum::<u64>() >= budget_bytes
     }
 
-    fn can_fetch(&self, cx: &mut Cx, view: &View) -> bool {
+    fn can_fetch(&self, cx: &Cx, view: &View) -> bool {
+        self.has_capacity(cx, view) && self.pending.keys().any(|&id| self.spare_requests(id) > 0)
+    }
+
+    /// Whether the line and the disk have room for one more request.
+    pub(super) fn has_capacity(&self, cx: &Cx, view: &View) -> bool {
         let has_capacity = self.open.values().filter(|request| !request.is_overdue).count() < WANTS
             && !self.has_spent(view.load)
             && cx.store.unsynced_bytes() < UNSYNCED_BYTES;
         // While the index is being rebuilt, we may have it all already.
         let can_store = cx.has_room() && !cx.store.is_indexing();
-        has_capacity && can_store && self.pending.keys().any(|&id| self.spare_requests(id) > 0)
+        has_capacity && can_store
     }
 
     /// Fewest copies first, and among equals whoever has waited longest. Each node shuffles that order a
@@ -108,7 +118,10 @@ impl Fetcher {
         ranked.sort_unstable_by(|a, b| b.cmp(a));
         self.passed_over.clear();
         self.ranked = ranked.into_iter().map(|(.., producer)| producer).collect();
-        self.next_ranking =
-            cx.now + RANK_EVERY.max(RANK_PAUSE_PER_PRODUCER * idle.len().try_into().unwrap_or(u32::MAX));
+        self.next_ranking = cx.now + pause_after_ranking(idle.len());
     }
+}
+
+fn pause_after_ranking(producers: usize) -> Duration {
+    RANK_EVERY.max(RANK_PAUSE_PER_PRODUCER * producers.try_into().unwrap_or(u32::MAX))
 }
