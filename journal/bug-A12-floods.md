@@ -38,4 +38,4 @@ In such a mesh an honest archive has 26 lists relayed to it, and one with an emp
 Dropping honest archives takes no attacker, and comes just when they are needed. The old bug takes two dozen hostile ones, so it is the lesser, and the bound was taken out.
 `a_storms_uploads_cost_an_empty_archive_none_of_the_long_lists_of_the_others` failed with it.
 
-**Still open.** The bounds add up, as above, and the script plays that.
+**A limit.** The bounds add up, as above.

@@ -17,6 +17,6 @@ That batch is now saved with the shift: `a_restart_after_a_shift_still_goes_on_f
 **By courier.** A laptop's file now says when a gateway has too many runs. One that has published nothing then goes on from one of the last 32, chosen at random, since many boots may be shown one file.
 It begins a new era, so it can export again what was refused. `an_empty_disk_goes_on_from_an_earlier_run_when_a_couriers_file_says_that_it_has_too_many` finds two runs without the fix.
 
-**Still open.** A gateway that has no memory and imports nothing still adds a run at each boot. No choice of its position helps: a run is a chain of hashes, and a boot knows neither the last batch nor whether there was one.
+**A limit.** A gateway that has no memory and imports nothing still adds a run at each boot. No choice of its position helps: a run is a chain of hashes, and a boot knows neither the last batch nor whether there was one.
 Any set of such batches may have been imported, so no bounded list of runs can say which. Taking more of them from couriers only moves the bound. Another member would have to chain them in a log of its own, and every
 reader, audit and repair would have to look inside that. That was not built.

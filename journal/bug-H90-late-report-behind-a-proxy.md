@@ -13,7 +13,7 @@ Two of H50's tests took ten bytes a second for a full line, which is this bug. T
 
 **Cost.** A line of under 1 kB a second can pass for dead until its first slow answers have come.
 
-**Still open.** If the laptop has just sent much into that proxy, or the archives send it much, the report is still late. The script now has it save 500 kB.
+**A limit.** If the laptop has just sent much into that proxy, such as 500 kB, or the archives send it much, the report is still late.
 That cannot be mended without bringing H50 back: for the first 30 s, a proxy that passes on 2 kB a second gives the node no more answers than one that passes on nothing.
 A laptop that was paused for 4.5 s in every 6.5 took 44 s to report three frozen archives, since each pause gives it another 8 s to ask. That is unchanged.
 

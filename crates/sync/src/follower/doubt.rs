@@ -14,11 +14,11 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use super::Claims;
-use super::probe::Probes;
+use super::probe::{Probes, witnesses};
 use super::traffic::Traffic;
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
+use crate::limits::{HEARTBEAT, SILENCE};
 
 /// It leaves time for a census, within the 30 s in which a silent archive is to be reported.
 const DOUBT: Duration = Duration::from_secs(25);
@@ -83,8 +83,7 @@ impl Doubts {
         let was_slow = cx.conns.line_delay.get(cx.now) >= SLOW;
         let is_slow = !is_any_prompt || was_slow || traffic.is_choked(cx);
         let slow_until = if was_slow { Now::MAX } else { traffic.may_be_full_until(cx) };
-        let heard = cx.conns.archives().filter(|(_, open)| cx.now < open.heard_at + LIVE_FOR);
-        let witnesses = Vec::from_iter(heard.map(|(conn, _)| conn));
+        let witnesses = witnesses(cx);
         self.archives.retain(|&archive, doubt| {
             let conn = cx.conns.to_archive(archive);
             let is_open = cx.now < doubt.until;

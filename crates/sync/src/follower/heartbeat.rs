@@ -125,6 +125,11 @@ impl Heartbeats {
         self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
     }
 
+    /// When the oldest ping was sent that has yet to be answered.
+    pub fn unanswered_since(&self, conn: ConnId) -> Option<Now> {
+        self.0.get(&conn)?.unanswered.front().map(|&(_, asked_at)| asked_at)
+    }
+
     /// Whether any archive answers without delay, which shows that our own line is not full.
     pub fn is_any_prompt(&self, now: Now) -> bool {
         self.0.values().any(|pings| pings.is_prompt(now))

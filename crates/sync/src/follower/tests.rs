@@ -1260,3 +1260,58 @@ fn the_scarce_side_of_a_fork_is_asked_for_before_safe_objects() {
     let asked = wants(scene.run_for(STEP));
     assert_eq!(asked.first().map(|(peer, want)| (*peer, want.positions.clone())), Some((3, 0..1)));
 }
+
+/// For how many seconds the first peer stays live once so many of the other three have lost it.
+fn outlives_its_loss(witnesses: usize, mut each_second: impl FnMut(&mut Scene)) -> usize {
+    let mut scene = Scene::new();
+    // A storm has made round trips long, so our own connection would outlast the heartbeat.
+    scene.kit.conns.get_mut(scene.peers[0]).unwrap().rtt = Duration::from_secs(5);
+    for &conn in &scene.peers[1..=witnesses] {
+        scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[1])]);
+    }
+    let is_live = |_: &usize| {
+        each_second(&mut scene);
+        scene.follower.claims().counts(id(ARCHIVES[1]))
+    };
+    let seconds = (0..60).take_while(is_live).count();
+    assert!(seconds == 60 || witnesses < 2 || scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
+    seconds
+}
+
+#[test]
+fn a_silent_archive_that_most_others_have_lost_is_dark_before_its_heartbeat_runs_out() {
+    let is_silent = |scene: &mut Scene| {
+        scene.kit.advance(4 * STEP);
+        scene.peers[1..].iter().for_each(|&it| scene.kit.conns.get_mut(it).unwrap().heard_at = scene.kit.now);
+        scene.follower.keep_house(&mut scene.kit.cx());
+    };
+    let (lost, kept) = (outlives_its_loss(2, is_silent), outlives_its_loss(1, is_silent));
+    assert!(lost <= 13 && kept >= 19, "{lost} and {kept}");
+}
+
+#[test]
+fn an_archive_that_only_we_can_reach_stays_live() {
+    assert_eq!(outlives_its_loss(3, |scene| drop(scene.run_for(4 * STEP))), 60);
+}
+
+#[test]
+fn an_archive_that_was_heard_through_others_is_dark_soon_after_they_have_all_lost_it() {
+    let mut scene = Scene::of(ADMIN);
+    let (nonce, through) = (0..8)
+        .flat_map(|_| scene.run_for(STEP))
+        .find_map(|(peer, message)| match message {
+            Message::Probe { nonce, .. } => Some((nonce, peer)),
+            _ => None,
+        })
+        .expect("a probe of the archive to which there is no connection");
+    let list = Footing::Whole.stamp(super::HaveList::default().digest());
+    let answer = crate::Answer::sign(&signer(ARCHIVES[0]), nonce, scene.kit.roster.heads(), Some(list));
+    scene.follower.on_answer(&mut scene.kit.cx(), scene.peers[through], answer);
+    for &conn in &scene.peers {
+        scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[0])]);
+    }
+    scene.run_for(Duration::from_secs(4));
+    assert!(scene.follower.claims().counts(id(ARCHIVES[0])), "it may only be restarting");
+    scene.run_for(Duration::from_secs(2));
+    assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[0])));
+}
