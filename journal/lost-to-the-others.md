@@ -17,7 +17,7 @@ Each column is one run with 100 gateways on packet links, on a busy host, as see
 The worst machines were the archives that only dial, and then the laptops. Both hear some archives only through others. They waited for the 20 s of a heartbeat to run out,
 though every other archive had told them within a second that it had lost that one. A direct connection is given up after 4 s and three round trips, which a storm lengthens, and its archive then had 5 s more to be dialled again.
 
-**What changed since `313f794` is not known.** No deadline of an archive's did. That commit did take slow archives for dark ([H37](README.md#the-bugs)), and the lab checks the number of dark
+**What changed since `313f794` is not known.** No deadline of an archive's did. That commit did take slow archives for dark ([H37](bug-H37-heartbeats-behind-have-lists.md)), and the lab checks the number of dark
 archives and not their names. So false reports may have made up the number. That is a guess: the old commit was not built again.
 
 ## What was weighed
