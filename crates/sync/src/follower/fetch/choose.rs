@@ -22,6 +22,8 @@ use crate::{ConnId, Now};
 const OFFER_GRACE: Duration = Duration::from_secs(3);
 /// A gap is worth cutting if it would take this many answers.
 const ANSWERS_WORTH_STRIPES: u64 = 4;
+/// How many of a producer's runs are compared with ours while it still has gaps. A thief can make thousands.
+const COMPARED_AT_ONCE: usize = 32;
 
 impl Fetcher {
     pub(super) fn choose(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
@@ -194,21 +196,24 @@ impl Fetcher {
     ) -> Option<Choice> {
         let mut sources_by_run = BTreeMap::<Run, Vec<(ConnId, Run)>>::new();
         claims.iter().for_each(|&claim| sources_by_run.entry(claim.1).or_default().push(claim));
+        let ours = Ours::of(cx, producer);
+        ours.runs().iter().for_each(|run| _ = sources_by_run.remove(run));
         let mut few = Vec::from_iter(sources_by_run.into_iter().filter(|(_, by)| by.len() < fewer_than));
         few.sort_by_key(|(_, sources)| sources.len());
-        let ours = Ours::of(cx, producer);
-        for (run, sources) in few {
+        let mut lagging = BTreeSet::new();
+        for (run, sources) in few.into_iter().take(COMPARED_AT_ONCE) {
             match ours.rival(&run) {
                 Some(need) if self.open_for(producer).any(|it| need.overlaps(&it.positions)) => {}
                 Some(need) => return Some(Choice { copies: sources.len(), need, sources }),
                 None => {
-                    // An archive that only lags is settled now, or each ranking would look its tip up in the index.
-                    let claimers = sources.iter().filter_map(|&(conn, _)| Some(cx.conns.get(conn)?.peer));
-                    for archive in claimers.filter(|&it| ours.has_all(view.claims.runs(it, producer))) {
-                        self.pending.get_mut(&producer)?.claimers.remove(&archive);
-                    }
+                    lagging.extend(sources.iter().filter_map(|&(conn, _)| Some(cx.conns.get(conn)?.peer)))
                 }
             }
+        }
+        // An archive that only lags is settled now, or each ranking would look its tip up in the index.
+        let is_settled = |runs: &[Run]| runs.len() <= COMPARED_AT_ONCE && ours.has_all(runs);
+        for archive in lagging.into_iter().filter(|&it| is_settled(view.claims.runs(it, producer))) {
+            self.pending.get_mut(&producer)?.claimers.remove(&archive);
         }
         None
     }
