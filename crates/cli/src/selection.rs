@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, ObjectId, Reader, Stat, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, Mirrored, ObjectId, Reader, Stat, is_time_doubtful};
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -90,6 +90,11 @@ impl Selection {
         doubts.extend(reader.contests().into_iter().filter(|doubt| self.is_left_short_by(doubt)));
         reader.note_told(&doubts);
         Ok(doubts)
+    }
+
+    /// Has the node list what it selects as that reaches the archives, for as long as the result is kept.
+    pub fn keep_up(&self, reader: &Reader) -> Mirrored {
+        reader.keep_up_with(literal_start(&self.pattern))
     }
 
     /// Whether it would take in a contested station, and misses some machine's objects under their longer name.

@@ -42,7 +42,7 @@ pub struct Settings {
     // `all` lets a laptop read everything with no link; its gain in speed was not measured. Off, since it
     // takes the whole dataset's room, and seals on a laptop outlive any rewrap. Use it on a laptop that works
     // offline, where pins are not enough. See journal/pins.md.
-    /// What to keep of the mesh's objects [default: own on a gateway, catalog on an analyst]. An archive keeps all
+    /// What to keep of the mesh's objects [default: own]. A laptop then also keeps the names of the stations that it reads. An archive keeps all
     #[arg(long, value_parser = PossibleValuesParser::new(["own", "catalog", "all"]).map(keep))]
     keep: Option<Keep>,
     // Gains an answer where a read would be refused; there is no figure for that. Off, since a laptop whose

@@ -180,6 +180,18 @@ impl Logs for ReaderHost {
         }
     }
 
+    fn mirrors(&self, producer: MachineId) -> bool {
+        self.driver.with_engine(|engine, _| engine.mirrors(producer))
+    }
+
+    fn mirror(&self, prefix: &str) {
+        self.driver.with_engine(|engine, now| engine.mirror(now, prefix.to_owned()));
+    }
+
+    fn unmirror(&self, prefix: &str) {
+        self.driver.with_engine(|engine, _| engine.unmirror(prefix));
+    }
+
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }

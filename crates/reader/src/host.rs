@@ -100,6 +100,12 @@ pub trait Logs: Member {
     fn batches_at(&self, producer: MachineId, position: u64) -> Vec<BatchRef>;
     /// Lists a batch whose signature has been checked. It may wait for the disk.
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted>;
+    /// Whether the node lists a producer's batches as they reach the archives, and not only for a read.
+    fn mirrors(&self, producer: MachineId) -> bool;
+    /// Has it do so for every producer that could have names which start with `prefix`.
+    fn mirror(&self, prefix: &str);
+    /// Undoes one such call.
+    fn unmirror(&self, prefix: &str);
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
     /// What a producer has said of the holes in its log.

@@ -42,6 +42,7 @@ mod labels;
 mod layout;
 mod list;
 #[doc(hidden)]
+mod mirrored;
 pub mod model;
 mod object;
 mod open;
@@ -80,6 +81,7 @@ pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
+pub use mirrored::Mirrored;
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;

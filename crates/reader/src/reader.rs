@@ -21,7 +21,7 @@ use crate::repeats::Verdicts;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
 use crate::whole::{Checker, Followed};
-use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
+use crate::{Demand, Doubts, Host, Logs, Result, Rewrapped, Store};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
 #[derive(Clone)]
@@ -34,6 +34,7 @@ pub struct Reader {
 /// Each part's state is private, and it may use only the parts that are listed before it.
 pub(crate) struct Parts {
     pub store: Arc<dyn Store>,
+    pub logs: Arc<dyn Logs>,
     capsules: Arc<Capsules>,
     pub ranges: Arc<Ranges>,
     pub indexer: Arc<Indexer>,
@@ -63,7 +64,18 @@ impl Reader {
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::default();
-        let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
+        let parts = Parts {
+            store: host.clone(),
+            logs: host,
+            capsules,
+            ranges,
+            indexer,
+            checker,
+            opener,
+            pins,
+            keys,
+            verdicts,
+        };
         Self { parts: Arc::new(parts), demand: Demand::Whole, followed: Arc::default() }
     }
 
@@ -113,7 +125,7 @@ impl Reader {
         self.parts.capsules.copies_of(ids).await
     }
 
-    /// Lists all that is replicated, as far as any archive that is up has it.
+    /// Lists all that is replicated of the producers that this node mirrors, as far as any archive that is up has it.
     /// Returns whether enough were dark to hide a replicated object.
     pub async fn list_all(&self) -> Result<bool> {
         self.parts.checker.list_all().await
@@ -122,6 +134,12 @@ impl Reader {
     /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
     pub async fn list_all_or_count(&self) -> Result<bool> {
         self.parts.checker.list_all_or_count().await
+    }
+
+    /// Lists every producer's batches, for a search by id. Returns why some may still be missing.
+    pub async fn list_every_batch(&self) -> Result<Doubts> {
+        let doubts = self.parts.checker.list_every_batch().await?;
+        self.parts.indexer.catch_up().await.map(|()| doubts)
     }
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and

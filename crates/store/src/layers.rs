@@ -83,7 +83,7 @@ impl Layers {
     }
 
     /// The positions of these runs, and as much of `rivals` as they can have.
-    pub(crate) fn of(runs: &[Run], rivals: Option<&Self>) -> Self {
+    pub fn of(runs: &[Run], rivals: Option<&Self>) -> Self {
         let mut layers = Self::flat(runs);
         if let Some(rivals) = rivals.filter(|rivals| !rivals.is_empty()) {
             layers.extend(rivals.without(&rivals.without(&Self::at_most(runs))).bands());
@@ -131,7 +131,8 @@ impl Layers {
         self.gaps(band).is_empty()
     }
 
-    pub(crate) fn without(&self, others: &Self) -> Self {
+    /// What it has and `others` lack.
+    pub fn without(&self, others: &Self) -> Self {
         let mut rest = Self::default();
         rest.extend(self.bands().flat_map(|band| others.gaps(band)));
         rest

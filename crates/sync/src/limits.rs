@@ -181,6 +181,8 @@ pub const RELAY_GRACE: Duration = millis(1_000);
 pub const ALARM_GRACE: Duration = millis(30_000);
 /// How often the alarm takes a census.
 pub const CENSUS: Duration = millis(2_000);
+/// How often a laptop that runs saves the archives' runs.
+pub const REMEMBER_RUNS: Duration = millis(60_000);
 
 // What one machine may have open must fit what another lets it ask, or honest ones would be hung up on.
 const _: () = assert!(WANTS_PER_CONN * WANT_BATCHES <= LANE_BATCHES);
@@ -203,6 +205,8 @@ pub const QUEUED_QUERIES: usize = 512;
 pub const QUERY_RANGES: usize = 128;
 /// The most capsules that one query asks for.
 pub const QUERY_CAPSULES: usize = 64;
+/// The most batches in one reply. So many of one row each come to about [`REPLY_BYTES`].
+pub const QUERY_BATCHES: usize = 1_024;
 /// A reply stops growing at this size.
 pub const REPLY_BYTES: usize = 512 * KIB;
 /// The most capsules in one page of those that await a rewrap, or a check.

@@ -114,7 +114,7 @@ pub struct Contact {
     pub id: MachineId,
     pub ago_s: Option<u64>,
     pub has_seen_removals: Option<bool>,
-    /// How many of its objects this node lists.
+    /// How many of its objects this node knows of.
     pub objects: u64,
     /// Only a gateway has one.
     pub report: Option<GatewayReport>,

@@ -1,5 +1,7 @@
 //! Admitting machines, and readmitting those whose admission became void.
 
+use std::collections::BTreeMap;
+
 use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
@@ -41,10 +43,14 @@ impl Admin {
     /// Admits every request, or none of them. New analysts are granted every generation
     /// that this machine holds.
     pub async fn admit(&self, admission: Admission) -> Result<Admitted> {
+        let mut tips = BTreeMap::new();
         if let Some(old) = &admission.replaces {
             let roster = self.authority.roster()?;
             let mates = Vec::from_iter(roster.station_mates(roster.identify(old)?).iter().map(|it| it.id));
             self.list_batches_of(&mates).await;
+            for mate in mates {
+                tips.insert(mate, self.known_tips(mate).await);
+            }
         }
         self.run(move |this| {
             let mut roster = this.authority.roster()?;
@@ -57,7 +63,13 @@ impl Admin {
                     for machine in mates.into_iter().filter(|&mate| mate != request.id()) {
                         roster.date(
                             &this.cx.signer,
-                            Trust { machine, tips: this.listed_tips(machine).into() },
+                            Trust {
+                                machine,
+                                tips: tips
+                                    .remove(&machine)
+                                    .unwrap_or_else(|| this.listed_tips(machine))
+                                    .into(),
+                            },
                         )?;
                     }
                     roster.replace(&this.cx.signer, request, old)?

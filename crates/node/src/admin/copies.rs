@@ -34,11 +34,6 @@ impl Admin {
         if archives.is_empty() {
             return Ok(archives);
         }
-        if self.driver.with_engine(|engine, now| {
-            engine.keeps_only_its_own() && engine.reach(now).iter().any(|(_, reach)| reach.can_be_asked())
-        }) {
-            return Err(AdminError::CountsNoCopies.into());
-        }
         let began = self.driver.with_engine(|_, now| now);
         let (unheard, heard) = self.hear_whole_lists(&archives, timeout).await;
         // Nobody has told us of an object whose holders are all unheard, whether they leave or stay.
@@ -145,10 +140,12 @@ impl Admin {
     /// count that were at risk when it began, and still are after `timeout`.
     async fn check_copies(&self, archives: &[MachineId], timeout: Duration) -> Result<Counted> {
         let count = || self.driver.with_engine(|engine, now| engine.resting_on(now, archives));
+        self.place_runs_of(archives).await;
         let Some(mut at_risk) = count() else { return Ok(Counted::No) };
         let deadline = Instant::now() + timeout;
         while !at_risk.is_empty() && Instant::now() < deadline {
             sleep(10 * LOOK).await;
+            self.place_runs_of(archives).await;
             let Some(now) = count() else { break };
             for (producer, positions) in &mut at_risk {
                 *positions = now

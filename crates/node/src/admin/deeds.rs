@@ -1,9 +1,13 @@
 //! What a plan says of all that the admins who leave have signed.
 
+use std::collections::BTreeSet;
+
 use blindmesh_roster::{Deeds, Roster, TrustChange};
 use blindmesh_seal::ObjectId;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
+use super::unread::OPTIONAL_WAIT;
 use super::{Admin, Tally, names_of};
 use crate::{MachineName, Result, StationName};
 
@@ -126,8 +130,17 @@ impl Admin {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        let mut names =
-            self.reader.get()?.names_of(ids.iter().copied().take(MAX_OBJECTS_NAMED).collect()).await?;
+        let (reader, wanted) =
+            (self.reader.get()?, BTreeSet::from_iter(ids.iter().copied().take(MAX_OBJECTS_NAMED)));
+        let mut names = reader.names_of(wanted.clone()).await?;
+        if names.len() < wanted.len()
+            && !self.archives_in_reach().is_empty()
+            && self.driver.with_engine(|engine, _| engine.is_lazy())
+        {
+            // An id does not say whose station it is in.
+            _ = timeout(OPTIONAL_WAIT, reader.list_every_batch()).await;
+            names = reader.names_of(wanted).await?;
+        }
         Ok(ids.iter().map(|&id| NamedObject { id, name: names.remove(&id) }).collect())
     }
 }

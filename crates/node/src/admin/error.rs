@@ -52,9 +52,9 @@ pub enum AdminError {
     )]
     LastToKnow(String),
     #[error(
-        "a laptop with --keep own does not count the archives' copies: remove an archive from one that keeps the catalog, or add --force"
+        "this laptop has not read all that {0} wrote before that, and no archive in reach gives it the rest. Try again with a link; or use --trust-nothing now, and `blindmesh vouch` later"
     )]
-    CountsNoCopies,
+    Unread(MachineName),
     #[error("{} were removed, but not the rest: {why}", removed.join(", "))]
     PartlyRemoved { removed: Vec<String>, why: Box<AdminError> },
     #[error("no gateway or archive owes its place to that admin alone, so there is nothing to remove")]

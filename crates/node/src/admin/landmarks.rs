@@ -11,8 +11,12 @@ use blindmesh_roster::{Tip, Trust};
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use blindmesh_sync::limits::COPIES;
+use futures_util::future::{join, join_all};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, timeout_at};
 
 use super::Admin;
+use super::unread::OPTIONAL_WAIT;
 
 /// How many of a run's last batches are each named, if it is seen to be replicated to its end, and if not.
 const LAST_BATCHES: usize = 4;
@@ -21,48 +25,68 @@ const LAST_BATCHES_IN_DOUBT: usize = 64;
 /// Before those, each landmark is this many times as far from the end as the last.
 const SPACING: u64 = 4;
 
+/// For how many machines they are looked for at once.
+const MACHINES_AT_ONCE: usize = 16;
+
 impl Admin {
-    /// Adds as many as one record has room for.
-    pub(super) fn add_landmarks(&self, trusted: &mut [Trust]) {
+    /// Adds as many as one record has room for, and as the archives give in a short time.
+    pub(super) async fn add_landmarks(&self, trusted: &mut [Trust]) {
         let share = (MAX_TIPS_OF_ALL / trusted.len().max(1)).min(MAX_TIPS);
-        for Trust { machine, tips: listed } in trusted {
-            let mut tips = listed.to_vec();
-            let room = share.saturating_sub(tips.len()) / tips.len().max(1);
-            for tip in tips.clone().into_iter().filter(|_| room > 0) {
-                let mut named = BTreeSet::from([tip.id]);
-                let new = self.landmarks(*machine, tip).into_iter().filter(|batch| named.insert(batch.id));
-                tips.extend(new.take(room).map(|batch| Tip {
-                    start: tip.start,
-                    end: batch.end(),
-                    id: batch.id,
-                }));
-            }
-            *listed = tips.into();
+        let deadline = Instant::now() + OPTIONAL_WAIT;
+        let adding =
+            Vec::from_iter(trusted.iter_mut().map(|trust| self.add_landmarks_to(trust, share, deadline)));
+        stream::iter(adding).buffer_unordered(MACHINES_AT_ONCE).collect::<()>().await;
+    }
+
+    async fn add_landmarks_to(
+        &self,
+        Trust { machine, tips: chosen }: &mut Trust,
+        share: usize,
+        deadline: Instant,
+    ) {
+        let mut tips = chosen.to_vec();
+        let room = share.saturating_sub(tips.len()) / tips.len().max(1);
+        let mut named = BTreeSet::from_iter(tips.iter().map(|tip| tip.id));
+        for tip in tips.clone().into_iter().filter(|_| room > 0) {
+            // Those that are listed here take no time, and so are found even after the deadline.
+            let found = timeout_at(deadline, self.landmarks(*machine, tip)).await.unwrap_or_default();
+            let new = found.into_iter().filter(|batch| named.insert(batch.id));
+            tips.extend(new.take(room).map(|batch| Tip { start: tip.start, end: batch.end(), id: batch.id }));
         }
+        *chosen = tips.into();
     }
 
     /// The most useful first: where each archive's copy ends, then the last batches, and then ever earlier ones.
-    fn landmarks(&self, producer: MachineId, Tip { start, end, id }: Tip) -> Vec<BatchRef> {
+    async fn landmarks(&self, producer: MachineId, Tip { start, end, id }: Tip) -> Vec<BatchRef> {
         let run = Run { start, end, base: None, tip: id };
-        // What cannot be read is not named, and the tip itself always is.
-        let before = |end: u64, count| {
-            let found =
-                self.store.look(|it| it.chain(Shelf::Listed, producer, &run, start..end, true, count));
-            Vec::from_iter(found.into_iter().flatten().map(|(batch, _)| batch))
-        };
         let claims = self.claims_of(producer);
         let ends: BTreeSet<_> =
             claims.iter().map(|claim| claim.end).filter(|at| (start + 1..end).contains(at)).collect();
         let is_replicated =
             claims.iter().filter(|claim| claim.positions().contains(&(end - 1))).count() >= COPIES;
-        let last = before(end, 1 + if is_replicated { LAST_BATCHES } else { LAST_BATCHES_IN_DOUBT });
+        let count = 1 + if is_replicated { LAST_BATCHES } else { LAST_BATCHES_IN_DOUBT };
+        let last = self.batches_before(producer, run, end, count).await;
         let nearest = last.last().map(|batch| end - batch.first);
         let distances = std::iter::successors(nearest, |distance| distance.checked_mul(SPACING));
         let earlier = distances.take_while(|&distance| distance < end - start).map(|distance| end - distance);
 
-        let mut landmarks: Vec<_> =
-            ends.into_iter().rev().take(MAX_TIPS).flat_map(|at| before(at, 1)).collect();
-        landmarks.extend(last.iter().copied().chain(earlier.flat_map(|at| before(at, 1))));
-        landmarks
+        let each =
+            |ends: Vec<u64>| join_all(ends.into_iter().map(|at| self.batches_before(producer, run, at, 1)));
+        let (ends, earlier) =
+            join(each(ends.into_iter().rev().take(MAX_TIPS).collect()), each(earlier.collect())).await;
+        [ends.concat(), last, earlier.concat()].concat()
+    }
+
+    /// Up to `count` of a run's batches, from `end` backwards. What cannot be had is not named, and the tip itself always is.
+    async fn batches_before(&self, producer: MachineId, run: Run, end: u64, count: usize) -> Vec<BatchRef> {
+        if self.last_unlisted(producer, &run).is_some()
+            && self.driver.with_engine(|engine, _| engine.is_lazy())
+        {
+            let positions = end.saturating_sub(count as u64).max(run.start)..end;
+            return self.unlisted_batches(producer, run, positions).await;
+        }
+        let found =
+            self.store.look(|it| it.chain(Shelf::Listed, producer, &run, run.start..end, true, count));
+        found.into_iter().flatten().map(|(batch, _)| batch).collect()
     }
 }

@@ -17,6 +17,7 @@ mod remove;
 mod restate;
 mod retract;
 mod trust;
+mod unread;
 
 use std::sync::Arc;
 

@@ -114,7 +114,11 @@ impl Admin {
             };
             let tips = match self.tips(machine, cutoff, &leaving).await {
                 // A second key's log is the thief's own work, and must not hold up the removal.
-                Err(Error::Admin(AdminError::Unclear { .. })) if !named.contains(&machine) => Vec::new(),
+                Err(Error::Admin(AdminError::Unclear { .. } | AdminError::Unread(_)))
+                    if !named.contains(&machine) =>
+                {
+                    Vec::new()
+                }
                 tips => tips?,
             };
             tallies.push(self.tally(machine, &tips).await);
@@ -127,7 +131,7 @@ impl Admin {
             .chain(adopted.map(|(&machine, change)| (machine, self.count(machine, &change.with).trusted)));
         let cutoffs =
             counts.filter_map(|(machine, trusted)| self.narrower_cutoff(&roster, machine, trusted)).collect();
-        self.add_landmarks(&mut trusted);
+        self.add_landmarks(&mut trusted).await;
         let dependants = tallies.split_off(targets.len());
         let staying =
             describe(&roster, whom.staying.clone()).into_iter().map(|it| (it.role, it.name)).collect();

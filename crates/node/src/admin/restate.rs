@@ -102,7 +102,7 @@ impl Admin {
             deeds: self.outline_deeds(&roster, (&deeds, &ended), asked.keep_deeds).await?,
             ..outline(&roster, stay)
         };
-        self.add_landmarks(&mut trusted);
+        self.add_landmarks(&mut trusted).await;
         let kept_deeds = asked.keep_deeds.then_some(deeds);
         Ok(RestatementPlan { outline, recovery, roster, whom, trusted, kept_deeds })
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::log::{Batches, Entry, Log, Place, Unclear};
+use super::unread::OPTIONAL_WAIT;
 use super::{Admin, AdminError};
 use crate::walk::StoreWalk;
 use crate::{Error, Result};
@@ -20,7 +21,7 @@ use crate::{Error, Result};
 /// An archive that takes longer to say when it had a batch is no witness.
 const ARCHIVES_WAIT: Duration = Duration::from_secs(10);
 
-/// How much of a machine's log to trust, of what this laptop has listed.
+/// How much of a machine's log to trust, of what this laptop knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cutoff {
     /// All of it.
@@ -47,7 +48,7 @@ pub struct Tally {
     pub name: String,
     /// Objects in the trusted runs.
     pub trusted: u64,
-    /// Its other objects that this laptop has listed.
+    /// Its other objects that this laptop knows of.
     pub suspect: u64,
     /// The files that those belong to, if there are any and they were looked up.
     pub suspect_files: Option<SuspectFiles>,
@@ -65,22 +66,21 @@ impl Admin {
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
         let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await?.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
-        self.add_landmarks(&mut trusted);
+        self.add_landmarks(&mut trusted).await;
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;
         let tips = self.driver.roster().trusted(machine).unwrap_or_default();
         // First, so that what is listed in between is counted twice rather than not at all.
-        let unlisted = self.unlisted(machine, &tips);
+        let is_lazy = self.driver.with_engine(|engine, _| engine.is_lazy());
+        let unlisted = if is_lazy { 0 } else { self.unlisted(machine, &tips) };
         let tally = self.tally(machine, &tips).await;
         Ok(Tally { suspect: tally.suspect.saturating_add(unlisted), ..tally })
     }
 
-    /// Trust is chosen from what this laptop has listed, and one that follows no archive lists nothing unasked.
+    /// A laptop whose budget is spent follows no archive, and so knows of nothing new unless it asks.
     pub(super) async fn list_batches_of(&self, producers: &[MachineId]) {
         // A reader that cannot be opened must not hold up a removal.
         if self.driver.is_started()
-            && self
-                .driver
-                .with_engine(|engine, _| engine.keeps_only_its_own() || engine.is_kept_from_following())
+            && self.driver.with_engine(|engine, _| engine.is_kept_from_following())
             && let Ok(reader) = self.reader.get()
         {
             reader.list_batches_of(producers.iter().copied().collect()).await;
@@ -88,6 +88,7 @@ impl Admin {
     }
 
     /// How many objects the archives claim beyond these tips that this laptop has yet to list. They are suspect too.
+    /// A lazy laptop [counts](Self::count) them anyway.
     fn unlisted(&self, producer: MachineId, tips: &[Tip]) -> u64 {
         let known = tips.iter().map(|tip| tip.start..tip.end);
         let known: Vec<_> = known.chain(self.listed_runs(producer).iter().map(Run::positions)).collect();
@@ -111,6 +112,19 @@ impl Admin {
         cutoff: &Cutoff,
         leaving: &[MachineId],
     ) -> Result<Vec<Tip>> {
+        match cutoff {
+            Cutoff::Everything => Ok(self.known_tips(producer).await),
+            Cutoff::Nothing => Ok(Vec::new()),
+            Cutoff::Through(_) | Cutoff::Before { .. } | Cutoff::Batches(_) => {
+                self.list_log(producer).await;
+                let tips = self.cut_off(producer, cutoff, leaving).await?;
+                self.check_is_listed_before(producer, &tips).map(|()| tips)
+            }
+        }
+    }
+
+    /// The same, of what is listed.
+    async fn cut_off(&self, producer: MachineId, cutoff: &Cutoff, leaving: &[MachineId]) -> Result<Vec<Tip>> {
         match cutoff {
             Cutoff::Everything => Ok(self.listed_tips(producer)),
             Cutoff::Nothing => Ok(Vec::new()),
@@ -221,10 +235,15 @@ impl Admin {
         Ok(ids.into_iter().zip(were_saved).filter(|&(_, was_saved)| was_saved).map(|(id, _)| id).collect())
     }
 
-    /// Says what these tips trust, of what is listed, and names the files that they leave suspect.
+    /// Says what these tips trust, and names the files that they leave suspect.
     pub(super) async fn tally(&self, producer: MachineId, tips: &[Tip]) -> Tally {
+        let has_unread_suspects =
+            || self.driver.with_engine(|engine, _| engine.split_unlisted(producer, tips).1 > 0);
+        if has_unread_suspects() {
+            _ = timeout(OPTIONAL_WAIT, self.list_log(producer)).await;
+        }
         let mut tally = self.count(producer, tips);
-        if tally.suspect > 0 {
+        if tally.suspect > 0 && !has_unread_suspects() {
             // A catalog that cannot answer must not hold up a removal. The plan then says that it has no names.
             tally.suspect_files = self.suspect_files(producer, tips).await.ok();
         }
@@ -254,6 +273,8 @@ impl Admin {
         }
         let trusted = covered.into_iter().map(union_len).sum();
         let suspect = runs.iter().map(|run| run.end - run.start).sum::<u64>().saturating_sub(trusted);
+        let unlisted = self.driver.with_engine(|engine, _| engine.split_unlisted(producer, tips));
+        let (trusted, suspect) = (unlisted.0.saturating_add(trusted), unlisted.1.saturating_add(suspect));
         Tally { name: self.driver.name_of(producer), trusted, suspect, suspect_files: None }
     }
 

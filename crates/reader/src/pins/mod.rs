@@ -31,7 +31,7 @@ use crate::ranges::Ranges;
 use crate::rounds::Rounds;
 use crate::seeds::Capsules;
 use crate::whole::producers_under;
-use crate::{Absence, Absent, Answer, Doubt, Doubts, Error, Network, Reader, Result, Store};
+use crate::{Absence, Absent, Answer, Doubt, Doubts, Error, Logs, Mirrored, Network, Reader, Result, Store};
 
 /// The store's file of the pinned prefixes. Unlike what they cover, they cannot be fetched again.
 const PREFIXES_FILE: &str = "pins";
@@ -96,6 +96,7 @@ impl Scope {
 pub(crate) struct Pins {
     network: Arc<dyn Network>,
     store: Arc<dyn Store>,
+    logs: Arc<dyn Logs>,
     capsules: Arc<Capsules>,
     ranges: Arc<Ranges>,
     indexer: Arc<Indexer>,
@@ -104,6 +105,8 @@ pub(crate) struct Pins {
     fetched: AtomicU64,
     /// In order. `None` until they have been read from the store.
     prefixes: Mutex<Option<Vec<String>>>,
+    /// One for each of them.
+    mirrored: Mutex<Vec<Mirrored>>,
     /// Ends the round that is under way, when the prefixes change.
     changed: Notify,
     /// Each round that is asked for tries all that is owed.
@@ -209,22 +212,24 @@ impl Reader {
 
 impl Pins {
     pub fn new(
-        host: &Arc<impl Network + Store>,
+        host: &Arc<impl Network + Store + Logs>,
         capsules: Arc<Capsules>,
         ranges: Arc<Ranges>,
         indexer: Arc<Indexer>,
         locker: Arc<Locker>,
     ) -> Self {
-        let (fetched, prefixes, changed, rounds) = Default::default();
+        let (fetched, prefixes, mirrored, changed, rounds) = Default::default();
         Self {
             network: host.clone(),
             store: host.clone(),
+            logs: host.clone(),
             capsules,
             ranges,
             indexer,
             locker,
             fetched,
             prefixes,
+            mirrored,
             changed,
             rounds,
         }
@@ -377,7 +382,12 @@ impl Pins {
             Err(blindmesh_store::Error::Damaged) => return Err(Error::PinsDamaged),
             Err(error) => return Err(error.into()),
         };
+        self.mirror(&prefixes);
         Ok(Vec::clone(slot.insert(prefixes)))
+    }
+
+    fn mirror(&self, prefixes: &[String]) {
+        *self.mirrored.lock() = prefixes.iter().map(|prefix| Mirrored::new(&self.logs, prefix)).collect();
     }
 
     fn change_prefixes(&self, change: impl FnOnce(&mut Vec<String>)) -> Result<()> {
@@ -392,6 +402,7 @@ impl Pins {
         prefixes.dedup();
         let bytes = minicbor::to_vec(&prefixes).expect("a Vec takes any write");
         files::save(&*self.store.disk(), PREFIXES_FILE, &bytes)?;
+        self.mirror(&prefixes);
         *slot = Some(prefixes);
         self.changed.notify_waiters();
         self.rounds.nudge();

@@ -1,11 +1,14 @@
 //! Fetching the batches that archives claim and this node does not list, ahead of the follower.
 //!
 //! The follower works forwards, and this backwards, so little comes twice. Only the batches come, which have
-//! the names, and not the bodies. A read cannot just wait for the follower, which fetches nothing under `--keep own`,
+//! the names, and not the bodies. A read cannot just wait for the follower, which by default fetches only what is pinned,
 //! and nothing from an archive that only dials.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, MachineId};
@@ -15,7 +18,7 @@ use blindmesh_sync::{Query, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::roll_call::{POLL_INTERVAL, Roll};
 use super::{Absence, Absent, Doubt};
@@ -23,7 +26,8 @@ use crate::hedge::{Hedger, Verdict};
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
-const PRODUCERS_AT_ONCE: usize = 16;
+/// Each has one reply on its way, so they take 64 MiB at most.
+const PRODUCERS_AT_ONCE: usize = 128;
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -31,6 +35,8 @@ pub(super) struct Fetcher {
     hedger: Arc<Hedger>,
     /// A lock for each producer, so that reads which lack the same batches fetch them once.
     turns: Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>,
+    /// How many replies have brought batches.
+    replies: AtomicU64,
 }
 
 impl Roll {
@@ -66,7 +72,34 @@ impl Roll {
 
 impl Fetcher {
     pub fn new(network: Arc<dyn Network>, logs: Arc<dyn Logs>, hedger: Arc<Hedger>) -> Self {
-        Self { network, logs, hedger, turns: Mutex::default() }
+        Self { network, logs, hedger, turns: Mutex::default(), replies: AtomicU64::default() }
+    }
+
+    /// Gives work up once no batch has come for `limit`. A station that has not been read yet may have many to bring.
+    pub async fn unless_stalled<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let replies = self.replies.load(Relaxed);
+            match timeout(limit, &mut work).await {
+                Err(_) if self.replies.load(Relaxed) > replies => {}
+                ended => return ended.ok(),
+            }
+        }
+    }
+
+    /// Fetches what the archives' have-lists have shown already, of those of these producers that the node does not mirror.
+    pub async fn fetch_claimed(&self, mut producers: BTreeSet<MachineId>) {
+        producers.retain(|&producer| !self.logs.mirrors(producer));
+        let mut roll = Roll::default();
+        for (archive, _) in self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked()) {
+            roll.answered.insert(archive);
+            for &producer in &producers {
+                for run in self.network.claimed(archive, producer) {
+                    roll.claims.entry(producer).or_default().entry(run).or_default().insert(archive);
+                }
+            }
+        }
+        self.fetch_unlisted(&roll, &producers).await;
     }
 
     /// Returns a doubt for each producer of which something that matters could not be fetched.
@@ -191,6 +224,8 @@ impl Fetcher {
                 || self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end)
             {
                 sources.retain(|archive| *archive != source);
+            } else {
+                self.replies.fetch_add(1, Relaxed);
             }
         }
         Ok(true)

@@ -219,16 +219,20 @@ impl Checker {
         let reach = self.network.reach();
         let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
         if is_any(Reach::Followed) && (is_any(Reach::Unfollowed) || is_any(Reach::Detour)) {
-            self.hear_archives("", Patience::Sync).await?;
+            self.hear_of_the_mirrored().await?;
         }
         Ok(())
     }
 
-    /// Lists what any archive has that is up. The follower does without those that are slow to answer, or to be dialled.
+    /// Lists what any archive has that is up, of the producers that this node mirrors. The follower does without those that are slow to answer, or to be dialled.
     /// Returns whether enough were dark to hide a replicated object.
     pub async fn list_all(&self) -> Result<bool> {
         let is_following = self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed);
-        Ok(is_following && self.hear_archives("", Patience::Sync).await?.are_of_enough_dark())
+        Ok(is_following && self.hear_of_the_mirrored().await?.are_of_enough_dark())
+    }
+
+    async fn hear_of_the_mirrored(&self) -> Result<Doubts> {
+        self.hear_archives_of("", Patience::Sync, |producer| self.logs.mirrors(producer)).await
     }
 
     /// The same, but a laptop that follows no archive counts the dark too, and lists nothing.
@@ -312,17 +316,36 @@ impl Checker {
         match demand {
             Demand::Whole => self.hear_archives(prefix, Patience::Full).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
-            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::AtHand))
-                .await
-                .unwrap_or(Ok(Doubt::Offline.into())),
-            Demand::AtOnce => Ok(Doubt::Unasked.into()),
+            Demand::AtHand => {
+                let heard = self
+                    .fetcher
+                    .unless_stalled(AT_HAND_TIMEOUT, self.hear_archives(prefix, Patience::AtHand));
+                heard.await.unwrap_or(Ok(Doubt::Offline.into()))
+            }
+            Demand::AtOnce => {
+                let claimed = self.fetcher.fetch_claimed(producers_under(&roster, prefix));
+                self.fetcher.unless_stalled(AT_HAND_TIMEOUT, claimed).await;
+                Ok(Doubt::Unasked.into())
+            }
         }
     }
 
     async fn hear_archives(&self, prefix: &str, patience: Patience) -> Result<Doubts> {
+        self.hear_archives_of(prefix, patience, |_| true).await
+    }
+
+    async fn hear_archives_of(
+        &self,
+        prefix: &str,
+        patience: Patience,
+        is_meant: impl Fn(MachineId) -> bool,
+    ) -> Result<Doubts> {
+        let meant = |roster: &Roster| {
+            BTreeSet::from_iter(producers_under(roster, prefix).into_iter().filter(|&id| is_meant(id)))
+        };
         loop {
             let before = self.store.roster();
-            let asked = producers_under(&before, prefix);
+            let asked = meant(&before);
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
             let (roll, updated) =
                 join(self.roll_calls.call(asked.clone(), patience), self.indexer.update(prefix)).await;
@@ -334,7 +357,7 @@ impl Checker {
             // The answers may have come behind the admission of a producer that we did not ask about.
             // And those from before an archive's removal do not answer for it.
             let has_lost_none = before.archives().all(|archive| roster.member(archive.id).is_some());
-            if producers_under(&roster, prefix).is_subset(&asked) && has_lost_none {
+            if meant(&roster).is_subset(&asked) && has_lost_none {
                 let mut doubts = Doubts::from_iter(roll.doubt(&roster));
                 doubts.extend(Doubt::ousted(&roster));
                 let unlisted = self.fetcher.fetch_unlisted(&roll, &asked).await;

@@ -16,8 +16,9 @@ use blindmesh_store::{Error, Run, Shelf};
 use rangemap::RangeSet;
 
 use super::fetch::Unserved;
+use super::have::length;
 use super::need::Ours;
-use super::{Claims, Fetcher, follows};
+use super::{Claims, Fetcher, follows, is_lazy};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, SILENCE};
@@ -106,6 +107,8 @@ enum Sample {
     },
     /// The batch that ends a run. While we lack that, the run counts as a copy by its positions alone.
     Tip(MachineId, Run),
+    /// The batch at a position of a run. A lazy laptop has none to draw from, so it asks for this, and then for a range of it.
+    Position(MachineId, Run, u64),
 }
 
 /// Where a draw has landed.
@@ -136,7 +139,26 @@ impl Sample {
                 Query::Range { batch, index, range: range.clone() }
             }
             Self::Tip(producer, run) => Query::Batches { producer, run, positions: run.end - 1..run.end },
+            Self::Position(producer, run, at) => Query::Batches { producer, run, positions: at..at + 1 },
         }
+    }
+
+    /// A byte of the object that a reply has shown at this sample's position.
+    fn shown_by(&self, cx: &mut Cx, reply: &Reply) -> Option<Self> {
+        let (&Self::Position(producer, _, position), Reply::Batches(batches)) = (self, reply) else {
+            return None;
+        };
+        let batch = Batch::verify(cx.roster.mesh(), batches.first()?.clone()).ok()?;
+        let index = u32::try_from(position.checked_sub(batch.first())?).ok()?;
+        let item = batch.items().nth(index as usize).filter(|_| batch.producer() == producer)?;
+        let start = cx.random_below(item.size);
+        Some(Self::Range {
+            batch: batch.reference(),
+            index,
+            id: item.id,
+            size: item.size,
+            range: start..start + 1,
+        })
     }
 
     fn is_proved_by(&self, cx: &Cx, reply: &Reply) -> bool {
@@ -247,19 +269,54 @@ impl Audit<'_> {
                 }
             },
         };
-        if let Some((sample, conn)) = sample.zip(conn) {
-            let query = sample.query();
-            self.state.open = Some((Question::Sample(sample), cx.now));
-            cx.tell(News::Ask { conn, asker, query });
+        if let Some(sample) = sample.filter(|_| conn.is_some()) {
+            self.put(cx, sample);
         } else if self.claims.is_discounted(self.archive) {
             self.pass(cx);
         }
     }
 
+    /// Has the archive show what it claims at a position, unless it has another question to answer.
+    pub fn ask_about(&mut self, cx: &mut Cx, producer: MachineId, position: u64) {
+        let runs = self.claims.runs(self.archive, producer).iter().copied();
+        let runs = Vec::from_iter(runs.filter(|run| run.positions().contains(&position)));
+        let is_free = self.state.open.is_none() && self.state.failed.is_none();
+        if let Some(&run) = cx.random_choice(&runs).filter(|_| is_free) {
+            // Any side of a fork could show the same batch there.
+            let is_forked = runs.len() > 1;
+            self.put(
+                cx,
+                if is_forked {
+                    Sample::Tip(producer, run)
+                } else {
+                    Sample::Position(producer, run, position)
+                },
+            );
+        }
+    }
+
+    fn put(&mut self, cx: &mut Cx, sample: Sample) {
+        let Some(conn) = cx.conns.to_archive(self.archive) else { return };
+        let (asker, query) = (Asker::Audit(self.archive), sample.query());
+        self.state.open = Some((Question::Sample(sample), cx.now));
+        cx.tell(News::Ask { conn, asker, query });
+    }
+
     /// What to ask in place of a sample that it failed, unless it has taken that claim back. A new tip will not do
     /// for that, or a liar would need only to keep making them up.
     fn to_repeat(&self, cx: &Cx, failed: Sample) -> Option<Sample> {
+        let at = |producer, at| {
+            Some(Sample::Position(producer, self.claims.run_at(self.archive, producer, at)?, at))
+        };
         match failed {
+            Sample::Position(producer, _, position) => at(producer, position),
+            // It may have lost that side of a fork, and kept the other.
+            Sample::Range { batch, index, .. } if is_lazy(cx.role, cx.config) => {
+                at(batch.producer, batch.first + u64::from(index))
+            }
+            Sample::Tip(producer, run) if is_lazy(cx.role, cx.config) => {
+                self.claims.runs(self.archive, producer).contains(&run).then_some(failed)
+            }
             Sample::Range { batch, .. } => self.still_claims(cx, &batch).then_some(failed),
             Sample::Tip(producer, _) => {
                 let (run, _) = unknown_tip(cx, producer, self.claims.runs(self.archive, producer))?;
@@ -287,6 +344,9 @@ impl Audit<'_> {
         let Some((question, _)) = self.state.open.take() else { return };
         cx.counters.audits += 1;
         let Question::Sample(sample) = question else { return self.on_batch_reply(cx, reply) };
+        if let Some(range) = reply.as_ref().and_then(|reply| sample.shown_by(cx, reply)) {
+            return self.put(cx, range);
+        }
         let weight = match &reply {
             Some(reply) if sample.is_proved_by(cx, reply) => return self.pass(cx),
             None | Some(Reply::Behind) => 1,
@@ -411,6 +471,9 @@ impl Audit<'_> {
 
     /// A random byte of a random object.
     fn draw_sample(&mut self, cx: &mut Cx) -> Draw {
+        if is_lazy(cx.role, cx.config) {
+            return Draw::Done(draw_position(cx, self.claims, self.archive));
+        }
         let earlier = self.state.drawn.take().filter(|(batch, _)| self.still_claims(cx, batch));
         let lot = earlier.map(|(batch, index)| Lot::Object(batch, index));
         let (batch, index) = match lot.or_else(|| draw_object(cx, self.claims, self.archive)) {
@@ -499,6 +562,20 @@ fn draw_object(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<Lot> 
         let (run, position) = (cx.store.runs(Shelf::Listed, producer).get(ours)?, positions.start + nth);
         let batch = batch_in(cx, producer, run, position)?;
         return Some(Lot::Object(batch, (position - batch.first).try_into().ok()?));
+    }
+    None
+}
+
+/// Every position that an archive claims is as likely as any other. Padding does it no good, since it cannot show any.
+fn draw_position(cx: &mut Cx, claims: &Claims, archive: MachineId) -> Option<Sample> {
+    let lists =
+        Vec::from_iter(claims.list_of(archive)?.iter().filter(|&(producer, _)| cx.is_writer(producer)));
+    let mut nth = cx.random_below(lists.iter().fold(0, |sum, (_, runs)| length(runs).saturating_add(sum)));
+    for (producer, run) in lists.into_iter().flat_map(|(id, runs)| runs.iter().map(move |&run| (id, run))) {
+        match nth.checked_sub(run.end - run.start) {
+            Some(rest) => nth = rest,
+            None => return Some(Sample::Position(producer, run, run.start + nth)),
+        }
     }
     None
 }

@@ -1,11 +1,11 @@
 //! What each archive says that it holds, and whether that counts right now.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Band, Layers, Run};
 use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
@@ -18,7 +18,7 @@ use crate::alerts::Faults;
 use crate::cx::Cx;
 use crate::limits::{EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
 use crate::peers::Conn;
-use crate::wire::{Footing, ProducerRuns};
+use crate::wire::{Footing, Overlaps, ProducerRuns};
 
 /// One entry for each current archive. An archive's own is among them, and states only what is durable.
 #[derive(Default)]
@@ -42,6 +42,10 @@ pub(crate) struct Claimant {
     hearsay: BTreeMap<(MachineId, Word), Vec<Run>>,
     /// Its runs as they were when a census could last find all of a producer's among our own.
     pub placed: HaveList,
+    /// What it has said of some producers' runs in `list`. Only laptops are told.
+    overlaps: BTreeMap<MachineId, Overlaps>,
+    /// Batches that it has shown to lie on the runs in `list`.
+    pub shown: BTreeSet<BatchId>,
     pub is_live: bool,
     live_until: Now,
     /// When its last heartbeat was asked for.
@@ -99,6 +103,16 @@ impl Claimant {
         self.before_hearsay.get(&producer).map_or(self.list.runs(producer), Vec::as_slice)
     }
 
+    /// See [`Overlaps::rivals`].
+    pub fn rivals(&self, producer: MachineId) -> &[Band] {
+        self.overlaps.get(&producer).map_or(&[], |it| &it.rivals)
+    }
+
+    /// See [`Overlaps::repeated`].
+    pub fn repeated(&self, producer: MachineId) -> u64 {
+        self.overlaps.get(&producer).map_or(0, |it| it.repeated)
+    }
+
     /// Whether its copies count.
     pub fn counts(&self) -> bool {
         self.is_live && !self.is_discounted
@@ -142,6 +156,8 @@ impl Claims {
                 before_hearsay: BTreeMap::new(),
                 hearsay: BTreeMap::new(),
                 placed: HaveList::default(),
+                overlaps: BTreeMap::new(),
+                shown: BTreeSet::new(),
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
@@ -185,10 +201,29 @@ impl Claims {
     /// An archive's own changes to its list.
     pub fn apply(&mut self, archive: MachineId, changes: Vec<ProducerRuns>, fresh: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
+            if fresh {
+                (holder.overlaps, holder.shown) = Default::default();
+            }
+            changes.iter().for_each(|change| _ = holder.overlaps.remove(&change.producer));
             holder.list.apply(changes, fresh);
             holder.end_hearsay();
             self.version += 1;
         }
+    }
+
+    pub fn set_overlaps(&mut self, archive: MachineId, producer: MachineId, mut overlaps: Overlaps) {
+        let Some(holder) = self.holders.get_mut(&archive) else { return };
+        let runs = holder.list.runs(producer);
+        if !runs.is_empty() {
+            let rivals = overlaps.rivals.iter().copied().filter(Band::is_possible);
+            overlaps.rivals = rivals.take(Overlaps::most_rivals(runs)).collect();
+            holder.overlaps.insert(producer, overlaps);
+            self.version += 1;
+        }
+    }
+
+    pub fn note_shown(&mut self, archive: MachineId, batch: BatchId) {
+        self.holders.entry(archive).and_modify(|holder| _ = holder.shown.insert(batch));
     }
 
     /// Adds another's word for a dark archive's runs to what we know. Each may have heard of a different part.
@@ -255,7 +290,7 @@ impl Claims {
         let is_too_much = others().map(|(extra, _)| extra).sum::<usize>() > EXTRA_CLAIMS;
         let (_, archive) = others().max().filter(|_| is_too_much)?;
         let holder = self.holders.get_mut(&archive)?;
-        (holder.list, holder.first_list, holder.placed) = Default::default();
+        (holder.list, holder.first_list, holder.placed, holder.overlaps) = Default::default();
         holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
         self.version += 1;

@@ -70,7 +70,11 @@ fn is_crowded(runs: &[Run], batch: &Batch) -> bool {
 
 /// The trusted runs of a producer that is out, if it has forked up to a bound. Nodes then take and compare only those.
 pub(super) fn all_that_counts(roster: &Roster, store: &Store, producer: MachineId) -> Option<Vec<Run>> {
-    let runs = store.runs(Shelf::Listed, producer);
+    all_that_counts_of(roster, producer, store.runs(Shelf::Listed, producer))
+}
+
+/// The same on a node that has these runs.
+pub(super) fn all_that_counts_of(roster: &Roster, producer: MachineId, runs: &[Run]) -> Option<Vec<Run>> {
     let is_crowded = || {
         let depths = super::need::depths(0..u64::MAX, runs.iter().map(Run::positions));
         runs.len() >= RUNS_PER_PRODUCER || depths.iter().any(|&(_, depth)| depth >= RUNS_SIDE_BY_SIDE)

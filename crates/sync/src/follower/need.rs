@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 
+use super::is_lazy;
 use crate::cx::Cx;
 use crate::{Config, Keep};
 
@@ -26,8 +28,8 @@ impl Need {
 }
 
 /// The shelf that this node fills.
-pub(super) fn shelf(config: &Config) -> Shelf {
-    if config.keep == Keep::Catalog { Shelf::Listed } else { Shelf::Held }
+pub(crate) fn shelf(role: Role, config: &Config) -> Shelf {
+    if config.keep == Keep::Catalog || is_lazy(role, config) { Shelf::Listed } else { Shelf::Held }
 }
 
 /// What one of our shelves has of one producer.
@@ -45,7 +47,7 @@ impl<'a> Ours<'a> {
 
     /// On the shelf that this node fills.
     pub fn of(cx: &'a Cx, producer: MachineId) -> Self {
-        Self::on(&cx.store, shelf(cx.config), producer)
+        Self::on(&cx.store, shelf(cx.role, cx.config), producer)
     }
 
     pub fn runs(self) -> &'a [Run] {

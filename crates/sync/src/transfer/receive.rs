@@ -60,7 +60,8 @@ impl Inbound {
 
 /// Only an archive takes what it did not ask for, and only an archive speaks for another producer.
 pub(super) fn check_sender(cx: &Cx, sender: Peer, lane: Lane, producer: MachineId) -> Handled {
-    let is_wanted = cx.role == Role::Archive || (lane == Lane::Bulk && cx.config.keep != Keep::Own);
+    let is_wanted = cx.role == Role::Archive
+        || (lane == Lane::Bulk && (cx.role, cx.config.keep) != (Role::Gateway, Keep::Own));
     if is_wanted && (sender.is_archive() || sender.id == producer) {
         Ok(())
     } else {

@@ -125,6 +125,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Probe { nonce, archive, is_refilling: None },
         Message::Have { changes: runs.clone(), fresh: false, of: None },
         Message::Have { changes: runs.clone(), fresh: true, of: Some(archive) },
+        Message::Overlaps(vec![(archive, Default::default())]),
         Message::Stranded { archive, runs, witness: None },
         Message::PassOn { number: 1, archive, query: Query::Runs(Vec::new(), None) },
         Message::Want(want),

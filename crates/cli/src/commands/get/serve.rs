@@ -57,6 +57,7 @@ impl Call for Mirror {
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
         };
+        let _kept_up_with = self.follow.then(|| source.selection.keep_up(&source.reader));
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();

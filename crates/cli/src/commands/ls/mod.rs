@@ -110,20 +110,12 @@ impl Args {
                         if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
                     remark(format!("The node is not running{as_of} copies are not counted."))?;
                 }
-                let is_uncounted = is_analyst && client.is_running() && takes_no_census(&client)?;
-                if is_uncounted {
-                    remark("This machine keeps only its own objects, so copies are not counted.")?;
-                }
                 print(replies, context, objects::HEADING, |line: &objects::Line, out| {
-                    line.describe(client.is_running() && !is_uncounted, out)
+                    line.describe(client.is_running(), out)
                 })
             }
         }
     }
-}
-
-fn takes_no_census(client: &crate::local::Client) -> Result<bool> {
-    Ok(client.ask_within(&super::status::Report, None)?.copies.is_empty())
 }
 
 fn print<L: DeserializeOwned>(

@@ -24,9 +24,6 @@ pub struct Line {
     time_ns: Option<u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     retracted: bool,
-    /// This machine counts no copies, so `copies` says nothing.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    uncounted: bool,
 }
 
 pub async fn list_named(
@@ -35,7 +32,6 @@ pub async fn list_named(
     selection: &mut Selection,
     output: &mut Output,
 ) -> Result<()> {
-    let uncounted = !node.takes_census();
     for prefix in selection.prefixes(reader) {
         let mut listing = reader.objects(&prefix);
         let mut before: Option<(String, u64)> = None;
@@ -50,7 +46,7 @@ pub async fn list_named(
                 if is_selected {
                     let (station, producer) = (node.station_of(producer), node.name_of(producer));
                     let object = KnownObject { id, producer, station, size, held, copies, suspect };
-                    output.message(&Line { object, name, time_ns, retracted, uncounted }).await?;
+                    output.message(&Line { object, name, time_ns, retracted }).await?;
                 }
             }
         }
@@ -63,9 +59,7 @@ pub async fn list_blind(node: &Node, selection: &Selection, output: &mut Output)
     let mut listing = node.known();
     while let Some(page) = listing.next_page().await? {
         for object in page.into_iter().filter(|object| selection.has_name(&object.station.prefix())) {
-            output
-                .message(&Line { object, name: None, time_ns: None, retracted: false, uncounted: false })
-                .await?;
+            output.message(&Line { object, name: None, time_ns: None, retracted: false }).await?;
         }
     }
     Ok(())

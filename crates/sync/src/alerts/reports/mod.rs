@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{EraId, MachineId, ONE_OUTBOX};
-use blindmesh_store::{Disk, Run, Shelf, Store, files};
+use blindmesh_store::{Disk, files};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -678,13 +678,12 @@ impl Reports {
         Account { overruled: std::array::from_fn(|_| overruled.next()), lost: visits.lost.all(), ..account }
     }
 
-    pub fn of(&self, gateway: MachineId, store: &Store, now: Now) -> Option<GatewayReport> {
+    pub fn of(&self, gateway: MachineId, arrived: &RangeSet<u64>, now: Now) -> Option<GatewayReport> {
         let visits = self.gateways.get(&gateway)?;
         let latest = visits.latest()?;
         let figures = visits.report();
         let backlog = latest.visit.report.and_then(|report| report.backlog);
-        let listed = store.runs(Shelf::Listed, gateway);
-        let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, listed));
+        let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, arrived));
         Some(GatewayReport {
             ago_s: latest.age_ms(now).map(|age_ms| age_ms / 1_000),
             alerts: visits.alerts().iter().map(|fault| fault.code().to_owned()).collect(),
@@ -783,9 +782,8 @@ fn is_producer(roster: &Roster, machine: MachineId) -> bool {
     roster.machine(machine).is_some_and(|it| it.role != Role::Archive)
 }
 
-/// How many of a backlog's objects lie outside the `listed` runs, and their share of its bytes.
-fn unlisted(backlog: Backlog, listed: &[Run]) -> (u64, u64) {
-    let listed: RangeSet<_> = listed.iter().map(Run::positions).collect();
+/// How many of a backlog's objects lie outside the `listed` positions, and their share of its bytes.
+fn unlisted(backlog: Backlog, listed: &RangeSet<u64>) -> (u64, u64) {
     let objects: u64 = listed.gaps(&backlog.positions()).map(|gap| gap.end - gap.start).sum();
     let size_kb = (u64::from(backlog.size_kb) * objects).div_ceil(backlog.objects.max(1).into());
     (objects, size_kb * 1_000)

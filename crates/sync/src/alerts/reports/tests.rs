@@ -60,7 +60,8 @@ impl Node {
     }
 
     fn report(&self) -> GatewayReport {
-        self.reports.of(id(GATEWAYS[0]), &self.kit.store, self.kit.now).unwrap()
+        let listed = self.kit.store.runs(blindmesh_store::Shelf::Listed, id(GATEWAYS[0])).iter();
+        self.reports.of(id(GATEWAYS[0]), &listed.map(|run| run.positions()).collect(), self.kit.now).unwrap()
     }
 }
 

@@ -4,6 +4,7 @@
 //! does so only once it is late. So a healthy mesh raises none, even in a storm.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use blindmesh_seal::MachineId;
 use rangemap::RangeSet;
@@ -11,7 +12,7 @@ use rangemap::RangeSet;
 use super::{Census, Tally};
 use crate::Now;
 use crate::follower::Claims;
-use crate::limits::{ALARM_GRACE, CENSUS, COPIES};
+use crate::limits::{ALARM_GRACE, CENSUS, COPIES, RECEIPTS_DUE};
 
 #[derive(Default)]
 pub(crate) struct Alarm {
@@ -63,6 +64,18 @@ impl Alarm {
     pub fn below_three(&self) -> impl Iterator<Item = (MachineId, &RangeSet<u64>)> {
         let watched = self.watched.iter();
         watched.flat_map(|(&producer, watch)| watch.below.iter().map(move |(_, below)| (producer, below)))
+    }
+
+    /// The part of that which has been so for longer than a relay takes.
+    pub fn long_below_three(&self, now: Now) -> Vec<(MachineId, Range<u64>)> {
+        let mut found = Vec::new();
+        for (&producer, watch) in &self.watched {
+            let long = watch.below.iter().filter(|(since, _)| now >= *since + RECEIPTS_DUE);
+            found.extend(
+                long.flat_map(|(_, below)| below.iter()).map(|positions| (producer, positions.clone())),
+            );
+        }
+        found
     }
 
     /// Whether it found an object on no live archive. Such a one is on its way nowhere.

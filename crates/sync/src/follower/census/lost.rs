@@ -10,6 +10,7 @@ use blindmesh_seal::{BatchId, BatchRef, MachineId};
 use blindmesh_store::{Band, Run, Shelf};
 use rangemap::RangeSet;
 
+use super::last_runs::LastRuns;
 use super::unlisted::UnlistedObjects;
 use super::{Census, Snapshot, Vanished};
 use crate::cx::Cx;
@@ -24,6 +25,7 @@ pub(crate) struct Lost {
     /// The listed runs that have been written off, by producer.
     runs: BTreeMap<MachineId, Vec<Run>>,
     unlisted: UnlistedObjects,
+    pub(super) last_runs: LastRuns,
     /// What this archive once held and at the last write-off neither had nor could fetch. It may not list that any more.
     given_up: Vec<Lacked>,
 }
@@ -33,6 +35,7 @@ impl Lost {
         Self {
             runs: cx.load_state(LOST_FILE),
             unlisted: UnlistedObjects::load(cx),
+            last_runs: LastRuns::load(cx),
             given_up: cx.load_state(GIVEN_UP_FILE),
         }
     }
@@ -44,6 +47,13 @@ impl Lost {
         if is_alarming {
             self.unlisted.save(cx);
         }
+    }
+
+    /// Saves what a lazy laptop would otherwise forget along with the claims.
+    pub fn remember(&mut self, cx: &mut Cx, claims: &Claims) {
+        self.last_runs = LastRuns::of(&Snapshot::of(cx, claims, self));
+        self.last_runs.save(cx);
+        self.unlisted.save(cx);
     }
 
     fn of(&self, producer: MachineId) -> &[Run] {

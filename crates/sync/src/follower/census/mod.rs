@@ -3,8 +3,11 @@
 //! `alarm` decides when too few is news, `lost` leaves out what an operator has written off, `unlisted`
 //! remembers what was counted before it could be listed, `twins` counts an object in two batches once,
 //! `previews` finds such before they are fetched, and `summary` digests the whole set.
+//! A lazy laptop counts `by_runs` alone, and keeps the `last_runs` for when it has no link.
 
 mod alarm;
+mod by_runs;
+mod last_runs;
 mod lost;
 mod previews;
 mod summary;
@@ -22,12 +25,13 @@ use blindmesh_store::{Run, Shelf, Store};
 use rangemap::RangeSet;
 
 pub(super) use self::alarm::Alarm;
+pub use self::by_runs::Unplaced;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
 pub use self::unlisted::Vanished;
 use super::have::is_within;
 use super::need::{Ours, depths, shelf};
-use super::{Claimant, Claims, producers};
+use super::{Claimant, Claims, is_lazy, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
 
@@ -69,6 +73,7 @@ pub(crate) struct Snapshot<'a> {
     pub role: Role,
     /// The shelf that this node fills.
     pub shelf: Shelf,
+    pub is_lazy: bool,
     pub roster: &'a Roster,
     pub store: &'a Store,
     pub claims: &'a Claims,
@@ -80,6 +85,12 @@ pub(crate) type Census = BTreeMap<MachineId, Tally>;
 
 /// Takes a census.
 pub(super) fn take(cx: &mut Cx, claims: &mut Claims, lost: &Lost, previews: &Previews) -> Census {
+    if is_lazy(cx.role, cx.config) {
+        let snapshot = Snapshot::of(cx, claims, lost);
+        let tally =
+            |producer| Tally { stretches: snapshot.stretches_by_runs(producer), contested: RangeSet::new() };
+        return producers(cx.roster).map(|producer| (producer, tally(producer))).collect();
+    }
     let has_tip = |producer, run: &Run| cx.store.cover(Shelf::Listed, producer, run).is_some();
     claims.note_placed(|producer, runs| runs.iter().all(|run| has_tip(producer, run)));
     let producers = producers(cx.roster);
@@ -108,7 +119,8 @@ fn contested(claims: &Claims, producer: MachineId, listed: &[(Run, Stretch)]) ->
 
 impl<'a> Snapshot<'a> {
     pub(super) fn of(cx: &'a Cx, claims: &'a Claims, lost: &'a Lost) -> Self {
-        Self { role: cx.role, shelf: shelf(cx.config), roster: cx.roster, store: &cx.store, claims, lost }
+        let (shelf, is_lazy) = (shelf(cx.role, cx.config), is_lazy(cx.role, cx.config));
+        Self { role: cx.role, shelf, is_lazy, roster: cx.roster, store: &cx.store, claims, lost }
     }
 
     /// The positions of each producer's objects that would fall below three live copies without
@@ -116,6 +128,9 @@ impl<'a> Snapshot<'a> {
     pub fn resting_on(&self, archives: &[MachineId]) -> BTreeMap<MachineId, RangeSet<u64>> {
         let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
         let at_risk = |producer| {
+            if self.is_lazy {
+                return (producer, self.resting_by_runs(producer, archives));
+            }
             let theirs = self.covers_by(producer, |archive| archives.contains(&archive));
             let others = self.covers_by(producer, |archive| self.keeps_copies_without(archives, archive));
             let mut at_risk = self.unlisted_resting_on(producer, archives);

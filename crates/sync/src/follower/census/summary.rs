@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::follower::claims::Claimant;
-use crate::follower::forks::all_that_counts;
+use crate::follower::forks::{all_that_counts, all_that_counts_of};
 use crate::follower::have::length;
 use crate::follower::need::Ours;
 use crate::follower::producers;
@@ -22,6 +22,9 @@ impl Snapshot<'_> {
     /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
     /// It leaves out how twins were batched, since that is no part of the set.
     pub fn summary(&self) -> Summary {
+        if self.is_lazy {
+            return self.summary_by_runs();
+        }
         let (mut objects, mut bytes) = (0u64, Vec::new());
         // A gateway hears one archive at a time, and cannot tell that the others are dark.
         let is_dark =
@@ -45,15 +48,39 @@ impl Snapshot<'_> {
                 runs.clear();
             }
             self.sort_by_end(producer, &mut runs);
-            for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
-                let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
-                bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
-                bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
-            }
+            name_stretches(&mut bytes, count, &runs);
             objects =
                 stranded.iter().map(|it| it.end - it.start).chain([count]).fold(objects, u64::saturating_add);
         }
-        let digest = blake3::derive_key("blindmesh 1 object set", &bytes);
+        self.summary_of(objects, &bytes)
+    }
+
+    /// What an archive would give that had all which the live ones have between them. With none, what they last had.
+    fn summary_by_runs(&self) -> Summary {
+        if self.claims.live() == 0 && self.lost.last_runs.summary != Summary::default() {
+            return Summary { live_archives: 0, ..self.lost.last_runs.summary };
+        }
+        let (mut objects, mut bytes) = (0u64, Vec::new());
+        for producer in producers(self.roster) {
+            let lists = BTreeSet::from_iter(self.claims.live_runs(producer).map(|(_, runs)| runs));
+            let (count, mut runs) =
+                (self.live_objects(producer), Vec::from_iter(lists.iter().copied().flatten().copied()));
+            if let Some(mut trusted) =
+                lists.iter().find_map(|runs| all_that_counts_of(self.roster, producer, runs))
+            {
+                trusted.retain(|tip| runs.iter().any(|run| run.positions().contains(&(tip.end - 1))));
+                bytes.extend(trusted.iter().flat_map(|run| run.tip.as_bytes()));
+                runs.clear();
+            }
+            runs.sort_unstable_by_key(|run| (run.end, run.tip));
+            name_stretches(&mut bytes, count, &runs);
+            objects = objects.saturating_add(count);
+        }
+        self.summary_of(objects, &bytes)
+    }
+
+    fn summary_of(&self, objects: u64, bytes: &[u8]) -> Summary {
+        let digest = blake3::derive_key("blindmesh 1 object set", bytes);
         Summary { objects, digest, live_archives: self.claims.live().try_into().unwrap_or(u32::MAX) }
     }
 
@@ -77,5 +104,14 @@ impl Snapshot<'_> {
             claimed.extend(self.claims.live_runs(producer).flat_map(|(_, runs)| runs).map(|run| run.tip));
         }
         runs.sort_unstable_by_key(|run| (run.end, !claimed.contains(&run.tip), run.tip));
+    }
+}
+
+/// Adds one producer to what is digested. Its runs are in the order of their ends.
+fn name_stretches(bytes: &mut Vec<u8>, count: u64, runs: &[Run]) {
+    for stretch in runs.iter().map(Run::positions).collect::<RangeSet<_>>() {
+        let tip = runs.get(runs.partition_point(|run| run.end < stretch.end)).map(|run| run.tip);
+        bytes.extend(count.to_le_bytes().into_iter().chain(stretch.start.to_le_bytes()));
+        bytes.extend(tip.iter().flat_map(|tip| tip.as_bytes()));
     }
 }

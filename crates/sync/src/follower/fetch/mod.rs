@@ -18,6 +18,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 
@@ -25,7 +26,7 @@ use self::pause::Pause;
 use self::request::{ObjectSize, Request};
 use self::source::Source;
 use super::need::{Need, Ours};
-use super::{Arrivals, Claims, Load, SuspectBytes};
+use super::{Arrivals, Claims, Load, Scope, SuspectBytes};
 use crate::cx::Cx;
 use crate::limits::{PENALTY, STRIPES, WANTS};
 use crate::{ConnId, Now};
@@ -35,6 +36,7 @@ const SHARES: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
+    scope: Scope,
     /// Producers of which somebody may have what we lack.
     pending: BTreeMap<MachineId, Pending>,
     /// Producers to ask for, the most pressing last.
@@ -168,9 +170,19 @@ impl Fetcher {
         })
     }
 
+    pub fn mirrors(&self, cx: &Cx, producer: MachineId) -> bool {
+        self.scope.mirrors(cx, producer)
+    }
+
+    pub(super) fn change_scope(&mut self, cx: &mut Cx, change: impl FnOnce(&mut Scope, &Roster)) {
+        change(&mut self.scope, cx.roster);
+        self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer));
+        self.reconsider_all_claims(cx);
+    }
+
     pub fn consider_claim(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId, producer: MachineId) {
         let is_news = claims.runs(archive, producer) != Ours::of(cx, producer).runs();
-        if is_news && archive != cx.me() && cx.is_writer(producer) {
+        if is_news && archive != cx.me() && cx.is_writer(producer) && self.mirrors(cx, producer) {
             self.pending(producer, cx.now).claimers.insert(archive);
             self.fetch_soon(cx);
         }

@@ -1,0 +1,176 @@
+//! What an admin needs to know of logs that this laptop has not read.
+//!
+//! It lists only the stations that it reads, and a removal must not make the rest of a machine's history suspect. So it goes
+//! by the archives' runs, and asks for single batches of them. Only a cut-off needs the whole log.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Tip;
+use blindmesh_roster::limits::MAX_TIPS;
+use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_store::Run;
+use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::{Query, Reply, Unplaced};
+use futures_util::future::{join, join_all};
+use futures_util::{StreamExt, stream};
+use tokio::time::timeout;
+
+use super::{Admin, AdminError};
+use crate::Result;
+
+/// A removal waits this long for what would only make its plan more telling.
+pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
+
+/// How many runs are looked for on other archives at once.
+const RUNS_AT_ONCE: usize = 32;
+
+impl Admin {
+    /// Every run of a producer that this laptop lists, or that the archives have. With no link, that is as it last heard.
+    pub(super) async fn known_tips(&self, producer: MachineId) -> Vec<Tip> {
+        let mut tips = self.listed_tips(producer);
+        let unlisted = self.unlisted_runs(producer).await;
+        tips.extend(unlisted.into_iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }));
+        tips
+    }
+
+    /// A run that rests on one archive's word counts once that has shown both its ends, signed by the producer.
+    async fn unlisted_runs(&self, producer: MachineId) -> BTreeSet<Run> {
+        if !self.driver.with_engine(|engine, _| engine.is_lazy()) {
+            return BTreeSet::new();
+        }
+        let mut runs = BTreeSet::from_iter(self.driver.with_engine(|engine, _| engine.runs_of(producer)));
+        runs.retain(|run| self.last_unlisted(producer, run).is_some());
+        let mut shown = Vec::new();
+        for archive in self.archives_in_reach() {
+            let mut claimed = self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec());
+            claimed.retain(|run| !runs.contains(run) && self.last_unlisted(producer, run).is_some());
+            shown.extend(claimed.into_iter().take(MAX_TIPS).map(|run| self.if_shown(archive, producer, run)));
+        }
+        runs.extend(join_all(shown).await.into_iter().flatten());
+        runs
+    }
+
+    async fn if_shown(&self, archive: MachineId, producer: MachineId, run: Run) -> Option<Run> {
+        let at = |position| self.batches_from(archive, producer, run, position..position + 1);
+        let (first, last) = join(at(run.start), at(run.end - 1)).await;
+        let (first, last) = (first.first()?, last.first()?);
+        (first.first == run.start && (last.end(), last.id) == (run.end, run.tip)).then_some(run)
+    }
+
+    /// The batches at some positions of a run that is not listed here, the last first. None, if no archive gives them.
+    pub(super) async fn unlisted_batches(
+        &self,
+        producer: MachineId,
+        run: Run,
+        positions: Range<u64>,
+    ) -> Vec<BatchRef> {
+        let has_it = |&archive: &MachineId| {
+            let has_tip = |it: &Run| it.positions().contains(&(run.end - 1));
+            self.driver.with_engine(|engine, _| engine.claimed(archive, producer).iter().any(has_tip))
+        };
+        // One of two may be slow.
+        let asked = self.archives_in_reach().into_iter().filter(has_it).take(COPIES - 1);
+        let asked =
+            Vec::from_iter(asked.map(|archive| self.batches_from(archive, producer, run, positions.clone())));
+        let mut replies = stream::FuturesUnordered::from_iter(asked);
+        while let Some(batches) = replies.next().await {
+            if !batches.is_empty() {
+                return batches;
+            }
+        }
+        Vec::new()
+    }
+
+    /// What an archive gives of these positions on the chain behind a run's tip, as far as the producer has signed it.
+    async fn batches_from(
+        &self,
+        archive: MachineId,
+        producer: MachineId,
+        run: Run,
+        positions: Range<u64>,
+    ) -> Vec<BatchRef> {
+        let query = Query::Batches { producer, run, positions: positions.clone() };
+        let Ok(Some(Reply::Batches(batches))) = timeout(OPTIONAL_WAIT, self.driver.ask(archive, query)).await
+        else {
+            return Vec::new();
+        };
+        let mesh = self.cx.signer.mesh();
+        let is_asked =
+            |it: &BatchRef| it.producer == producer && it.first < positions.end && positions.start < it.end();
+        batches
+            .into_iter()
+            .map_while(|it| Some(Batch::verify(mesh, it).ok()?.reference()).filter(is_asked))
+            .collect()
+    }
+
+    /// The best first.
+    pub(super) fn archives_in_reach(&self) -> Vec<MachineId> {
+        if !self.driver.is_started() {
+            return Vec::new();
+        }
+        let (reach, best) =
+            self.driver.with_engine(|engine, now| (engine.reach(now), engine.sources(now, None)));
+        let mut archives =
+            Vec::from_iter(reach.into_iter().filter(|(_, it)| it.can_be_asked()).map(|(id, _)| id));
+        archives.sort_by_key(|id| best.iter().position(|it| it == id).unwrap_or(usize::MAX));
+        archives
+    }
+
+    pub(super) fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
+        self.driver.with_engine(|engine, _| engine.last_unlisted(producer, run))
+    }
+
+    /// Lists a producer's whole log on a lazy laptop, as far as the archives in reach hand it over.
+    pub(super) async fn list_log(&self, producer: MachineId) {
+        let has_more = self.claims_of(producer).iter().any(|run| self.last_unlisted(producer, run).is_some());
+        // A reader that cannot be opened must not hold up a removal.
+        if has_more
+            && self.driver.with_engine(|engine, _| engine.is_lazy())
+            && !self.archives_in_reach().is_empty()
+            && let Ok(reader) = self.reader.get()
+        {
+            reader.list_batches_of([producer].into()).await;
+        }
+    }
+
+    /// Refuses a choice that could not look at all the history before it, since that would pass for suspect.
+    pub(super) fn check_is_listed_before(&self, producer: MachineId, tips: &[Tip]) -> Result<()> {
+        let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
+        let runs = self
+            .driver
+            .with_engine(|engine, _| if engine.is_lazy() { engine.runs_of(producer) } else { Vec::new() });
+        let listed = self.listed_tips(producer);
+        let is_unread = |run: &Run| {
+            let positions = run.start..run.end.min(chosen_end);
+            let listed = rangemap::RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
+            !positions.is_empty() && listed.gaps(&positions).next().is_some()
+        };
+        if runs.iter().any(is_unread) {
+            return Err(AdminError::Unread(self.driver.roster().name_of(producer)).into());
+        }
+        Ok(())
+    }
+
+    /// Asks the archives that stay whether they have the tips of these, where their runs end elsewhere.
+    pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
+        let place = |Unplaced { producer, run, candidates }| async move {
+            let ask = |(archive, theirs)| async move {
+                (archive, self.batches_from(archive, producer, theirs, run.end - 1..run.end).await)
+            };
+            let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
+            let mut copies = 0;
+            while copies < COPIES
+                && let Some((archive, batches)) = shown.next().await
+            {
+                if batches.first().is_some_and(|batch| batch.id == run.tip) {
+                    self.driver.with_engine(|engine, _| engine.note_shown(archive, run.tip));
+                    copies += 1;
+                }
+            }
+        };
+        let unplaced = self.driver.with_engine(|engine, _| engine.unplaced(archives));
+        stream::iter(unplaced).for_each_concurrent(RUNS_AT_ONCE, place).await;
+    }
+}

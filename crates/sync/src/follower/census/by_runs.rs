@@ -1,0 +1,192 @@
+//! The census of a lazy laptop, which has the archives' runs and few of their batches.
+//!
+//! It counts by position and by [layer](Layers). Runs cannot tell a fork from twins, so each archive says which its own are
+//! ([`Overlaps`]). It cannot see a fork of which no archive has both sides. The archives do, as soon as two of them meet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use blindmesh_roster::Tip;
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Band, Layers, Run, Shelf};
+use rangemap::RangeSet;
+
+use super::{Snapshot, Stretch};
+use crate::follower::Claimant;
+use crate::follower::need::depths;
+use crate::limits::COPIES;
+
+/// A run whose tip has yet to be found on enough of the other archives' chains.
+#[derive(Clone, Debug)]
+pub struct Unplaced {
+    /// Whose run it is.
+    pub producer: MachineId,
+    /// The run.
+    pub run: Run,
+    /// Archives that claim its last position, each with the run in which it does.
+    pub candidates: Vec<(MachineId, Run)>,
+}
+
+fn count(layers: &Layers) -> u64 {
+    layers.bands().fold(0, |sum, band| sum.saturating_add(band.positions().end - band.positions().start))
+}
+
+impl Snapshot<'_> {
+    /// Every object that these archives claim.
+    fn claimed(&self, producer: MachineId, is_meant: impl Fn(MachineId, &Claimant) -> bool) -> Layers {
+        let (mut layers, mut seen) = (Layers::default(), BTreeSet::new());
+        for (_, holder) in self.claims.iter().filter(|&(archive, holder)| is_meant(archive, holder)) {
+            let (runs, rivals) = (holder.list.runs(producer), holder.rivals(producer));
+            if seen.insert((runs, rivals)) {
+                let most = Layers::at_most(runs);
+                layers.extend(
+                    Layers::flat(runs).bands().chain(rivals.iter().copied().filter(|&it| most.has(it))),
+                );
+            }
+        }
+        layers
+    }
+
+    /// Every object that is claimed, is listed here, or was once counted on three archives, unless it is written off.
+    pub fn known(&self, producer: MachineId) -> Layers {
+        let mut known = self.claimed(producer, |_, holder| !holder.is_discounted);
+        let unlost = Vec::from_iter(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
+        known.extend(Layers::of(&unlost, Some(&self.store.layers(Shelf::Listed, producer))).bands());
+        known.extend(self.vanished(producer).counted.into_iter().map(Band::from));
+        known
+    }
+
+    /// How many objects of a producer this node knows of.
+    pub fn known_objects(&self, producer: MachineId) -> u64 {
+        let listed = self.store.objects(Shelf::Listed, producer);
+        if self.is_lazy {
+            listed.max(count(&self.known(producer)).saturating_sub(self.repeated(producer)))
+        } else {
+            listed
+        }
+    }
+
+    /// The positions at which a producer's objects are known to have reached an archive.
+    pub fn arrived(&self, producer: MachineId) -> RangeSet<u64> {
+        let known = if self.is_lazy {
+            self.known(producer)
+        } else {
+            Layers::flat(self.store.runs(Shelf::Listed, producer))
+        };
+        known.bands().map(|band| band.positions()).collect()
+    }
+
+    /// How many objects live archives have of a producer, between them.
+    pub(super) fn live_objects(&self, producer: MachineId) -> u64 {
+        count(&self.claimed(producer, |_, holder| holder.counts())).saturating_sub(self.repeated(producer))
+    }
+
+    /// How many objects stand at a second position too. One archive may lie, so this is the second greatest count.
+    fn repeated(&self, producer: MachineId) -> u64 {
+        let live = self.claims.iter().filter(|(_, holder)| holder.counts());
+        let mut counts = Vec::from_iter(live.map(|(_, holder)| holder.repeated(producer)));
+        counts.sort_unstable();
+        counts.get(counts.len().saturating_sub(2)).copied().unwrap_or(0)
+    }
+
+    /// Splits objects where the number of these live archives that claim them changes, and gives that number.
+    fn copies_of(
+        &self,
+        producer: MachineId,
+        objects: &Layers,
+        counts: impl Fn(MachineId) -> bool,
+    ) -> Vec<(Range<u64>, usize)> {
+        // Most archives say the same, and a census holds up every connection.
+        let mut claimers = BTreeMap::<&[Run], usize>::new();
+        for (_, runs) in self.claims.live_runs(producer).filter(|&(archive, _)| counts(archive)) {
+            *claimers.entry(runs).or_default() += 1;
+        }
+        let mut covers = BTreeMap::<u8, Vec<Range<u64>>>::new();
+        for (runs, archives) in claimers {
+            for band in Layers::at_most(runs).bands() {
+                covers
+                    .entry(band.layer())
+                    .or_default()
+                    .extend(std::iter::repeat_n(band.positions(), archives));
+            }
+        }
+        let split =
+            |band: Band| depths(band.positions(), covers.get(&band.layer()).into_iter().flatten().cloned());
+        objects.bands().flat_map(split).collect()
+    }
+
+    pub(super) fn stretches_by_runs(&self, producer: MachineId) -> Vec<Stretch> {
+        let mut repeated = self.repeated(producer);
+        let stretch = |(positions, copies): (Range<u64>, usize)| {
+            // Taken off a scarce stretch, a twin could hide a loss.
+            let twins = if copies >= COPIES { repeated.min(positions.end - positions.start) } else { 0 };
+            repeated -= twins;
+            Stretch { positions, copies, is_listed: false, twins }
+        };
+        self.copies_of(producer, &self.known(producer), |_| true).into_iter().map(stretch).collect()
+    }
+
+    /// What [`resting_on`](Self::resting_on) gives for one producer.
+    pub(super) fn resting_by_runs(&self, producer: MachineId, archives: &[MachineId]) -> RangeSet<u64> {
+        let is_any_dark = archives.iter().any(|&archive| !self.claims.counts(archive));
+        let theirs = if is_any_dark {
+            self.known(producer)
+        } else {
+            self.claimed(producer, |archive, _| archives.contains(&archive))
+        };
+        let copies =
+            self.copies_of(producer, &theirs, |archive| self.keeps_copies_without(archives, archive));
+        let scarce =
+            copies.into_iter().filter(|&(_, copies)| copies < COPIES).map(|(positions, _)| positions);
+        // By its positions, one side of a fork would pass for a copy of the other.
+        let unplaced = self.unplaced_of(producer, archives).into_iter().map(|it| it.run.end - 1..it.run.end);
+        scarce.chain(unplaced).collect()
+    }
+
+    /// The runs of these archives that are not known to be on three of the others.
+    pub fn unplaced_of(&self, producer: MachineId, archives: &[MachineId]) -> Vec<Unplaced> {
+        let believed = archives.iter().filter(|&&archive| !self.claims.is_discounted(archive));
+        let runs =
+            BTreeSet::from_iter(believed.flat_map(|&archive| self.claims.runs(archive, producer)).copied());
+        let unplaced = |run: Run| {
+            let (mut copies, mut candidates) = (0, Vec::new());
+            for (archive, theirs) in self.claims.live_runs(producer) {
+                if !self.keeps_copies_without(archives, archive) {
+                    continue;
+                }
+                let over = Vec::from_iter(theirs.iter().filter(|it| it.positions().contains(&(run.end - 1))));
+                let is_shown = self.claims.get(archive).is_some_and(|it| it.shown.contains(&run.tip));
+                if over.iter().any(|it| is_shown || it.tip == run.tip) {
+                    copies += 1;
+                } else {
+                    candidates.extend(over.into_iter().map(|&it| (archive, it)));
+                }
+            }
+            (copies < COPIES).then_some(Unplaced { producer, run, candidates })
+        };
+        runs.into_iter().filter_map(unplaced).collect()
+    }
+
+    /// How many of the objects that are known and not listed lie behind these tips, and how many do not.
+    /// It goes by their positions. The second side of a fork is trusted only if every run there ends in such a tip.
+    pub fn split_unlisted(&self, producer: MachineId, tips: &[Tip]) -> (u64, u64) {
+        let mut known = self.known(producer);
+        known.extend(Layers::flat(&self.last_runs(producer)).bands());
+        let unlisted = known.without(&self.store.layers(Shelf::Listed, producer));
+        let behind =
+            RangeSet::from_iter(tips.iter().map(|tip| tip.start..tip.end).filter(|it| !it.is_empty()));
+        let untrusted =
+            self.claims.believed_runs(producer).filter(|run| tips.iter().all(|tip| tip.id != run.tip));
+        let untrusted = RangeSet::from_iter(untrusted.map(Run::positions));
+        let mut suspect = Layers::default();
+        for band in unlisted.bands() {
+            if band.layer() > 0 && untrusted.overlaps(&band.positions()) {
+                suspect.extend([band]);
+            } else {
+                suspect.extend(behind.gaps(&band.positions()).map(|gap| Band::new(gap, band.layer())));
+            }
+        }
+        let (suspect, trusted) = (count(&suspect), count(&unlisted).saturating_sub(count(&suspect)));
+        (trusted, suspect)
+    }
+}

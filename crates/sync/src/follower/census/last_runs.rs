@@ -1,0 +1,79 @@
+//! The archives' runs as a lazy laptop last heard them. With no link, they are all that it knows of what it has not read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::{Layers, Run};
+use minicbor::{Decode, Encode};
+
+use super::Snapshot;
+use crate::cx::Cx;
+use crate::follower::{Claims, producers};
+use crate::wire::Summary;
+
+const LAST_RUNS_FILE: &str = "last-runs";
+
+/// One archive may lie.
+const WITNESSES: usize = 2;
+
+#[derive(Default, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct LastRuns {
+    #[n(0)] runs: BTreeMap<MachineId, Vec<Run>>,
+    /// As of the last time that an archive was live.
+    #[n(1)] pub summary: Summary,
+}
+
+impl LastRuns {
+    pub fn load(cx: &mut Cx) -> Self {
+        cx.load_state(LAST_RUNS_FILE)
+    }
+
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let runs = producers(snapshot.roster).map(|producer| (producer, snapshot.last_runs(producer)));
+        Self { runs: runs.filter(|(_, runs)| !runs.is_empty()).collect(), summary: snapshot.summary() }
+    }
+
+    pub fn save(&self, cx: &mut Cx) {
+        cx.save_state_if_changed(LAST_RUNS_FILE, self);
+    }
+}
+
+impl Snapshot<'_> {
+    /// A producer's runs that two archives claim, and those that two did and that nothing has taken the place of.
+    pub fn last_runs(&self, producer: MachineId) -> Vec<Run> {
+        let mut runs = agreed(self.claims, producer);
+        let Some(before) = self.lost.last_runs.runs.get(&producer).filter(|before| **before != runs) else {
+            return runs;
+        };
+        let had = Layers::at_most(before);
+        let mut lacking = had.without(&Layers::at_most(&runs));
+        for &run in before {
+            let is_over =
+                |positions: std::ops::Range<u64>| positions.start < run.end && run.start < positions.end;
+            if !runs.contains(&run) && lacking.bands().any(|band| is_over(band.positions())) {
+                runs.push(run);
+                lacking = had.without(&Layers::at_most(&runs));
+            }
+        }
+        runs.sort_unstable();
+        runs
+    }
+}
+
+fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
+    let mut claimers = BTreeMap::<Run, BTreeSet<MachineId>>::new();
+    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
+        holder
+            .first_hand(producer)
+            .iter()
+            .for_each(|&run| _ = claimers.entry(run).or_default().insert(archive));
+    }
+    claimers.retain(|_, archives| archives.len() >= WITNESSES.min(claims.iter().count()));
+    // Archives that lag have the start of a run that others have more of. Those that have a fork have both its sides.
+    let lags = |run: &Run, by: &BTreeSet<MachineId>| {
+        let mut longer = claimers.range(run..).take_while(|(other, _)| other.start == run.start);
+        longer.any(|(other, others)| other.end > run.end && other.base == run.base && by.is_disjoint(others))
+    };
+    claimers.iter().filter(|(run, by)| !lags(run, by)).map(|(&run, _)| run).collect()
+}
