@@ -210,6 +210,13 @@ impl KeyStore for ReaderHost {
         self.store.read_here(|store| store.capsule(id))
     }
 
+    fn keep_without_seal(&self, capsule: &Capsule) {
+        // After any other failure, a read can only prove less of the order, and so warns of more.
+        while let Err(Error::Cold) = self.driver.with_engine(|engine, _| engine.list_capsule(capsule)) {
+            block_here(|| self.store.queued_io().run());
+        }
+    }
+
     fn envelopes(&self) -> Result<Vec<Note>> {
         self.store.look(|store| store.envelopes())
     }

@@ -118,6 +118,8 @@ pub trait KeyStore: Member {
     fn has_quorum(&self) -> bool;
     /// A capsule. It may wait for the disk.
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>>;
+    /// Stores a capsule, less the seal that opens it, on a laptop whose follower does not bring it. It may wait for the disk.
+    fn keep_without_seal(&self, capsule: &Capsule);
     /// Every envelope.
     fn envelopes(&self) -> Result<Vec<Note>>;
     /// Changes whenever those do.

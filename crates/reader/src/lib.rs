@@ -41,8 +41,8 @@ mod keys;
 mod labels;
 mod layout;
 mod list;
-#[doc(hidden)]
 mod mirrored;
+#[doc(hidden)]
 pub mod model;
 mod object;
 mod open;

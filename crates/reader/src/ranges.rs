@@ -56,23 +56,23 @@ pub(crate) struct Ranges {
     wanted: Coalescer<(Ciphertext, Range<u64>), Bytes>,
 }
 
-/// How long to go on asking for ranges of which none has come.
-struct Patience {
+/// How long to go on asking for bytes that archives say are on their way, and of which none has come.
+pub(crate) struct Patience {
     began: Instant,
     /// When an archive whose bucket answers last put them off. A bucket that falls silent is soon an alert there.
     assured_at: Instant,
 }
 
 impl Patience {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { began: Instant::now(), assured_at: Instant::now() }
     }
 
-    fn on_sound_word(&mut self) {
+    pub fn on_sound_word(&mut self) {
         self.assured_at = Instant::now();
     }
 
-    fn is_spent(&self) -> bool {
+    pub fn is_spent(&self) -> bool {
         self.assured_at.elapsed() >= BUCKET_TIMEOUT || self.began.elapsed() >= SLOWEST_BUCKET
     }
 }

@@ -54,7 +54,7 @@ impl Reader {
             Arc::new(Hedger::new(move |archive| network.received_from(archive), move || line.line_delay()));
         let locker = Arc::new(Locker::new(&folder.join("pins")));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
-        let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
+        let capsules = Arc::new(Capsules::new(&host, hedger.clone(), keyring.clone(), locker.clone()));
         let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
         let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog::folder_in(folder)));

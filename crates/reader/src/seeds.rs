@@ -12,11 +12,12 @@ use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::Network;
 use crate::coalesce::{self, Coalescer};
 use crate::hedge::{Hedger, Verdict};
 use crate::keys::{Keyring, Shut};
 use crate::pins::Locker;
+use crate::tasks::blocking;
+use crate::{KeyStore, Network};
 
 /// Long enough to serve a burst of reads. A laptop that is stolen asleep holds no more than that.
 const SEED_LIFETIME: Duration = Duration::from_secs(30);
@@ -47,6 +48,8 @@ pub(crate) struct Seeds {
     opened: BTreeMap<CapsuleId, Result<Arc<Seed>, Shut>>,
     /// What each was opened from, unless its seed was in memory.
     pub openers: BTreeMap<CapsuleId, Keyed>,
+    /// Each that was seen, open or shut.
+    seen: Vec<Capsule>,
 }
 
 impl Seeds {
@@ -83,6 +86,7 @@ type Wanted = BTreeMap<CapsuleId, usize>;
 /// Opens capsules.
 pub(crate) struct Capsules {
     network: Arc<dyn Network>,
+    keys: Arc<dyn KeyStore>,
     hedger: Arc<Hedger>,
     keyring: Arc<Keyring>,
     locker: Arc<Locker>,
@@ -94,12 +98,13 @@ pub(crate) struct Capsules {
 
 impl Capsules {
     pub fn new(
-        network: Arc<dyn Network>,
+        host: &Arc<impl Network + KeyStore>,
         hedger: Arc<Hedger>,
         keyring: Arc<Keyring>,
         locker: Arc<Locker>,
     ) -> Self {
-        Self { network, hedger, keyring, locker, cache: Mutex::default(), wanted: Coalescer::default() }
+        let (network, keys) = (host.clone(), host.clone());
+        Self { network, keys, hedger, keyring, locker, cache: Mutex::default(), wanted: Coalescer::default() }
     }
 
     /// Fetches what reads are waiting for, and wipes seeds as they expire, even if nothing more is read.
@@ -185,6 +190,12 @@ impl Capsules {
         while let Some(mut more) = fetched.next().await {
             seeds.opened.append(&mut more.opened);
             seeds.openers.append(&mut more.openers);
+            seeds.seen.append(&mut more.seen);
+        }
+        // A batch that a read has listed came without its capsule, whose header says which lives came before.
+        let (keys, seen) = (self.keys.clone(), std::mem::take(&mut seeds.seen));
+        if !seen.is_empty() {
+            blocking(move || seen.iter().for_each(|capsule| keys.keep_without_seal(capsule))).await;
         }
         let mut cache = self.cache.lock();
         for seed in seeds.opened.values().flatten() {
@@ -256,6 +267,7 @@ impl Capsules {
                 seeds.openers.insert(id, keyed);
             }
             seeds.opened.insert(id, opened.map(Arc::new));
+            seeds.seen.push(capsule);
         }
         if wanted.is_empty() { Verdict::Enough } else { Verdict::Lacking }
     }

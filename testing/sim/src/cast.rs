@@ -56,17 +56,19 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     roster.admit(founder, &requests[counts[0].1..], false).expect("admitting the rest");
     roster.mint(founder, OpeningKey::generate(&mut entropy).sealing_key()).expect("minting");
     let machines = signers.into_iter().map(|(role, name, signer)| {
-        let config = config(role, dice);
+        let config = config(role, &name, dice);
         Machine::new(name, role, signer, config, roster.clone(), dice)
     });
     (recovery, machines.collect())
 }
 
-fn config(role: Role, dice: &mut Rng) -> Config {
+fn config(role: Role, name: &str, dice: &mut Rng) -> Config {
     let defaults = Config::for_role(role);
     let keep = if dice.u8(..8) == 0 { [Keep::Catalog, Keep::All][dice.usize(..2)] } else { Keep::Own };
+    // Every other laptop is lazy, as laptops are by default.
+    let has_catalog = role == Role::Analyst && name.ends_with(['0', '2']);
     Config {
-        keep: defaults.keep.max(keep),
+        keep: defaults.keep.max(keep).max(if has_catalog { Keep::Catalog } else { Keep::Own }),
         sync_interval: Duration::from_secs(15),
         scrub_interval: Duration::from_secs(20),
         audit_interval: Duration::from_secs(dice.u64(3..60)),

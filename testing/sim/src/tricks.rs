@@ -11,7 +11,7 @@ use blindmesh_store::{Run, Shelf};
 use blindmesh_sync::wire::{
     self, Contents, Forward, Frame, Lane, Message, ProducerRuns, RelayedReport, Reply, Report, Want,
 };
-use blindmesh_sync::{ConnId, Engine, Fault, Faults, Now};
+use blindmesh_sync::{ConnId, Engine, Fault, Faults, Keep, Now};
 use bytes::Bytes;
 use fastrand::Rng;
 
@@ -116,7 +116,8 @@ impl World {
         })?;
         // Its store has listed each batch in time. This check scans the disk, which the last may take a job to reach.
         self.run_for(SECOND)?;
-        laptops.into_iter().try_for_each(|laptop| self.check_catalog(laptop))
+        let mut with_catalogs = laptops.into_iter().filter(|&it| self.machines[it].config.keep != Keep::Own);
+        with_catalogs.try_for_each(|laptop| self.check_catalog(laptop))
     }
 
     /// A read may follow at once, so nothing that arrives after the sync has returned counts.
@@ -126,8 +127,12 @@ impl World {
         }
         for batch in self.ledger.due_at_sync.remove(&laptop).unwrap_or_default() {
             let is_listed = |engine: &mut Engine, _: Now| {
-                let holdings = engine.holdings();
-                let runs = holdings.runs(Shelf::Listed, batch.producer);
+                let mut runs = engine.holdings().runs(Shelf::Listed, batch.producer).to_vec();
+                if engine.is_lazy() {
+                    // Its reads and its removals go by these.
+                    let archives = Vec::from_iter(engine.roster().archives().map(|it| it.id));
+                    runs.extend(archives.into_iter().flat_map(|it| engine.claimed(it, batch.producer)));
+                }
                 (batch.first..batch.end()).all(|at| runs.iter().any(|run| run.positions().contains(&at)))
             };
             if !self.call(process, is_listed) {

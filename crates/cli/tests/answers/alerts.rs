@@ -288,18 +288,17 @@ fn a_write_off_ends_the_damage_of_what_every_archive_has_lost() -> Result<()> {
 }
 
 #[test]
-fn a_laptop_that_keeps_only_its_own_objects_says_that_it_counts_no_copies() -> Result<()> {
+fn a_laptop_that_keeps_only_its_own_objects_counts_copies_and_passes_its_check() -> Result<()> {
     let mesh = mesh()?;
     let analyst = &mesh["analyst-0"];
     analyst.set_flags(["--keep", "own"]);
     analyst.start()?;
     mesh["gateway-0"].put_replicated("level", b"1.42")?;
-    analyst.get("gateway-0/level")?;
-    let status = analyst.status()?;
-    assert!(status.objects.below_three == 0 && status.alerts.is_empty(), "{status:?}");
-    assert!(String::from_utf8_lossy(&attempt(analyst, &["status"])?.stdout).contains("counts no copies"));
-    assert!(String::from_utf8_lossy(&attempt(analyst, &["ls", "--objects"])?.stderr).contains("not counted"));
-    assert_eq!(analyst.json::<serde_json::Value>(&["ls"])?["uncounted"], true);
+    assert_eq!(analyst.sync()?.copies, [0, 0, 0, 1]);
+    assert_eq!(exit_code(analyst, &["status", "--check"])?, 0);
+    mesh["archive-0"].kill();
+    wait_for_alert(analyst, "below_three")?;
+    assert_eq!(analyst.ls()?[0].copies, Some(2));
     Ok(())
 }
 

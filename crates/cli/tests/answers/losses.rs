@@ -228,7 +228,7 @@ fn rot_that_was_found_is_no_copy_after_the_indexes_are_rebuilt() -> Result<()> {
     let mesh = mesh()?;
     let analyst = &mesh["analyst-0"];
     mesh["gateway-0"].put_replicated("big", &noise_bytes(0, 2 * MIB))?;
-    analyst.sync()?;
+    analyst.ls()?;
     for archive in mesh.of(Role::Archive) {
         spoil(&files_under(&archive.data_dir().join("large"))[0], MIB as u64, 4096)?;
     }

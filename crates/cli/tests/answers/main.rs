@@ -14,6 +14,7 @@ mod reported;
 mod slow_links;
 mod times;
 mod tools;
+mod unread;
 mod watching;
 mod whole;
 

@@ -139,15 +139,13 @@ fn prometheus_accepts_the_metrics_and_every_rule_has_its_own() {
 }
 
 #[test]
-fn a_laptop_that_counts_no_copies_does_not_tell_prometheus_that_it_is_watching() {
+fn a_laptop_tells_prometheus_that_it_is_watching_only_while_it_counts_copies() {
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
-    let (laptop, archive) = (&fleet["analyst-0"], serve(&fleet["archive-0"]));
-    laptop.add_flags(["--keep", "own"]);
-    let address = serve(laptop);
-    laptop.output(laptop.command(["sync"])).unwrap();
-    assert!(get(&address, "/metrics").1.contains("\nblindmesh_ready 0"));
-    wait_until("an archive that is", || Ok(get(&archive, "/metrics").1.contains("\nblindmesh_ready 1")))
-        .unwrap();
+    let address = serve(&fleet["analyst-0"]);
+    let says = |line| wait_until(line, || Ok(get(&address, "/metrics").1.contains(line))).unwrap();
+    says("\nblindmesh_ready 1");
+    ["archive-0", "archive-1", "archive-2"].iter().for_each(|name| fleet[*name].kill());
+    says("\nblindmesh_ready 0");
 }
 
 #[test]

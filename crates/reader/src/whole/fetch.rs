@@ -5,13 +5,14 @@
 //! and nothing from an archive that only dials.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Query, Reply, Unlisted};
@@ -21,13 +22,15 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::roll_call::{POLL_INTERVAL, Roll};
-use super::{Absence, Absent, Doubt};
+use super::{Absence, Absent, Doubt, is_offline};
 use crate::hedge::{Hedger, Verdict};
+use crate::ranges::Patience;
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
 /// Each has one reply on its way, so they take 64 MiB at most.
 const PRODUCERS_AT_ONCE: usize = 128;
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -134,7 +137,7 @@ impl Fetcher {
         for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
             let sources = claimers.iter().filter(|id| roll.answered.contains(id) && !failed.contains(*id));
             let sources: Vec<_> = sources.copied().collect();
-            match self.fetch_run(producer, run, &sources).await {
+            match self.fetch_run(roll, producer, run, &sources).await {
                 Ok(true) => {}
                 Ok(false) => failed.extend(sources),
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
@@ -168,7 +171,7 @@ impl Fetcher {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
             let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1, |_| true) & &roll.answered);
             // However it ends, what it leaves unlisted is told of.
-            _ = self.fetch_run(producer, &run, &sources).await;
+            _ = self.fetch_run(roll, producer, &run, &sources).await;
             unlisted.extend(self.logs.last_unlisted(producer, &run));
         }
         unlisted.retain(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
@@ -207,14 +210,15 @@ impl Fetcher {
     /// False if its sources do not hand all of it over.
     async fn fetch_run(
         &self,
+        roll: &Roll,
         producer: MachineId,
         run: &Run,
         sources: &[MachineId],
     ) -> Result<bool, Unlisted> {
         let mut sources = sources.to_vec();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
-            let query = Query::Batches { producer, run: *run, positions: positions.clone() };
-            let Some((source, batches)) = self.ask_for_batches(&sources, query).await else {
+            let Some((source, batches)) = self.await_batches(roll, &sources, producer, run, &positions).await
+            else {
                 sources.iter().for_each(|archive| self.hedger.penalise_as_slow(*archive));
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
@@ -231,22 +235,67 @@ impl Fetcher {
         Ok(true)
     }
 
-    async fn ask_for_batches(&self, sources: &[MachineId], query: Query) -> Option<(MachineId, Vec<Bytes>)> {
-        let mut found = None;
+    /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. A lone claim may be a lie, and is not.
+    async fn await_batches(
+        &self,
+        roll: &Roll,
+        sources: &[MachineId],
+        producer: MachineId,
+        run: &Run,
+        positions: &Range<u64>,
+    ) -> Option<(MachineId, Vec<Bytes>)> {
+        let query = Query::Batches { producer, run: *run, positions: positions.clone() };
+        let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
+        let (mut patience, mut is_coming) = (Patience::new(), false);
+        loop {
+            match self.ask_for_batches(sources, &query).await {
+                Heard::Batches(archive, batches) => return Some((archive, batches)),
+                Heard::PutOff(archives) => {
+                    is_coming =
+                        !archives.is_empty() && roll.may_be_replicated(&*self.logs, producer, last.first);
+                    if archives.into_iter().any(|archive| self.network.holds_soundly(archive, &last)) {
+                        patience.on_sound_word();
+                    }
+                }
+                // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
+                Heard::Nothing => is_coming &= !is_offline(&*self.network),
+            }
+            if !is_coming || patience.is_spent() {
+                return None;
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    async fn ask_for_batches(&self, sources: &[MachineId], query: &Query) -> Heard {
+        let mut heard = Heard::Nothing;
         let ask = |archive| {
             let reply = self.network.ask(archive, query.clone());
             async move { Some((archive, reply.await?)) }
         };
+        let mut put_off = Vec::new();
         let judge = |(archive, reply)| match reply {
             Reply::Batches(batches) if !batches.is_empty() => {
-                found = Some((archive, batches));
+                heard = Heard::Batches(archive, batches);
                 Verdict::Enough
             }
-            _ => Verdict::Lacking,
+            reply => {
+                put_off.extend(matches!(reply, Reply::Behind).then_some(archive));
+                heard = Heard::PutOff(put_off.clone());
+                Verdict::Lacking
+            }
         };
         self.hedger.ask(0, sources.to_vec(), ask, judge).await;
-        found
+        heard
     }
+}
+
+/// What came of asking each source once.
+enum Heard {
+    Batches(MachineId, Vec<Bytes>),
+    /// Some answered without them. These said that they are on their way.
+    PutOff(Vec<MachineId>),
+    Nothing,
 }
 
 /// False if one is not a batch that this producer has signed.

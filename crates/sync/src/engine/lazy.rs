@@ -1,7 +1,7 @@
 //! What the driver may ask of a laptop that lists only the stations that it reads.
 
 use blindmesh_roster::Tip;
-use blindmesh_seal::{BatchId, MachineId};
+use blindmesh_seal::{BatchId, Capsule, MachineId};
 use blindmesh_store::Run;
 
 use crate::follower::{Unplaced, is_lazy};
@@ -27,6 +27,14 @@ impl Engine {
     /// Undoes one call of [`mirror`](Self::mirror).
     pub fn unmirror(&mut self, prefix: &str) {
         self.follower.unmirror(cx!(self), prefix);
+    }
+
+    /// Stores the capsule of a batch that a lazy laptop's read has listed. A laptop's store keeps no seal that opens it.
+    pub fn list_capsule(&mut self, capsule: &Capsule) -> blindmesh_store::Result<()> {
+        if self.is_lazy() && cx!(self).has_room() {
+            self.store.put_capsule(capsule)?;
+        }
+        Ok(())
     }
 
     /// The archives' runs of a producer, on more than one archive's word. With no link, they are as last heard.
