@@ -141,11 +141,12 @@ fn prometheus_accepts_the_metrics_and_every_rule_has_its_own() {
 #[test]
 fn a_laptop_tells_prometheus_that_it_is_watching_only_while_it_counts_copies() {
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
+    let archives = || ["archive-0", "archive-1", "archive-2"].map(|name| &fleet[name]);
+    archives().iter().for_each(|archive| archive.kill());
     let address = serve(&fleet["analyst-0"]);
-    let says = |line| wait_until(line, || Ok(get(&address, "/metrics").1.contains(line))).unwrap();
-    says("\nblindmesh_ready 1");
-    ["archive-0", "archive-1", "archive-2"].iter().for_each(|name| fleet[*name].kill());
-    says("\nblindmesh_ready 0");
+    assert!(get(&address, "/metrics").1.contains("\nblindmesh_ready 0"));
+    archives().iter().for_each(|archive| archive.start().unwrap());
+    wait_until("it to count", || Ok(get(&address, "/metrics").1.contains("\nblindmesh_ready 1"))).unwrap();
 }
 
 #[test]
