@@ -465,6 +465,7 @@ fn a_batch_that_rotted_on_an_analyst_is_fetched_again_before_it_answers() -> Res
     for loses_catalog in [true, false] {
         let mesh = mesh()?;
         let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
+        analyst.set_flags(["--keep", "catalog"]);
         analyst.start()?;
         let mut starts = Vec::new();
         for (name, text) in [("level", "old"), ("level", "new"), ("later", "")] {
@@ -945,6 +946,7 @@ fn a_version_whose_commit_to_the_catalog_failed_is_read_once_the_disk_is_well() 
     preload(analyst, FAILING_CATALOG)?;
     analyst.set_env("FAIL_WHILE", &fail.to_string_lossy());
     analyst.set_env("HAS_FAILED", &failed.to_string_lossy());
+    analyst.add_flags(["--keep", "catalog"]);
     analyst.start()?;
     gateway.put_replicated("rating", b"older")?;
     assert_eq!(sure(analyst, "gateway-0/rating")?, "older");

@@ -117,13 +117,13 @@ fn a_catalog_ahead_of_a_store_that_was_rolled_back_lists_only_what_the_store_has
     let fleet = mesh(1, 3, 1)?;
     let (analyst, image) = (&fleet["analyst-0"], fleet.root().join("image"));
     fleet["gateway-0"].put_replicated("old.csv", b"old")?;
-    analyst.sync()?;
+    analyst.ls()?;
     analyst.stop();
     copy_folder(&analyst.data_dir(), &image)?;
 
     analyst.start()?;
     fleet["gateway-0"].put_replicated("new.csv", b"new")?;
-    analyst.sync()?;
+    analyst.ls()?;
     analyst.stop();
     fs::remove_dir_all(image.join("catalog"))?;
     copy_folder(&analyst.data_dir().join("catalog"), &image)?;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use blindmesh_roster::limits::{MAX_TIPS, MAX_TIPS_OF_ALL};
 use blindmesh_roster::{Tip, Trust};
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::{Run, Shelf};
 use blindmesh_sync::limits::COPIES;
 use futures_util::future::{join, join_all};
@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Admin;
 use super::unread::OPTIONAL_WAIT;
+use crate::unlisted;
 
 /// How many of a run's last batches are each named, if it is seen to be replicated to its end, and if not.
 const LAST_BATCHES: usize = 4;
@@ -83,7 +84,11 @@ impl Admin {
             && self.driver.with_engine(|engine, _| engine.is_lazy())
         {
             let positions = end.saturating_sub(count as u64).max(run.start)..end;
-            return self.unlisted_batches(producer, run, positions).await;
+            return unlisted::batches(&self.driver, producer, run, positions)
+                .await
+                .iter()
+                .map(Batch::reference)
+                .collect();
         }
         let found =
             self.store.look(|it| it.chain(Shelf::Listed, producer, &run, run.start..end, true, count));

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use blindmesh_roster::Tip;
 use blindmesh_roster::limits::MAX_TIPS;
-use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
+use blindmesh_sync::Unplaced;
 use blindmesh_sync::limits::COPIES;
-use blindmesh_sync::{Query, Reply, Unplaced};
 use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
-use tokio::time::timeout;
 
 use super::{Admin, AdminError};
 use crate::Result;
+use crate::unlisted::{archives_in_reach, batches_from};
 
 /// A removal waits this long for what would only make its plan more telling.
 pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
@@ -43,7 +43,7 @@ impl Admin {
         let mut runs = BTreeSet::from_iter(self.driver.with_engine(|engine, _| engine.runs_of(producer)));
         runs.retain(|run| self.last_unlisted(producer, run).is_some());
         let mut shown = Vec::new();
-        for archive in self.archives_in_reach() {
+        for archive in archives_in_reach(&self.driver) {
             let mut claimed = self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec());
             claimed.retain(|run| !runs.contains(run) && self.last_unlisted(producer, run).is_some());
             shown.extend(claimed.into_iter().take(MAX_TIPS).map(|run| self.if_shown(archive, producer, run)));
@@ -53,69 +53,10 @@ impl Admin {
     }
 
     async fn if_shown(&self, archive: MachineId, producer: MachineId, run: Run) -> Option<Run> {
-        let at = |position| self.batches_from(archive, producer, run, position..position + 1);
+        let at = |position| batches_from(&self.driver, archive, producer, run, position..position + 1);
         let (first, last) = join(at(run.start), at(run.end - 1)).await;
         let (first, last) = (first.first()?, last.first()?);
-        (first.first == run.start && (last.end(), last.id) == (run.end, run.tip)).then_some(run)
-    }
-
-    /// The batches at some positions of a run that is not listed here, the last first. None, if no archive gives them.
-    pub(super) async fn unlisted_batches(
-        &self,
-        producer: MachineId,
-        run: Run,
-        positions: Range<u64>,
-    ) -> Vec<BatchRef> {
-        let has_it = |&archive: &MachineId| {
-            let has_tip = |it: &Run| it.positions().contains(&(run.end - 1));
-            self.driver.with_engine(|engine, _| engine.claimed(archive, producer).iter().any(has_tip))
-        };
-        // One of two may be slow.
-        let asked = self.archives_in_reach().into_iter().filter(has_it).take(COPIES - 1);
-        let asked =
-            Vec::from_iter(asked.map(|archive| self.batches_from(archive, producer, run, positions.clone())));
-        let mut replies = stream::FuturesUnordered::from_iter(asked);
-        while let Some(batches) = replies.next().await {
-            if !batches.is_empty() {
-                return batches;
-            }
-        }
-        Vec::new()
-    }
-
-    /// What an archive gives of these positions on the chain behind a run's tip, as far as the producer has signed it.
-    async fn batches_from(
-        &self,
-        archive: MachineId,
-        producer: MachineId,
-        run: Run,
-        positions: Range<u64>,
-    ) -> Vec<BatchRef> {
-        let query = Query::Batches { producer, run, positions: positions.clone() };
-        let Ok(Some(Reply::Batches(batches))) = timeout(OPTIONAL_WAIT, self.driver.ask(archive, query)).await
-        else {
-            return Vec::new();
-        };
-        let mesh = self.cx.signer.mesh();
-        let is_asked =
-            |it: &BatchRef| it.producer == producer && it.first < positions.end && positions.start < it.end();
-        batches
-            .into_iter()
-            .map_while(|it| Some(Batch::verify(mesh, it).ok()?.reference()).filter(is_asked))
-            .collect()
-    }
-
-    /// The best first.
-    pub(super) fn archives_in_reach(&self) -> Vec<MachineId> {
-        if !self.driver.is_started() {
-            return Vec::new();
-        }
-        let (reach, best) =
-            self.driver.with_engine(|engine, now| (engine.reach(now), engine.sources(now, None)));
-        let mut archives =
-            Vec::from_iter(reach.into_iter().filter(|(_, it)| it.can_be_asked()).map(|(id, _)| id));
-        archives.sort_by_key(|id| best.iter().position(|it| it == id).unwrap_or(usize::MAX));
-        archives
+        (first.first() == run.start && (last.end(), last.id()) == (run.end, run.tip)).then_some(run)
     }
 
     pub(super) fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
@@ -128,7 +69,7 @@ impl Admin {
         // A reader that cannot be opened must not hold up a removal.
         if has_more
             && self.driver.with_engine(|engine, _| engine.is_lazy())
-            && !self.archives_in_reach().is_empty()
+            && !archives_in_reach(&self.driver).is_empty()
             && let Ok(reader) = self.reader.get()
         {
             reader.list_batches_of([producer].into()).await;
@@ -157,14 +98,14 @@ impl Admin {
     pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
         let place = |Unplaced { producer, run, candidates }| async move {
             let ask = |(archive, theirs)| async move {
-                (archive, self.batches_from(archive, producer, theirs, run.end - 1..run.end).await)
+                (archive, batches_from(&self.driver, archive, producer, theirs, run.end - 1..run.end).await)
             };
             let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
             let mut copies = 0;
             while copies < COPIES
                 && let Some((archive, batches)) = shown.next().await
             {
-                if batches.first().is_some_and(|batch| batch.id == run.tip) {
+                if batches.first().is_some_and(|batch| batch.id() == run.tip) {
                     self.driver.with_engine(|engine, _| engine.note_shown(archive, run.tip));
                     copies += 1;
                 }

@@ -96,11 +96,12 @@ impl Export<'_> {
 
     async fn write_frontiers(&mut self) -> Result<()> {
         let Courier { store, driver, .. } = self.courier;
-        let roster = driver.roster();
+        let (roster, mut saved) = (driver.roster(), self.courier.saved_frontiers().await);
         let members = roster.machines().map(|machine| machine.id).filter(|&id| roster.member(id).is_some());
         for producer in Vec::from_iter(members.filter(|&id| id != driver.cx().signer.id())) {
             // If they cannot be read now, the file goes without. That can cost a warning, and no data.
-            for proof in store.read_here(|store| last_batches(store, producer)).unwrap_or_default() {
+            let listed = || store.read_here(|store| last_batches(store, producer)).unwrap_or_default();
+            for proof in saved.remove(&producer).unwrap_or_else(listed) {
                 self.write(&Entry::Proof(proof)).await?;
             }
         }

@@ -3,6 +3,7 @@
 mod deliver;
 pub(crate) mod dir;
 mod export;
+mod frontiers;
 mod import;
 mod report;
 

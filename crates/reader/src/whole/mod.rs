@@ -220,6 +220,11 @@ impl Checker {
     }
 
     pub async fn write_off(&self) -> Result<u64> {
+        // What a report tells of is judged against its producer's log.
+        let mut reporting = self.losses.accounts("");
+        reporting.retain(|_, it| *it != Default::default());
+        self.fetcher.fetch_claimed(reporting.into_keys().collect()).await;
+        self.indexer.catch_up().await.ok();
         self.indexer.forget_rotten();
         Ok(self.losses.write_off()? + self.write_off_suspects().await?)
     }

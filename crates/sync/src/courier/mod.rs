@@ -22,7 +22,7 @@ pub use parcel::{CheckedParcel, Parcel};
 pub use proof::Proof;
 pub(crate) use proof::check_receipts;
 
-pub use crate::holder::last_batches;
+pub use crate::holder::{last_batches, proofs_of};
 
 /// Why an entry that arrived intact was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use blindmesh_seal::BatchId;
 pub(crate) use frontier::Known;
-pub use frontier::last_batches;
+pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
 use newcomers::Newcomers;
 pub(crate) use partners::PartnerReceipt;
