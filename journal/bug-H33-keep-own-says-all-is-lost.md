@@ -14,6 +14,6 @@
 **Attacked.** `ls --json` still gave `copies: 0`. The line's fields may only be added to, so it now has `uncounted: true` as well. The test
 checks that, and failed before.
 
-**Still open.** A tester who checked the promises counts that `unsure` as a breach of P20, since it never ends in a healthy mesh. A script in `testing/known` shows it. The check may not pass without evidence ([H03](bug-H03-nothing-is-wrong-without-evidence.md)),
+**Ended since:** such a laptop now [counts copies by the archives' runs](lazy-laptops.md). Until then this was open. A tester who checked the promises counts that `unsure` as a breach of P20, since it never ends in a healthy mesh. The check may not pass without evidence ([H03](bug-H03-nothing-is-wrong-without-evidence.md)),
 and the evidence is the have-lists, which `--keep own` is there to do without.
 The summary that such a laptop gets at a visit will not do. It has no count of copies, and it is as old as that visit.

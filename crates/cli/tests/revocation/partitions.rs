@@ -126,11 +126,18 @@ fn an_admin_rebuilds_a_mesh_that_has_one_archive_left() -> Result<()> {
     await_reads(&mesh["analyst-0"], [&early, &backlog])
 }
 
+/// Such a laptop's `sync` lists every station.
+fn keep_the_catalog(laptop: &blindmesh_lab::harness::Node) -> Result<()> {
+    let path = laptop.dir().join("config.toml");
+    Ok(std::fs::write(&path, format!("keep = 'catalog'\n{}", std::fs::read_to_string(&path)?))?)
+}
+
 #[test]
 fn a_laptops_sync_lists_what_only_archives_that_it_cannot_dial_hold() -> Result<()> {
     let mesh = Mesh::running(1, 5, 1)?;
     let (laptop, near) = (&mesh["analyst-0"], [&mesh["archive-0"], &mesh["archive-1"]]);
     near.iter().chain([&laptop]).for_each(|node| _ = node.stop());
+    keep_the_catalog(laptop)?;
     mesh.partition(&["analyst-0", "archive-2 archive-3 archive-4"]);
     write(&mesh["gateway-0"], "photo", 8 << 20)?;
     mesh["gateway-0"].sync()?;
@@ -154,6 +161,7 @@ fn so_does_its_first_while_those_dials_still_hang() -> Result<()> {
     let mesh = Mesh::running(1, 5, 1)?;
     let (laptop, near) = (&mesh["analyst-0"], [&mesh["archive-0"], &mesh["archive-1"]]);
     near.iter().chain([&laptop]).for_each(|node| _ = node.stop());
+    keep_the_catalog(laptop)?;
     mesh.partition(&["analyst-0", "archive-2 archive-3 archive-4"]);
     write(&mesh["gateway-0"], "photo", 8 << 20)?;
     mesh["gateway-0"].sync()?;

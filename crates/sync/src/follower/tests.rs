@@ -1315,3 +1315,71 @@ fn an_archive_that_was_heard_through_others_is_dark_soon_after_they_have_all_los
     scene.run_for(Duration::from_secs(2));
     assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[0])));
 }
+
+/// A lazy laptop, to which the first peer has shown both sides of a fork at 5..8, and the others only the longer.
+fn beside_a_fork(rivals: Vec<blindmesh_store::Band>) -> Scene {
+    let (mut scene, gateway) = (Scene::of(ADMIN), id(GATEWAYS[0]));
+    let side = |end| Run { start: 5, base: Some(runs(5)[0].tip), ..runs(end)[0] };
+    claim_runs(&mut scene, 0, gateway, vec![runs(5)[0], side(8), side(10)]);
+    scene
+        .follower
+        .on_overlaps(id(ARCHIVES[1]), vec![(gateway, crate::wire::Overlaps { rivals, repeated: 0 })]);
+    (1..4).for_each(|peer| scene.claim(peer, 10));
+    scene
+}
+
+#[test]
+fn a_lazy_laptop_fetches_nothing_and_counts_the_scarce_side_of_a_fork_but_not_a_twin() {
+    for (rivals, scarce) in [(vec![blindmesh_store::Band::new(5..8, 1)], vec![(5..8, 1)]), (vec![], vec![])] {
+        let mut scene = beside_a_fork(rivals);
+        assert!(wants(scene.run_for(8 * STEP)).is_empty());
+        let (census, _) = scene.follower.take_census(&mut scene.kit.cx());
+        let below = census[&id(GATEWAYS[0])].below_three().map(|it| (it.positions.clone(), it.copies));
+        assert_eq!(Vec::from_iter(below), scarce);
+    }
+}
+
+#[test]
+fn a_lazy_laptop_takes_no_run_for_a_copy_of_another_until_three_archives_have_shown_its_tip() {
+    let mut scene = Scene::of(ADMIN);
+    scene.claim(0, 8);
+    (1..4).for_each(|peer| scene.claim(peer, 10));
+    for shown_by in &ARCHIVES[2..] {
+        let Scene { kit, follower, .. } = &mut scene;
+        let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+        assert!(!snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
+        follower.note_shown(id(shown_by), runs(8)[0].tip);
+    }
+    let Scene { kit, follower, .. } = &scene;
+    let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert!(snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
+}
+
+#[test]
+fn a_lazy_laptop_discounts_an_archive_that_cannot_show_what_it_alone_claims_before_that_raises_the_alarm() {
+    let (mut scene, liar) = (Scene::of(ADMIN), id(ARCHIVES[1]));
+    scene.claim(0, 10);
+    for _ in 0..160 {
+        scene.run_for(STEP);
+        for news in scene.kit.news() {
+            if let News::Ask { asker: Asker::Audit(archive), .. } = news {
+                scene.follower.on_audit_reply(&mut scene.kit.cx(), archive, Some(Reply::Batches(Vec::new())));
+            }
+        }
+        assert!(!scene.follower.take_census(&mut scene.kit.cx()).1);
+    }
+    assert!(scene.follower.claims().is_discounted(liar));
+}
+
+#[test]
+fn a_lazy_laptop_remembers_the_runs_that_two_archives_claim_and_not_one_archives_word() {
+    let mut scene = Scene::of(ADMIN);
+    (0..2).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(2, 99);
+    scene.follower.save(&mut scene.kit.cx());
+    scene.kit.run_jobs();
+    let (kit, mut restarted) = (&mut scene.kit, Follower::default());
+    restarted.start(&mut kit.cx());
+    let snapshot = restarted.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert_eq!(snapshot.last_runs(id(GATEWAYS[0])), runs(10));
+}
