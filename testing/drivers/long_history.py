@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""Builds a history in which every gateway has sent a row a minute, each as its own batch, and says what it costs a new laptop.
+"""Builds a history of a row a minute from every gateway, each as its own batch, and times a new laptop.
 
     cargo build --release --workspace --bins --example backfill
     testing/drivers/long_history.py --workdir /var/tmp/history --gateways 420 --days 7
 
-`backfill` writes what the gateways would have published into an archive's store, and two more archives share those files.
-All that is measured is the unchanged program, through its command line, and every read is checked. It prints a line of JSON
-for each step. The mesh is kept in --workdir, at about 900 bytes an object, and is used again by the next run.
+`backfill` writes what the gateways would have published into an archive's store, and two more archives share those
+files. All that is measured is the unchanged program, through its command line. It prints a line of JSON for each step.
+The mesh is kept in --workdir, and is used again by the next run.
 """
 
 import argparse
@@ -57,7 +57,8 @@ class History:
             self.admin.output("sync")
 
         first, start_s = self.archives[0], (int(time.time()) // DAY_S - self.settings.days) * DAY_S
-        words = ["--mesh", mesh, "--archive", first.folder, "--start-s", start_s, "--rows", self.settings.days * ROWS_A_DAY]
+        rows = self.settings.days * ROWS_A_DAY
+        words = ["--mesh", mesh, "--archive", first.folder, "--start-s", start_s, "--rows", rows]
         words += ["--rows-a-batch", self.settings.rows_a_batch, *(it.folder for it in self.gateways)]
         subprocess.run([self.settings.programs / "examples/backfill", *map(str, words)], check=True)
         finished = {str(path) for path in sorted((first.folder / "data/segments").iterdir())[:-1]}
@@ -68,7 +69,8 @@ class History:
         for archive in self.archives[1:]:
             shutil.rmtree(archive.folder / "data")
             shutil.copytree(first.folder / "data", archive.folder / "data", copy_function=share)
-        (self.root / "last-day").write_text(time.strftime("%Y/%m/%d", time.gmtime(start_s + (self.settings.days - 1) * DAY_S)))
+        last_day = time.gmtime(start_s + (self.settings.days - 1) * DAY_S)
+        (self.root / "last-day").write_text(time.strftime("%Y/%m/%d", last_day))
 
     def start(self, node: Node, running: ExitStack, *flags: str) -> None:
         node.start(self.root / f"{node.name}.log", *flags, poll_s=0.02)
@@ -115,7 +117,7 @@ class History:
                     "cpu_s": round(cpu_s([laptop]), 2),
                 }
                 began = time.monotonic()
-            wait_until("the laptop to know of every object", lambda: laptop.status()["objects"]["known"] == self.objects)
+            wait_until("it to know of every object", lambda: laptop.status()["objects"]["known"] == self.objects)
 
 
 def arguments() -> argparse.Namespace:

@@ -23,7 +23,7 @@ use crate::window::Window;
 use crate::{Demand, Error, Network, Result, Store};
 
 /// How long a read waits for what it needs: for an archive to restart, or for a key to be granted.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// On a slow link, one attempt can take longer than that. So the time of the first few that are long does not count.
 const LONG_ATTEMPTS: u32 = 4;
 /// How long archives may go on saying that some bytes are on their way from a bucket, while none says that its bucket answers.

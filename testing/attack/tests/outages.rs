@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use blindmesh_attack::*;
 use blindmesh_store::Disk;
+use blindmesh_sync::Keep;
 use blindmesh_sync::affinity;
 use blindmesh_sync::wire::{Frame, Message};
 
@@ -178,7 +179,7 @@ fn an_archive_that_claims_progress_and_takes_it_back_in_turn_is_left() {
 fn laptop_with_slow_dials() -> Ring {
     let mut ring = gateway_and_archives();
     ring.slow_dials.extend(ARCHIVES[1..].iter().map(|&archive| (ADMIN, archive)));
-    ring.start(ADMIN, |_| {});
+    ring.start(ADMIN, |config| config.keep = Keep::Catalog);
     ring.run_for(4 * SECOND);
     ring
 }

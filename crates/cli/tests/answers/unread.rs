@@ -95,7 +95,7 @@ fn a_removal_with_no_link_trusts_the_runs_of_the_last_sync_and_nothing_later() -
     assert!(offline(&mesh, &["remove", "gateway-0"])?.status.success());
     assert_eq!((suspects_on(&mesh["archive-0"])?, laptop.sync()?.objects.suspect), (1, 1));
     for name in ["gateway-0/day-0", "gateway-0/day-2"] {
-        assert_eq!(attempt(laptop, &["get", name])?.stdout, b"1.42");
+        assert_eq!(attempt(laptop, &["get", "--stale", name])?.stdout, b"1.42");
     }
     Ok(())
 }
@@ -155,9 +155,11 @@ fn a_lazy_read_gives_what_the_whole_catalog_does_across_a_fork_a_retraction_and_
     let names = (0..2).flat_map(|gateway| (0..4).map(move |day| format!("gateway-{gateway}/day-{day}")));
     let mut warned = 0;
     for name in names {
-        let (ours, theirs) = (attempt(lazy, &["get", &name])?, attempt(full, &["get", &name])?);
-        assert_eq!(ours, theirs, "{name}");
-        warned += usize::from(!ours.stdout.is_empty() && !ours.stderr.is_empty());
+        for words in [&["get", &name][..], &["get", "--stale", &name]] {
+            let (ours, theirs) = (attempt(lazy, words)?, attempt(full, words)?);
+            assert_eq!(ours, theirs, "{words:?}");
+            warned += usize::from(!ours.stdout.is_empty() && !ours.stderr.is_empty());
+        }
     }
     assert!(warned >= 2, "neither the fork nor the theft was warned of");
     Ok(())

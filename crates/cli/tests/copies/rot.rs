@@ -138,7 +138,7 @@ fn a_scrub_that_outlasts_every_run_of_the_node_still_reaches_the_end_of_the_disk
 #[test]
 fn damaged_bytes_are_never_served_or_copied() -> Result {
     let (mesh, ids) = filled(4, &["archive-3"])?;
-    mesh["analyst-0"].ls()?;
+    assert_eq!(exit_code(&mesh["analyst-0"], &["ls", "--stale"])?, Some(0));
     Part::ALL[1..].iter().try_for_each(|part| part.rot(&mesh, "archive-0", &ids))?;
     mesh.under_load(|| {
         ["archive-1", "archive-2"].iter().for_each(|name| mesh[name].kill());

@@ -19,12 +19,12 @@ use blindmesh_sync::{Query, Reply, Unlisted};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::roll_call::{POLL_INTERVAL, Roll};
 use super::{Absence, Absent, Doubt, is_offline};
 use crate::hedge::{Hedger, Verdict};
-use crate::ranges::Patience;
+use crate::ranges::{Patience, READ_TIMEOUT};
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
@@ -246,11 +246,12 @@ impl Fetcher {
     ) -> Option<(MachineId, Vec<Bytes>)> {
         let query = Query::Batches { producer, run: *run, positions: positions.clone() };
         let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
-        let (mut patience, mut is_coming) = (Patience::new(), false);
+        let (mut patience, mut is_coming, mut answered_at) = (Patience::new(), false, Instant::now());
         loop {
             match self.ask_for_batches(sources, &query).await {
                 Heard::Batches(archive, batches) => return Some((archive, batches)),
                 Heard::PutOff(archives) => {
+                    answered_at = Instant::now();
                     is_coming =
                         !archives.is_empty() && roll.may_be_replicated(&*self.logs, producer, last.first);
                     if archives.into_iter().any(|archive| self.network.holds_soundly(archive, &last)) {
@@ -258,7 +259,9 @@ impl Fetcher {
                     }
                 }
                 // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
-                Heard::Nothing => is_coming &= !is_offline(&*self.network),
+                Heard::Nothing => {
+                    is_coming &= !is_offline(&*self.network) || answered_at.elapsed() < READ_TIMEOUT
+                }
             }
             if !is_coming || patience.is_spent() {
                 return None;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_roster::{Role, Roster};
+use blindmesh_roster::{Role, Roster, Tip};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Shelf;
 
@@ -47,11 +47,14 @@ impl Scope {
 
     pub fn mirrors(&self, cx: &Cx, producer: MachineId) -> bool {
         // What we list of a machine that is out passes for suspect until we list the tips that its removal trusts.
-        let is_out_and_read =
-            || cx.roster.member(producer).is_none() && !cx.store.runs(Shelf::Listed, producer).is_empty();
+        let lacks_trusted_tips = || {
+            let listed = cx.store.runs(Shelf::Listed, producer);
+            let is_unlisted = |tip: &Tip| !listed.iter().any(|run| run.start < tip.end && tip.end <= run.end);
+            !listed.is_empty() && cx.roster.trusted(producer).is_some_and(|tips| tips.iter().any(is_unlisted))
+        };
         !is_lazy(cx.role, cx.config)
             || producer == cx.me()
             || self.producers.contains(&producer)
-            || is_out_and_read()
+            || lacks_trusted_tips()
     }
 }

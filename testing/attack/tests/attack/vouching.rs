@@ -1,5 +1,6 @@
 //! An archive says that it has nothing newer only once it has proof, and none says so for another.
 
+use blindmesh_sync::Keep;
 use blindmesh_sync::wire::{Frame, Lane, Message, ProducerRuns};
 use blindmesh_sync::{Query, Reply, State};
 
@@ -61,7 +62,8 @@ fn a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up() {
     let mut ring = with_one_object();
     ring.stop(EMPTIED);
     hold_batches_back(&mut ring);
-    [EMPTIED, ADMIN].into_iter().for_each(|who| ring.start(who, |_| {}));
+    ring.start(EMPTIED, |_| {});
+    ring.start(ADMIN, |config| config.keep = Keep::Catalog);
     ring.run_for(3 * SECOND);
     cut_links(&mut ring);
     assert_eq!([EMPTIED, ADMIN].map(|who| state(&mut ring, who)), [State::CatchingUp; 2]);
@@ -297,7 +299,7 @@ fn nor_does_it_once_it_has_mended_only_the_first_of_two_rots() {
 fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
     let mut ring = with_one_object();
     hold_batches_back(&mut ring);
-    ring.start(ADMIN, |_| {});
+    ring.start(ADMIN, |config| config.keep = Keep::Catalog);
     ring.run_for(3 * SECOND);
     cut_links(&mut ring);
     assert_eq!(state(&mut ring, ADMIN), State::CatchingUp);

@@ -1,0 +1,47 @@
+# Laptops list only the stations that they read
+
+**The problem.** A connected gateway sends a row a minute, each as its own batch, and every laptop mirrored every batch of the fleet. After one week of 420 gateways, a new
+laptop's first `get` took 19 minutes and 1.4 GB on loopback, since the read waited behind the mirror. The benchmarks had missed it, because they put 57 objects in a batch.
+`--keep own` already read one station in seconds. But such a laptop counted no copies, could not retire an archive, and with no link its `remove` made all that it had not read suspect.
+
+**The change.** `--keep own` is the default, and those gaps are closed. The laptop follows the archives' have-lists, whose size depends on the number of producers and not on history.
+It *mirrors* its own log, what is pinned or followed, and a removed machine that it has read, until it has the tips that the removal trusts (`follower/scope.rs`). A read fetches the rest of its own stations.
+
+FIGURES
+
+## What rested on the mirror
+
+Reading the code found the first five. The tests found the last three, which nobody had thought of.
+
+| What | Now |
+|---|---|
+| The census, and the digest | They come from the runs (`census/by_runs.rs`). The digest is the one that an archive would give, and the simulator checks that under forks, twins and clones. |
+| Noticing a loss | The positions that three archives had are saved at each sync, each minute and at a stop. If no archive has them later, that raises the alarm and stops reads of that station. |
+| Finding a liar | Fetching a made-up claim used to expose it. Now the laptop asks for the batch at a position that has stayed below three, and then for a byte of it. Ordinary audits draw from all that an archive claims. |
+| `remove` | It trusts the runs that two archives claim, or with no link those that it saved, and a run on one archive's word once that has shown both ends. Landmarks are asked for singly. |
+| Retiring an archive | Where its runs end elsewhere than the others', three of those must show its tip on their own chains. By position alone, one side of a fork would pass for a copy of the other. |
+| A courier's file | It shows each gateway its last batches, and may be written with no link. So `sync` fetches those that have changed, into a file of their own. In the store, each would have begun another run. |
+| Proofs of order | They need the capsules' headers, which used to come with the batches. Without them, a loss that had been mended still stopped reads. A read now stores each capsule that it fetches, without its seal. |
+| A bucket that is slow | Reads waited for bodies in a bucket, but not for batches, which had always been at hand. They now wait for both by the same rule, unless only one archive claims the batch. |
+
+`--stale` gave the archives two seconds for everything. It now goes on while batches arrive, or a long station could never have been read with it. With `--no-wait` it fetches what the have-lists have already shown.
+
+## Counting forks without their batches
+
+Runs that lie side by side may be twins, which have the same objects, or a fork, which has not. Only the batches tell.
+
+| Option | Why it lost, or won |
+|---|---|
+| Mirror any station that has such runs | Twins come of ordinary failovers, so in time that is every station. |
+| List only the positions that overlap | It needs no new message, and trusts no archive. But it leaves scraps of every such station in the catalog, which a listing with no link would show as files with gaps. |
+| Take the count and digest from one archive's summary | It is stale between heartbeats, and has no count of copies. |
+| **Each archive says which of its overlaps are forks** | Chosen. It knows that already, and most producers have none, so nothing is sent. The cost is that a liar can give a laptop a false alarm. |
+
+## What was left out
+
+- **Every running laptop still follows the have-lists.** The plan was that only a monitor should. But any running laptop is promised to report a dark archive, and an object that falls below three, within 30 s.
+  That traffic is as it was: about 120 bytes from each archive for each gateway that has sent something.
+- **A cut-off still lists its machine's whole log.** Its checks look for forks, replays and clocks that went back anywhere in the log, and a thief chooses where. To stop at the cut-off, they would have to be proved on a part.
+  It refuses if it could not list the history before its choice. A plain `remove` lists nothing, and asks about a theft only afterwards, so no revocation need wait.
+- **A bare id in a station that has not been read lists every station,** as a listing with no prefix does. Archives have no index by id.
+- **A station's first read still lists all its history.** That takes skipping, and then manifests.
