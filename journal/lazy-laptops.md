@@ -7,7 +7,22 @@ laptop's first `get` took 19 minutes and 1.4 GB on loopback, since the read wait
 **The change.** `--keep own` is the default, and those gaps are closed. The laptop follows the archives' have-lists, whose size depends on the number of producers and not on history.
 It *mirrors* its own log, what is pinned or followed, and a removed machine that it has read, until it has the tips that the removal trusts (`follower/scope.rs`). A read fetches the rest of its own stations.
 
-FIGURES
+## What it gains
+
+`testing/drivers/long_history.py`: a new laptop behind 20 Mbit/s and 50 ms, three archives, and one day's file. Each figure is one run of a test build, on a host with several times more work than cores,
+so the bytes are worth more than the times. The old default is `--keep catalog` of the same build, since `090a275` cannot read the batches that the driver now writes.
+
+| A new laptop's first `get` | Time | Received | Disk | Processor |
+|---|--:|--:|--:|--:|
+| 420 stations for a day, with the old default | 166 s | 195 MB | 747 MiB | 158 s |
+| The same, lazy | 1.4 s | 0.71 MB | 2.2 MiB | 0.3 s |
+| 42 stations for a week, lazy | 4.0 s | 3.3 MB | 17 MiB | 1.7 s |
+| The same, with the archives' files dropped from the cache | 5.8 s | 3.3 MB | 19 MiB | 1.9 s |
+
+The goal after a week is 2 s and 1 MB, and this misses it: the cost no longer follows the fleet, but it still follows the station's history, at 0.47 MB a day.
+
+An archive whose cache was cold gave one batch in each round trip, which had taken 78 s for a station's day. It now has its disk fetch 256 together, and a reply has up to 1,024, where it had 256.
+A read fetches for 128 stations at once, where it was 16. Those two were not measured by themselves.
 
 ## What rested on the mirror
 

@@ -104,8 +104,9 @@ fn a_suspect_version_that_the_cap_keeps_from_a_laptop_is_warned_of() -> Result<(
     admin.remove("gateway-0", &[OFFLINE])?;
     admin.start()?;
     mesh.await_roster_of("analyst-0", "archive-0 archive-1 archive-2")?;
-    std::fs::write(laptop.dir().join("config.toml"), "keep = 'own'")?;
     laptop.sync()?;
+    // No cap keeps out what three archives claim.
+    mesh["archive-2"].stop();
     // As if it had taken a gigabyte of that gateway's already.
     let taken = minicbor::to_vec(BTreeMap::from([(
         blindmesh_node::Folder::new(gateway.dir()).machine_key().unwrap().id(),

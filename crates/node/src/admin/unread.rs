@@ -12,9 +12,10 @@ use blindmesh_roster::limits::MAX_TIPS;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 use blindmesh_sync::Unplaced;
-use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::limits::{COPIES, RUNS_PER_PRODUCER};
 use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
+use rangemap::RangeSet;
 
 use super::{Admin, AdminError};
 use crate::Result;
@@ -77,18 +78,25 @@ impl Admin {
     }
 
     /// Refuses a choice that could not look at all the history before it, since that would pass for suspect.
+    /// What will never be listed is no ground, or a thief could prevent every cut-off.
     pub(super) fn check_is_listed_before(&self, producer: MachineId, tips: &[Tip]) -> Result<()> {
-        let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
-        let runs = self
-            .driver
-            .with_engine(|engine, _| if engine.is_lazy() { engine.runs_of(producer) } else { Vec::new() });
         let listed = self.listed_tips(producer);
-        let is_unread = |run: &Run| {
-            let positions = run.start..run.end.min(chosen_end);
-            let listed = rangemap::RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
-            !positions.is_empty() && listed.gaps(&positions).next().is_some()
-        };
-        if runs.iter().any(is_unread) {
+        let (is_lazy, is_capped) = self
+            .driver
+            .with_engine(|engine, _| (engine.is_lazy(), engine.capped_producers().contains(&producer)));
+        if !is_lazy || is_capped || listed.len() >= RUNS_PER_PRODUCER {
+            return Ok(());
+        }
+        let mut runs = self.driver.with_engine(|engine, _| engine.runs_of(producer));
+        if !archives_in_reach(&self.driver).is_empty() {
+            let claimed = self.claims_of(producer);
+            runs.retain(|run| claimed.contains(run));
+        }
+        let listed = RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
+        let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
+        let mut earlier =
+            runs.iter().map(|run| run.start..run.end.min(chosen_end)).filter(|it| !it.is_empty());
+        if earlier.any(|positions| listed.gaps(&positions).next().is_some()) {
             return Err(AdminError::Unread(self.driver.roster().name_of(producer)).into());
         }
         Ok(())
