@@ -77,3 +77,28 @@ A failed run keeps its record and its logs, and no longer the machines' folders.
 
 **What counts as confirmed.** A read must have what `events` has called announced. In the record of a program that announces nothing, it must have what was called replicated.
 
+## Runs of the merged check
+
+The machine was busy, with a load of 45 to 170 on 32 cores. Test builds breach P111 (a gateway's memory), which is left out here.
+
+| Run | Build | Outcome |
+|---|---|---|
+| `--mild`: 23 runs, 14 of them of seed 2 | `090a275`, and test builds after it | One breach, and one error of the recorder; see below. 107 to 178 s each. |
+| Seeds 18002, 21001 and 21002; seed 21003 | `090a275`; a test build after it | No breach. |
+| `--packets`: seed 5 with 20 gateways and 9 archives, and 22003 with 60 and 14 | `090a275` | No breach. |
+| `--packets` with 420 gateways and 30 archives: seeds 22001 and 22002 | `090a275` | **Neither was played to its end.** Each was stopped by hand once its first wait for calm had run out. |
+
+**Seed 22001** showed two faults of the recorder. One admin admitted a gateway without having heard of the other's restatement, which voids that by design; now the restatement reaches both first.
+And a fault's end was noted 9 s after the archive had restarted, so six archives seemed to call a dark one live; now it is noted before the restart.
+
+**Seed 22002** ran at a low priority on ten cores, under a load of over 130. Seven minutes after the blackout, 29 of 30 archives were still catching up. Whether that was the load or the program is not known.
+
+**In both, the archive with a cold store passed its 256 MiB.** In the first it had 257 MiB where the others had at most 111. That is not traced.
+
+**The mild run's breach** was of seed 8: `verify` passed a folder in which a stretch of a file of keys had been zeroed. An erased seal is zeros already, so the recorder may have changed nothing, but the folder was not kept.
+It now spoils a file until its bytes differ. The old small run damaged no rescued folder, so the mild run no longer does. The recorder's error was to strike a logger that a mild run never starts.
+
+## The suite's time
+
+The eight steps in Python ran one after another. They mostly wait, so one now runs for every eight cores, and on two cores still one at a time. Four at a time took 193 s, where their own times added up to 735 s.
+That was one run, in which the drivers' step ended early for want of a program; it takes 27 s. The tests in Rust still run eight at a time, and alone, since their meshes would slow each other.
