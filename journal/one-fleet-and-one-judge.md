@@ -83,7 +83,7 @@ The machine was busy, with a load of 45 to 170 on 32 cores. Test builds breach P
 
 | Run | Build | Outcome |
 |---|---|---|
-| `--mild`: 23 runs, 14 of them of seed 2 | `090a275`, and test builds after it | One breach, and one error of the recorder; see below. 107 to 178 s each. |
+| `--mild`: 23 runs, 15 of them of seed 2 | `090a275`, and test builds after it | One breach, and one error of the recorder; see below. 107 to 178 s each. |
 | Seeds 18002, 21001 and 21002; seed 21003 | `090a275`; a test build after it | No breach. |
 | `--packets`: seed 5 with 20 gateways and 9 archives, and 22003 with 60 and 14 | `090a275` | No breach. |
 | `--packets` with 420 gateways and 30 archives: seeds 22001 and 22002 | `090a275` | **Neither was played to its end.** Each was stopped by hand once its first wait for calm had run out. |
