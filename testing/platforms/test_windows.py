@@ -57,7 +57,7 @@ class Windows(MeshTest):
     def test_every_command_works_through_the_running_node(self):
         self.ada.start()
         self.ada.run("sync")
-        self.assertEqual(self.ada.json("write-off"), [{"objects": 0}])
+        self.assertEqual(self.ada.json("write-off"), [{"objects": 0, "synced": True}])
         self.use_every_command()
 
         # These have tests of their own below.

@@ -749,7 +749,7 @@ class Run:
         for machine in members:
             codes = {alert["code"] for alert in do.status(machine).get("alerts", [])}
             if codes & {"below_three", "saved_lost", "cloned"} or machine.role == "analyst" and ROTS & self.on:
-                self.record.add("note", who=machine.name, what="write-off", **machine.call("write-off").facts)
+                self.record.add("note", who=machine.name, what="write-off", **machine.call("write-off", "--yes").facts)
         self.await_calm(members, 120, "written off")
         for machine in members:
             present = [line["name"] for line in machine.call("members", "--json").lines() if not line["removed"]]
@@ -765,7 +765,7 @@ class Run:
         do.sync(eve, seconds=120)
         time.sleep(3)
         if ROTS & self.on:
-            eve.call("write-off")
+            eve.call("write-off", "--yes")
         for laptop in ("ada", "ben", "cara", "eve"):
             do.ls(m[laptop], dice, "", "--objects")
             do.ls(m[laptop], dice, "", "--versions")

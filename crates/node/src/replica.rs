@@ -184,8 +184,11 @@ impl Logs for ReaderHost {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account {
-        self.driver.with_engine(|engine, _| engine.account_of(producer))
+    fn unsent_account(&self, producer: MachineId) -> blindmesh_seal::Account {
+        if producer != self.driver.cx().signer.id() {
+            return Default::default();
+        }
+        self.driver.with_engine(|engine, _| engine.own_account())
     }
 }
 

@@ -102,8 +102,8 @@ pub trait Logs: Member {
     fn list_batch(&self, batch: &Batch) -> Result<(), Unlisted>;
     /// A producer's objects that three archives had, that none has now, and that were never listed here.
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished;
-    /// What a producer has said of the holes in its log.
-    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account;
+    /// What this machine knows of the holes in its own log, before archives do. It is empty for any other producer.
+    fn unsent_account(&self, producer: MachineId) -> blindmesh_seal::Account;
 }
 
 /// The sealed keys that this machine keeps, and those that it sends to others.

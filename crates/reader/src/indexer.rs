@@ -413,6 +413,8 @@ impl Indexer {
     fn read_batches(&self, references: &[BatchRef], batches: &mut Vec<Batch>) -> Result<()> {
         for reference in references {
             match self.store.batch(reference) {
+                // An account has no objects. It is read where holes are judged.
+                Ok(batch) if batch.account().is_some() => {}
                 Ok(batch) => batches.push(batch),
                 Err(blindmesh_store::Error::Missing) => {}
                 Err(blindmesh_store::Error::Damaged) => {

@@ -87,4 +87,4 @@ pub use salvage::{Including, Salvage, Salvaged, SalvagedFile};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use version_pages::VersionPages;
 pub use versions::{Cause, is_time_doubtful};
-pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Weight};
+pub use whole::{Absence, Absent, Demand, Doubt, Doubts, Loss, Weight};

@@ -151,9 +151,14 @@ impl Reader {
         Ok(is_catalog_intact && are_pins_intact)
     }
 
-    /// Accepts the losses so far: they stop no read, and no listing warns of them. Returns how many objects they are.
-    pub async fn write_off(&self) -> Result<u64> {
-        self.parts.checker.write_off().await
+    /// What an admin could write off under this prefix.
+    pub async fn losses(&self, prefix: &str) -> Result<Vec<crate::Loss>> {
+        self.parts.checker.losses(prefix).await
+    }
+
+    /// Accepts the suspect data under this prefix that reads here have warned of. Returns how many objects that adds.
+    pub async fn write_off(&self, prefix: &str) -> Result<u64> {
+        self.parts.checker.write_off(prefix).await
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.

@@ -229,7 +229,7 @@ impl<'a> Choice<'a> {
                         || self.is_proved_later_than(&absent)? =>
                 {
                     let is_ruled_out = self.follows(&absent)?;
-                    (!is_ruled_out).then(|| Doubt::Absent(absent.beside(last.position())))
+                    (!is_ruled_out).then_some(Doubt::Absent(absent))
                 }
                 doubt => Some(doubt),
             });
@@ -238,8 +238,7 @@ impl<'a> Choice<'a> {
     }
 
     /// Whether it was saved after each of those that are named. Any copy of the disk may have lost one, at any time, so positions
-    /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first. So it must where a loss
-    /// may have been forgotten, since what was heard of later is all that is left to show that it came after that one.
+    /// count only where lives put both on one disk. Otherwise its disk must have heard of the loss first.
     fn follows(&self, absent: &Absent) -> Result<bool> {
         let Parts { last, snapshot, .. } = &self.parts;
         let named = absent.named_by(last.producer());
@@ -257,7 +256,7 @@ impl<'a> Choice<'a> {
             let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
             let is_on_its_disk = || reaches(itself) || last.dot.is_some_and(leads_to_it);
-            reaches(lost.news()) || !named.may_hide_another && !is_behind && is_on_its_disk()
+            named.news.iter().any(|&news| reaches(news)) || !is_behind && is_on_its_disk()
         }))
     }
 

@@ -133,6 +133,11 @@ impl MeshId {
     }
 }
 
+impl CapsuleId {
+    /// What a batch with no objects has in the place of a capsule.
+    pub const NONE: Self = Self([0; 32]);
+}
+
 impl ObjectId {
     /// The id of the object with this ciphertext.
     pub fn of(ciphertext: &[u8]) -> Self {
@@ -143,6 +148,14 @@ impl ObjectId {
     pub fn of_file(producer: MachineId, file: u64) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("blindmesh/2 file");
         Self(hasher.update(producer.as_bytes()).update(&file.to_le_bytes()).finalize().into())
+    }
+
+    /// What a retraction names to accept the loss of a producer's positions that end at `end`. `which` tells apart
+    /// the losses that end at one position: it is a life, the start of a batch's id, or 0.
+    pub fn of_write_off(producer: MachineId, end: u64, which: u64) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("blindmesh/6 write-off");
+        hasher.update(producer.as_bytes()).update(&end.to_le_bytes()).update(&which.to_le_bytes());
+        Self(hasher.finalize().into())
     }
 
     /// What a retraction names to end the warnings about this version, and hide nothing.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{BatchId, MAX_POSITION};
+use blindmesh_seal::{BatchId, LOSS_LOG, MAX_POSITION, MachineId, ObjectId};
 use minicbor::{Decode, Encode};
 
 /// How much of a batch is here. Whatever is held is also listed.
@@ -35,6 +35,22 @@ impl Run {
     /// The positions that it covers.
     pub fn positions(&self) -> Range<u64> {
         self.start..self.end
+    }
+
+    /// Whether it is of a log of losses, whose batches have accounts and no objects.
+    pub fn is_of_losses(&self) -> bool {
+        self.start >= LOSS_LOG
+    }
+
+    /// What an admin retracts to give it up, or to accept all the losses that it tells of.
+    pub fn write_off_id(&self, producer: MachineId) -> ObjectId {
+        let tip = u64::from_le_bytes(*self.tip.as_bytes().first_chunk().expect("an id has 32 bytes"));
+        ObjectId::of_write_off(producer, self.end, tip)
+    }
+
+    /// Whether none of these goes on from it.
+    pub fn is_last_among(&self, runs: &[Self]) -> bool {
+        runs.iter().all(|next| next.base != Some(self.tip))
     }
 
     pub(crate) fn overlaps(&self, positions: &Range<u64>) -> bool {

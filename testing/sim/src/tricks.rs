@@ -241,21 +241,11 @@ impl World {
                 Message::Forward(Forward { producer, lane: Lane::UrgentLarge, contents, offset: 0, bytes })
             }
             (InventsLosses, Role::Archive | Role::Analyst) => {
-                let (faults, done_before) =
-                    (Faults::from_iter([Fault::SavedLost]), Some(self.dice.u64(..1 << 48)));
-                let (report, stamp_ms) =
-                    (Some(Report { faults, done_before, ..Report::default() }), self.dice.u64(..1 << 43));
-                let (age_ms, heard_by, signature) = Default::default();
-                Message::Reports(vec![RelayedReport {
-                    lost: None,
-                    alarm: None,
-                    gateway: producer,
-                    report,
-                    age_ms,
-                    stamp_ms,
-                    heard_by,
-                    signature,
-                }])
+                let (faults, signature) =
+                    (Faults::from_iter([Fault::SavedLost]), blindmesh_seal::Signature::from_bytes([7; 64]));
+                let alarm = Some(wire::Alarm { serial: self.dice.u64(..1 << 48), faults, signature });
+                let report = Some(Report { spent_kb: self.dice.u64(..1 << 43) as u32, ..Report::default() });
+                Message::Reports(vec![RelayedReport { gateway: producer, report, age_ms: None, alarm }])
             }
             (AsksForCopies, Role::Gateway) => {
                 let producer = self.machines[victim].id();

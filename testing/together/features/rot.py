@@ -62,7 +62,7 @@ def has_yet_to_accept_losses(mesh, analyst):
 def _accept(mesh, analyst):
     mesh.sync(analyst)
     mesh.await_all_archives(analyst)
-    analyst.must("write-off")
+    analyst.must("write-off", "--yes")
 
 
 def _flip_a_bit(path, share):

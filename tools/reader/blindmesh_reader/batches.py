@@ -2,11 +2,14 @@
 
 from typing import NamedTuple
 
+import cbor2
+
 from .conventions import Fields, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
-FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 128}
+FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 256}
+LOSS_LOG = 2**61
 
 
 class Item(NamedTuple):
@@ -23,6 +26,16 @@ class Era(NamedTuple):
     id: tuple
     frontier: tuple | None
     predecessors: int | None
+
+
+class Account(NamedTuple):
+    """Stretches are `(start, end)`, and an object is `(position, life, link)`."""
+
+    lost: list[tuple[int, int]]
+    unread: list[tuple[int, int]]
+    unused: list[tuple[int, int]]
+    last_lost: tuple[int, int, int] | None
+    last_unread: tuple[int, int, int] | None
 
 
 class Head:
@@ -51,6 +64,7 @@ class Head:
 
     def _read_place(self, fields: Fields, flags: int) -> None:
         """Reads the rest of a head's fields, in version 4."""
+        require(not flags & 128 or self.first >= LOSS_LOG and self.count == 1 and not flags & 6, "malformed")
         self.prev = fields.take(32) if flags & 1 else None
         self.era = _era(fields, flags)
         self.outbox_start = self.first - fields.varint() if flags & 32 else None
@@ -60,7 +74,63 @@ class Head:
 
 
 def read_head(mesh: bytes, data: bytes) -> Head:
-    return Head(mesh, data) if data[:1] == b"\x04" else Batch(mesh, data)
+    return Head(mesh, data) if data[:1] == b"\x04" else read_batch(mesh, data)
+
+
+def read_batch(mesh: bytes, data: bytes) -> "Batch | AccountBatch":
+    """The flag of an account is the first that takes a second byte."""
+    is_account = data[:1] == b"\x00" or data[:1] == b"\x04" and data[2:3] >= b"\x80" and data[3:4] == b"\x01"
+    return AccountBatch(mesh, data) if is_account else Batch(mesh, data)
+
+
+class AccountBatch(Head):
+    """A batch of a log of losses, which has no objects."""
+
+    def __init__(self, mesh: bytes, data: bytes) -> None:
+        fields = Fields(data)
+        if data[0] == 0:
+            self._read_earlier_loss(mesh, fields)
+            return
+        self._read_place(fields, self._read_positions(fields))
+        head = fields.taken()
+        lost, unread, unused = _stretches(fields), _stretches(fields), _stretches(fields)
+        self.account = Account(lost, unread, unused, _maybe_missed(fields), _maybe_missed(fields))
+        body, signature = head + hashed(fields.taken()[len(head) :]), fields.take(64)
+        fields.end()
+        self.id = signed_id("batch", mesh, self.producer, body, signature)
+
+    def _read_earlier_loss(self, mesh: bytes, fields: Fields) -> None:
+        fields.uint(8)
+        require(fields.uint(8) == 1, "unknown-suite")
+        self.producer = fields.take(32)
+        position, life, link = lost = _missed(fields)
+        self.first, self.end, self.prev = LOSS_LOG + position, LOSS_LOG + position + 1, None
+        self.account, self.outbox_start = Account([(position, position + 1)], [], [], lost, None), None
+        signature = fields.take(64)
+        fields.end()
+        self.id = signed_id("loss", mesh, self.producer, cbor2.dumps([position, [life, link], False]), signature)
+
+
+def _stretches(fields: Fields) -> list[tuple[int, int]]:
+    count, stretches = fields.varint(), []
+    require(count <= 16, "out-of-bounds")
+    for _ in range(count):
+        start, length = fields.varint(), fields.varint()
+        require(length > 0 and start + length <= LOSS_LOG, "out-of-bounds")
+        stretches.append((start, start + length))
+    return stretches
+
+
+def _maybe_missed(fields: Fields) -> tuple[int, int, int] | None:
+    is_there = fields.uint(8)
+    require(is_there < 2, "malformed")
+    return _missed(fields) if is_there else None
+
+
+def _missed(fields: Fields) -> tuple[int, int, int]:
+    position = fields.uint(64)
+    require(position < LOSS_LOG, "out-of-bounds")
+    return position, fields.uint(64), _number(fields)
 
 
 class Batch(Head):

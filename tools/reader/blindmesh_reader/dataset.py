@@ -7,12 +7,12 @@ from functools import partial
 from blake3 import blake3
 
 from . import labels, objects
-from .batches import Batch, Item
+from .batches import AccountBatch, read_batch, Item
 from .capsules import Capsule, Dot
 from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
-from .losses import gaps, signed_losses, unused_spans
+from .losses import gaps, signed_losses, unused_spans, without
 from .roster import Roster
 
 _LATEST_TIME = 2**63 - 1
@@ -380,9 +380,18 @@ class Dataset:
         for producer, position in sorted(losses):
             if producer in self._producers and not any(it.first <= position < it.end for it in logs[producer]):
                 self._report(self.roster.machines[producer].station, f"has lost the object at {position}, {doubt}")
-        for producer, log in logs.items():
-            for gap in (it for it in gaps(log) if (producer, it.start, it.stop) not in unused):
-                self._report(self.roster.machines[producer].station, f"has no batch from {gap.start} to {gap.stop}, {doubt}")
+        followed = {batch.prev for batch in self._accounts.values()}
+        told = set()
+        for batch in (it for it in self._accounts.values() if it.producer in self._producers):
+            unused.update((batch.producer, *it) for it in batch.account.unused)
+            unread = [] if batch.id in followed else batch.account.unread
+            told.update((batch.producer, range(*it)) for it in batch.account.lost + unread)
+        told.update((producer, gap) for producer, log in logs.items() for gap in gaps(log))
+        for producer, positions in sorted(told, key=lambda it: (it[0], it[1].start, it[1].stop)):
+            filled = [(it.first, it.end) for it in logs[producer]] + [it[1:] for it in unused if it[0] == producer]
+            for gap in without(positions, filled):
+                said = f"has lost the objects from {gap.start} to {gap.stop}, or has yet to send them, {doubt}"
+                self._report(self.roster.machines[producer].station, said)
 
     def _open_capsules(self):
         chains = {}
@@ -397,14 +406,16 @@ class Dataset:
         return chains
 
     def _read_batches(self):
-        batches, places = {}, defaultdict(list)
+        batches, places, self._accounts = {}, defaultdict(list), {}
 
         def read(found):
             data, place = found
-            batch = Batch(self._key.mesh, data)
+            batch = read_batch(self._key.mesh, data)
             if batch.producer not in self.roster.machines:
                 raise Refused("unknown-machine")
-            if batch.producer in self._producers:
+            if isinstance(batch, AccountBatch):
+                self._accounts[batch.id] = batch
+            elif batch.producer in self._producers:
                 batches[batch.id] = batch
                 if batch.is_large:
                     places[batch.id] = [folder.large(batch.id) for folder in self._folders]

@@ -33,9 +33,21 @@ def unused_spans(contents):
 
 
 def gaps(batches):
-    """Yields the positions between one producer's batches that none of them has."""
-    reached = None
-    for first, end in sorted((batch.first, batch.end) for batch in batches):
-        if reached is not None and 0 < first - reached < ONE_OUTBOX:
-            yield range(reached, first)
-        reached = max(end, reached or 0)
+    """Yields the positions before and between one producer's batches that are of their outboxes, and that none of them has."""
+    reached, is_last_named = None, False
+    for batch in sorted(batches, key=lambda it: (it.first, it.end)):
+        start = batch.outbox_start
+        is_guessed = reached is not None and not (is_last_named and start is not None) and batch.first - reached < ONE_OUTBOX
+        begins = reached if is_guessed else max(reached or 0, batch.first if start is None else start)
+        if begins < batch.first:
+            yield range(begins, batch.first)
+        reached, is_last_named = max(batch.end, reached or 0), start is not None
+
+
+def without(positions: range, stretches: list[tuple[int, int]]) -> list[range]:
+    """What is left of some positions."""
+    left = [positions]
+    for start, end in stretches:
+        parts = [(range(it.start, min(it.stop, start)), range(max(it.start, end), it.stop)) for it in left]
+        left = [part for pair in parts for part in pair if part]
+    return left

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 from blindmesh_reader import labels, lines, objects, packing
-from blindmesh_reader.batches import Batch, read_head
+from blindmesh_reader.batches import Batch, read_batch, read_head
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
 from blindmesh_reader.phrase import RecoveryKey
@@ -79,6 +79,11 @@ def run_batch(mesh, batch):
     era = {"era": batch.era._asdict(), "has_old_labels": batch.has_old_labels} if batch.era else {}
     outbox = {} if batch.outbox_start is None else pick(batch, "outbox_start")
     return pick(batch, "capsule cover cover_link first first_link id prev producer") | {"objects": items} | era | outbox
+
+
+def run_account(mesh, batch):
+    batch = read_batch(mesh, batch)
+    return pick(batch, "first id prev") | batch.account._asdict()
 
 
 def run_head(mesh, head):
@@ -155,6 +160,7 @@ RUNNERS = {
     "batches-2": run_batch,
     "batches-3": run_batch,
     "heads": run_head,
+    "accounts": run_account,
     "objects-2": run_object,
     "payloads": run_payload,
     "reads-2": run_read,

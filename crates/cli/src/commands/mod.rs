@@ -19,7 +19,6 @@ mod s3_credentials;
 mod status;
 mod sync;
 mod verify;
-mod write_off;
 
 use anyhow::{Result, bail};
 use blindmesh_node::{Folder, Node};
@@ -92,8 +91,8 @@ pub enum Command {
     Import(courier::Import),
     /// Check every byte that this node holds, now
     Verify,
-    /// Accept that some data is lost for good, which ends its alert on this machine
-    WriteOff,
+    /// Accept that some data is lost for good: on an admin's laptop for every reader, and elsewhere to end an alert
+    WriteOff(admin::write_off::WriteOff),
     /// Print the keys for the bucket that `run --s3` serves
     #[cfg(feature = "full")]
     S3Credentials,
@@ -156,7 +155,7 @@ impl Command {
             Self::Export(args) => args.run(context),
             Self::Import(args) => args.run(context),
             Self::Verify => verify::run(context),
-            Self::WriteOff => write_off::run(context),
+            Self::WriteOff(command) => command.run(context),
             #[cfg(feature = "full")]
             Self::S3Credentials => s3_credentials::run(context),
             Self::Passphrase(args) => args.run(context),
@@ -205,7 +204,7 @@ macro_rules! with_every_call {
             status::Report,
             sync::Args,
             verify::Verify,
-            write_off::WriteOff,
+            admin::write_off::WriteOff,
         ]
     };
 }

@@ -1,4 +1,4 @@
-//! A loss at the end of a log, of which only its gateway's report tells. Every way of reading goes by that report.
+//! A loss at the end of a log, of which only its gateway's account tells. Every way of reading goes by that.
 
 use std::fs;
 use std::path::PathBuf;

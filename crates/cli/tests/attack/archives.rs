@@ -530,35 +530,35 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
 }
 
 #[test]
-fn a_loss_that_an_archive_made_up_ends_with_its_removal() {
+fn a_loss_that_an_archive_made_up_stops_no_read_and_raises_no_alert() {
     let fleet = mesh_with_news(4);
     let (analyst, lair) = (&fleet["analyst-0"], Lair::seize(&fleet));
     analyst.start().unwrap();
-    let mut line = lair.catch(analyst);
-    let report = Some(Report { faults: Faults::from_iter([Fault::SavedLost]), ..Report::default() });
-    let (gateway, stamp_ms) = (key_of(&fleet["gateway-0"]).id(), 1 << 43);
-    let lie = RelayedReport {
-        gateway,
-        report,
-        age_ms: None,
-        stamp_ms,
-        heard_by: None,
-        signature: None,
-        lost: None,
-        alarm: None,
-    };
-    line.say(Message::Reports(vec![lie])).unwrap();
-    analyst.wait_for("the lie", |status| status.has_alert("gateway_saved_lost")).unwrap();
-    drop((line, lair));
+    let signature = signer_of(&fleet["archive-0"]).sign(blindmesh_seal::Domain::Loss, b"lost");
+    tell_of_gateway(
+        &fleet,
+        lair,
+        wire::Alarm { serial: 1 << 43, faults: Faults::from_iter([Fault::SavedLost]), signature },
+    );
 
-    let get = || analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
-    assert_eq!(get().status.code(), Some(3));
-    let warned = analyst.plain_command(["get", "--stale", "gateway-0/level"]).output().unwrap();
-    let warning = String::from_utf8_lossy(&warned.stderr);
-    assert!(warned.stdout == b"1.42" && warning.contains("said to be lost"), "{warned:?}");
-    assert!(analyst.command(["remove", "archive-0", "--yes"]).output().unwrap().status.success());
+    let get = analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
+    assert!(get.stdout == b"1.42" && !String::from_utf8_lossy(&get.stderr).contains("lost"), "{get:?}");
     assert!(!analyst.status().unwrap().has_alert("gateway_saved_lost"));
-    assert!(!String::from_utf8_lossy(&get().stderr).contains("lost"));
+}
+
+/// Has the seized archive tell the laptop that this is the gateway's alarm, and waits until that has been heard.
+fn tell_of_gateway(fleet: &Fleet, lair: Lair, alarm: wire::Alarm) {
+    let (analyst, gateway) = (&fleet["analyst-0"], key_of(&fleet["gateway-0"]).id());
+    let mut line = lair.catch(analyst);
+    let report = Some(Report { spent_kb: 7_654_321, ..Report::default() });
+    let of_alarm = RelayedReport { gateway, report: None, age_ms: None, alarm: Some(alarm) };
+    line.say(Message::Reports(vec![
+        of_alarm,
+        RelayedReport { gateway, report, age_ms: Some(0), alarm: None },
+    ]))
+    .unwrap();
+    let members = || analyst.command(["members"]).output().unwrap().stdout;
+    wait_until("the lie", || Ok(String::from_utf8_lossy(&members()).contains("7654321000"))).unwrap();
 }
 
 /// Has the gateway save a newer `level`, lose it to rot, and say so.
@@ -575,8 +575,8 @@ fn lose_a_newer_level(fleet: &Fleet) {
     fleet["analyst-0"].wait_for("the loss", |status| status.has_alert("gateway_saved_lost")).unwrap();
 }
 
-/// The gateway loses a version, and then an archive says that this is its latest report.
-fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report) {
+/// The gateway loses a version, and then an archive shows an alarm that says that all is well.
+fn assert_a_loss_stands(is_on_a_new_disk: bool, serial: u64, author: &str) {
     let fleet = mesh_with_news(4);
     let (analyst, gateway) = (&fleet["analyst-0"], &fleet["gateway-0"]);
     analyst.start().unwrap();
@@ -584,24 +584,10 @@ fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report
         gateway.wipe().unwrap();
     }
     lose_a_newer_level(&fleet);
-    let lair = Lair::seize(&fleet);
-    let mut line = lair.catch(analyst);
-    let report = Some(Report { spent_kb: 7_654_321, ..lie(&signer_of(gateway)) });
-    let (gateway, stamp_ms) = (key_of(gateway).id(), 1 << 43);
-    let lie = RelayedReport {
-        gateway,
-        report,
-        age_ms: None,
-        stamp_ms,
-        heard_by: None,
-        signature: None,
-        lost: None,
-        alarm: None,
-    };
-    line.say(Message::Reports(vec![lie])).unwrap();
-    let members = || analyst.command(["members"]).output().unwrap().stdout;
-    wait_until("the lie", || Ok(String::from_utf8_lossy(&members()).contains("7654321000"))).unwrap();
-    drop((line, lair));
+    let faults = Faults::default();
+    let signature = signer_of(&fleet[author])
+        .sign(blindmesh_seal::Domain::Loss, &minicbor::to_vec([(serial, faults)]).unwrap());
+    tell_of_gateway(&fleet, Lair::seize(&fleet), wire::Alarm { serial, faults, signature });
     for _ in ["running", "stopped"] {
         let get = analyst.plain_command(["get", "gateway-0/level"]).output().unwrap();
         assert!(!get.status.success() && String::from_utf8_lossy(&get.stderr).contains("lost"), "{get:?}");
@@ -611,26 +597,24 @@ fn assert_a_loss_stands_after(is_on_a_new_disk: bool, lie: fn(&Signer) -> Report
 }
 
 #[test]
-fn a_loss_that_an_earlier_disk_signed_does_not_take_the_place_of_this_disks() {
-    assert_a_loss_stands_after(false, |gateway| {
-        Report { done_before: Some(5), ..Report::default() }.signed(gateway)
-    });
+fn an_earlier_alarm_takes_back_neither_a_loss_nor_its_alert() {
+    assert_a_loss_stands(false, 5, "gateway-0");
 }
 
 #[test]
 fn an_archive_cannot_take_back_the_loss_of_all_that_a_new_disk_had_saved() {
-    assert_a_loss_stands_after(true, |_| Report::default());
+    assert_a_loss_stands(true, 1 << 43, "archive-0");
 }
 
 #[test]
-fn a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves() {
+fn a_loss_that_outlasts_its_disk_stops_no_read_of_what_the_next_disk_saves_once_it_has_heard_of_it() {
     let fleet = mesh_with_news(3);
     let (analyst, gateway) = (&fleet["analyst-0"], &fleet["gateway-0"]);
     analyst.start().unwrap();
     lose_a_newer_level(&fleet);
     gateway.wipe().unwrap();
-    gateway.put_replicated("rain", b"0.2").unwrap();
     gateway.sync().unwrap();
+    gateway.put_replicated("rain", b"0.2").unwrap();
     analyst.wait_for("the new disk", |status| !status.has_alert("gateway_saved_lost")).unwrap();
     let get = |name| analyst.plain_command(["get", name]).output().unwrap();
     // What it saved before it had heard of the loss is not proved to be later.

@@ -113,6 +113,13 @@ impl Admin {
         Ok(())
     }
 
+    /// Accepts these losses for the whole mesh. Reads then only say that they are lost.
+    pub async fn write_off(&self, losses: &[blindmesh_reader::Loss]) -> Result<()> {
+        let named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
+        self.sign(self.authority.roster()?, |roster, signer| roster.retract(signer, &named)).await?;
+        Ok(())
+    }
+
     /// Decides against all the lapsed retractions, restorations and cut-offs of a former admin. No read changes, but for its warning.
     pub async fn dismiss(&self, former_admin: &str) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;

@@ -111,6 +111,23 @@ impl Admin {
         cutoff: &Cutoff,
         leaving: &[MachineId],
     ) -> Result<Vec<Tip>> {
+        let mut tips = self.tips_of_objects(producer, cutoff, leaving).await?;
+        // A cut-off does not hide a loss. At worst a thief has made one up, and an admin must write that off.
+        if !matches!(cutoff, Cutoff::Everything | Cutoff::Nothing) {
+            let losses =
+                self.listed_tips(producer).into_iter().filter(|tip| tip.start >= blindmesh_seal::LOSS_LOG);
+            let room = blindmesh_roster::limits::MAX_TIPS.saturating_sub(tips.len());
+            tips.extend(losses.take(room));
+        }
+        Ok(tips)
+    }
+
+    async fn tips_of_objects(
+        &self,
+        producer: MachineId,
+        cutoff: &Cutoff,
+        leaving: &[MachineId],
+    ) -> Result<Vec<Tip>> {
         match cutoff {
             Cutoff::Everything => Ok(self.listed_tips(producer)),
             Cutoff::Nothing => Ok(Vec::new()),
@@ -282,7 +299,7 @@ impl Admin {
     async fn read_log(&self, producer: MachineId, wanted: Option<ObjectId>) -> Result<(Log, Vec<Place>)> {
         let (mut walk, mut entries, mut places) = (StoreWalk::of(producer), Vec::new(), Vec::new());
         while let Some(batches) = walk.next(&self.store).await? {
-            for batch in batches {
+            for batch in batches.into_iter().filter(|batch| batch.account().is_none()) {
                 let found = (batch.first()..).zip(batch.items()).filter(|(_, item)| Some(item.id) == wanted);
                 places.extend(found.map(|(position, _)| Place { batch: batch.id(), position }));
                 entries.push(Entry::new(&batch));

@@ -1,8 +1,10 @@
 //! Waiting for an import's batches to reach three archives, for as long as they are getting anywhere.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindmesh_seal::{BatchId, LOSS_LOG};
 use blindmesh_sync::courier::{CheckedParcel, Underway};
 use tokio::sync::{OwnedMutexGuard, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +28,8 @@ pub(super) struct Deliverer {
     has_given_up: bool,
     /// How many objects have three receipts.
     pub delivered: u64,
+    /// The accounts that have been given, and lack them.
+    pub accounts: BTreeSet<BatchId>,
     _turn: OwnedMutexGuard<()>,
 }
 
@@ -40,6 +44,7 @@ impl Deliverer {
             needs_link: Some(needs_link),
             has_given_up: false,
             delivered: 0,
+            accounts: BTreeSet::new(),
         }
     }
 
@@ -54,7 +59,7 @@ impl Deliverer {
         self.wait_until(|underway| underway.has_room).await
     }
 
-    /// Waits until an archive has the file's report. False if none takes it in time.
+    /// Waits until an archive has the file's alarm. False if none takes it in time.
     pub async fn pass_on_report(&mut self) -> Result<bool> {
         self.needs_link.take().into_iter().for_each(|needs_link| _ = needs_link.send(()));
         let (since, began) = (self.driver.with_engine(|engine, now| engine.sync(now)), Instant::now());
@@ -93,7 +98,10 @@ impl Deliverer {
             }
             for (batch, proof) in underway.proofs.drain(..) {
                 self.dir.run(move |dir| dir.keep(&batch, proof)).await?;
-                self.delivered += u64::from(batch.count);
+                self.accounts.remove(&batch.id);
+                if batch.first < LOSS_LOG {
+                    self.delivered += u64::from(batch.count);
+                }
             }
             if is_enough(&underway) {
                 return Ok(true);

@@ -65,9 +65,13 @@ impl CourierDir {
         Ok(all.into_iter().collect())
     }
 
-    /// Drops the proofs that a producer has shown it no longer needs.
+    /// Drops the proofs that a producer has shown it no longer needs. An account that it needs one for is in its file again.
     pub fn drop_before(&self, producer: MachineId, position: u64) -> Result<()> {
-        let is_spent = |name: &String| parse(name).is_some_and(|(of, end)| of == producer && end <= position);
+        let is_spent = |name: &String| {
+            parse(name).is_some_and(|(of, end)| {
+                of == producer && (end <= position || end > blindmesh_seal::LOSS_LOG)
+            })
+        };
         let mut spent = self.names()?.into_iter().filter(is_spent);
         Ok(spent.try_for_each(|name| self.0.remove(&format!("{DIR}/{name}")))?)
     }

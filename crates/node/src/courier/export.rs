@@ -65,8 +65,11 @@ impl Courier {
         export.write_outbox(cursor, enough_bytes).await?;
         let lost = count_lost();
         if lost > 0 || lost_before > 0 {
-            // This export may be what has found them, or read them after all, and then the first letter's report is out of date.
+            // This export may be what has found them, or read them after all, and then the first letter's alarm is out of date.
             export.write(&numbered(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?)).await?;
+        }
+        for account in self.unless_embargoed(|engine, _| engine.accounts_for_export()).await? {
+            export.write(&Entry::Parcel(account)).await?;
         }
         export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(Exported { lost, ..export.done })

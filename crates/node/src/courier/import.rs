@@ -24,7 +24,7 @@ pub struct Import {
     large: Option<LargeWriter>,
     /// The last batches of this machine's runs, if the file says that it has too many.
     crowded_ends: Vec<Batch>,
-    /// Whether the file has a gateway's report of a loss, which may have no other way to the archives.
+    /// Whether the file has a gateway's alarm of a loss, which may have no other way to the archives.
     tells_of_loss: bool,
     tally: Tally,
 }
@@ -60,7 +60,8 @@ impl Import {
         self.take_entries().await?;
         self.join_a_run().await;
         self.deliverer.finish().await?;
-        self.tally.is_loss_untold = self.tells_of_loss && !self.deliverer.pass_on_report().await?;
+        self.tally.is_loss_untold = !self.deliverer.accounts.is_empty()
+            || self.tells_of_loss && !self.deliverer.pass_on_report().await?;
         let status = self.courier.driver.with_engine(|engine, now| engine.status(now));
         self.tally.report(self.deliverer.delivered, status.objects.unreplicated)
     }
@@ -83,7 +84,10 @@ impl Import {
             match found {
                 Found::Entry(Entry::Letter(letter)) => {
                     self.take_letter(letter.clone()).await?;
-                    self.courier.driver.with_engine(|engine, now| engine.take_report(now, &letter));
+                    self.courier.driver.with_engine(|engine, now| engine.take_alarms(now, &letter));
+                    if let Some(loss) = letter.earlier_loss() {
+                        self.take_parcel(loss).await?;
+                    }
                     self.tells_of_loss |= letter.tells_of_loss()
                         && self
                             .courier
@@ -142,7 +146,8 @@ impl Import {
             // Its objects count as missing, since a batch with a bad signature does not say how many it has.
             Err(_) => return Ok(()),
         };
-        let objects = u64::from(batch.count());
+        let objects = u64::from(batch.objects());
+        self.deliverer.accounts.extend(batch.account().map(|_| batch.id()));
         if !self.deliverer.make_room().await? {
             self.tally.for_archives += objects;
             return Ok(());
@@ -173,13 +178,16 @@ impl Import {
     fn take_proof(&mut self, Proof { batch, receipts, crowd }: Proof) {
         let Some(batch) = self.if_own(batch) else { return };
         if receipts.is_empty() {
-            if crowd.is_some() && self.crowded_ends.len() < MAX_NEWS {
+            if crowd.is_some() && batch.account().is_none() && self.crowded_ends.len() < MAX_NEWS {
                 self.crowded_ends.push(batch.clone());
             }
             return self.courier.driver.with_engine(|engine, now| engine.take_frontier(now, &batch));
         }
         let taken =
             self.courier.driver.with_engine(|engine, now| engine.take_receipts(now, &batch, receipts));
-        self.tally.note_proof(batch.reference().positions(), taken);
+        // An account whose receipts do not count only goes in the next file again.
+        if batch.account().is_none() {
+            self.tally.note_proof(batch.reference().positions(), taken);
+        }
     }
 }

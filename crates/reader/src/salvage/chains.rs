@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
+use blindmesh_seal::{Account, Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
 use blindmesh_store::{Band, Layers, Run};
-use blindmesh_sync::Account;
 
 use super::shelf::Shelf;
 use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
@@ -19,8 +18,8 @@ pub(super) struct Chains {
     nameless: BTreeMap<BatchRef, Vec<u64>>,
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
-    /// What each gateway last said of its holes.
-    pub accounts: BTreeMap<MachineId, Account>,
+    /// The losses in an earlier release's file of reports.
+    pub earlier_losses: Vec<Batch>,
 }
 
 impl Chains {
@@ -62,6 +61,10 @@ impl Chains {
             for batch in backwards.take_while(|batch| batch.end() > from.max(run.start)) {
                 let life = blindmesh_seal::life_of(batch.capsule());
                 let items = (batch.first()..).zip(batch.items().map(|item| (life, item.id)));
+                // Two accounts at one position are a fork, as two objects are.
+                let account =
+                    batch.account().map(|_| blindmesh_seal::ObjectId::from_bytes(*batch.id().as_bytes()));
+                let items = items.chain(account.map(|id| (batch.first(), (life, id))));
                 objects.extend(items.filter(|&(at, _)| is_forked(at)));
             }
         }
@@ -104,18 +107,19 @@ impl Chains {
             self.runs.entry(machine.id).or_default();
         }
         for (producer, mut runs) in self.runs {
-            let account = self.accounts.get(&producer).copied().unwrap_or_default();
-            // The folder may be older than the report of a loss, so here it takes the gateway's word to be anything else.
-            let is_kept = |hole: &Hole| account.kept.is_some_and(|it| it.overlaps(&hole.positions));
+            let earlier = self
+                .earlier_losses
+                .iter()
+                .filter(|it| it.producer() == producer && roster.member(producer).is_some());
+            let earlier: Vec<Account> = earlier.filter_map(|batch| batch.account().cloned()).collect();
+            // The folder may be older than the account of a loss, so here it takes the gateway's word to be anything else.
             let why = |hole: &Hole| match hole.fate {
-                Fate::HeldUp if is_kept(hole) => Absence::HeldUp,
+                Fate::HeldUp if hole.is_told => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
-                Fate::Rumoured => Absence::Rumoured,
-                Fate::Alleged => Absence::Abandoned,
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,
             };
             runs.sort_unstable();
-            let holes = all_holes(&Shelved(shelf, &runs), (roster, producer), &runs, account, account);
+            let holes = all_holes(&Shelved(shelf, &runs), (roster, producer), &runs, &earlier);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);

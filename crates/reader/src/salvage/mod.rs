@@ -18,7 +18,7 @@ use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::scan::FoundBodies;
 use blindmesh_store::{CutBodies, Disk, Run, scan};
-use blindmesh_sync::{HAD_LOSSES_FILE, REPORTS_FILE, ROSTER_FILE};
+use blindmesh_sync::{EARLIER_REPORTS_FILE, HAD_LOSSES_FILE, ROSTER_FILE};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
@@ -124,7 +124,8 @@ impl Salvage {
         let unexplained = ever_held.lacking(|producer| with_bodies.layers(producer, &salvage.shelf));
         chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
         chains.damaged += lost_small_files(&*disk, &chains);
-        chains.accounts = blindmesh_sync::stored_accounts(&*disk, &salvage.roster);
+        let reports = scan::file(&*disk, EARLIER_REPORTS_FILE).ok().flatten().unwrap_or_default();
+        chains.earlier_losses = blindmesh_sync::earlier_losses(salvage.roster.mesh(), &reports);
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         if !including.suspect {
             salvage.past_cutoffs = salvage.batches_past_cutoffs()?;
@@ -223,8 +224,11 @@ impl Salvage {
                 with_bodies.add(&batch);
             }
             if self.shelf.put(&found)? {
-                let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
                 chains.add(&batch);
+                if batch.account().is_some() {
+                    return Ok(());
+                }
+                let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
                 for (position, _) in
                     (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
                 {
@@ -353,12 +357,13 @@ impl Salvage {
     }
 }
 
-/// Without all of the roster, honest data passes for suspect and what was retracted is read. Without the reports, no loss
-/// at the end of a log shows. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
+/// Without all of the roster, honest data passes for suspect and what was retracted is read. Without an earlier
+/// release's reports, no loss of that time shows at the end of a log. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
 fn lost_small_files(disk: &dyn Disk, chains: &Chains) -> u64 {
     let lacks_roster = scan::file(disk, ROSTER_FILE).map_or(true, |it| it.is_none() && chains.has_any());
     let had_losses = || !matches!(scan::file(disk, HAD_LOSSES_FILE), Ok(None));
-    let lacks_reports = scan::file(disk, REPORTS_FILE).map_or(true, |it| it.is_none() && had_losses());
+    let lacks_reports =
+        scan::file(disk, EARLIER_REPORTS_FILE).map_or(true, |it| it.is_none() && had_losses());
     u64::from(lacks_roster) + u64::from(lacks_reports)
 }
 

@@ -50,8 +50,6 @@ impl Doubt {
             Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
             Self::Dark(_) => Weight::Note,
-            // A gateway that names an object as lost has confirmed that it had saved it.
-            Self::Absent(absent) if absent.why == Absence::Abandoned && absent.has_named() => Weight::Real,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
         }
@@ -84,15 +82,9 @@ impl Absence {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
             Self::OnTheirWay | Self::Abandoned | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
-            Self::OnAnEarlierDisk
-            | Self::Rumoured
-            | Self::KnownElsewhere(_)
-            | Self::SealedSuspect
-            | Self::Capped => Weight::Real,
+            Self::KnownElsewhere(_) | Self::SealedSuspect | Self::Capped => Weight::Real,
             Self::HeldUp
-            | Self::ReportedHeldUp
             | Self::Lost
-            | Self::Reported
             | Self::Vanished
             | Self::Unfetched
             | Self::Unstored(_)

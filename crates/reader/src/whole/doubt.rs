@@ -8,8 +8,8 @@ use blindmesh_roster::{Roster, StationName};
 use blindmesh_seal::{MachineId, ONE_OUTBOX};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::COPIES;
-use blindmesh_sync::wire::LostObject;
 
+use super::accounts::Named;
 use crate::{Conflict, Flaw};
 
 /// How many archives, or doubts, a message spells out.
@@ -65,6 +65,8 @@ pub struct Absent {
     pub objects: u64,
     /// How many of those could be on archives that were not heard, and so are not to be called lost.
     pub(super) perhaps_replicated: u64,
+    /// Whether only an account tells of them, as at the end of a log.
+    pub(super) is_only_told: bool,
     /// Why they are absent.
     pub why: Absence,
     producer: MachineId,
@@ -80,16 +82,6 @@ pub struct Absent {
     named: Vec<Named>,
     /// If they could not be listed here, the positions that archives have all the same.
     claimed: Vec<Range<u64>>,
-}
-
-/// An object that its producer has named as lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Named {
-    pub object: LostObject,
-    /// A position of the new disk that has taken the place of the one that lost it, if any has.
-    pub later_disk: Option<u64>,
-    /// Whether it may have taken the place of a loss that was heard of earlier, which any copy of the disk may have had.
-    pub may_hide_another: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,16 +101,8 @@ pub enum Absence {
     Abandoned,
     /// Their producer's disk failed to read them, and it has not given them up.
     HeldUp,
-    /// The same, by its report. Its log does not show that yet.
-    ReportedHeldUp,
     /// They rotted on their producer before it could send them.
     Lost,
-    /// Archives say that their producer has reported them lost. Its log does not show that yet.
-    Reported,
-    /// An earlier disk lost them, and the one that saved what is read had yet to hear of that.
-    OnAnEarlierDisk,
-    /// An archive says so, but their producer has not signed that.
-    Rumoured,
     /// Three archives had them, and none has now.
     Vanished,
     /// These archives say that they once held them, or have declined them, and none in reach has handed them over.
@@ -143,11 +127,9 @@ pub enum Absence {
 
 impl Absence {
     /// The reasons that say that a producer's disk failed before it had sent them.
-    pub const UNSENT: [Self; 4] = [Self::HeldUp, Self::ReportedHeldUp, Self::Lost, Self::Reported];
+    pub const UNSENT: [Self; 2] = [Self::HeldUp, Self::Lost];
     /// The reasons that say that they are listed, and have not been opened.
     pub const SEALED: [Self; 2] = [Self::Sealed, Self::SealedSuspect];
-    /// Those of [`UNSENT`](Self::UNSENT) that only its report shows.
-    pub const REPORTED: [Self; 2] = [Self::ReportedHeldUp, Self::Reported];
 }
 
 /// All the doubts about one answer.
@@ -215,14 +197,8 @@ impl Doubt {
             Self::Conflict(_) => "conflict",
             Self::Damaged(_) => "damaged",
             Self::Absent(absent) => match absent.why {
-                Absence::OnTheirWay | Absence::HeldUp | Absence::ReportedHeldUp | Absence::NoCopy => "unsent",
-                Absence::Abandoned
-                | Absence::Lost
-                | Absence::Reported
-                | Absence::OnAnEarlierDisk
-                | Absence::Rumoured
-                | Absence::Vanished
-                | Absence::WrittenOff => "lost",
+                Absence::OnTheirWay | Absence::HeldUp | Absence::NoCopy => "unsent",
+                Absence::Abandoned | Absence::Lost | Absence::Vanished | Absence::WrittenOff => "lost",
                 Absence::Unfetched | Absence::Unstored(_) | Absence::KnownElsewhere(_) => "behind",
                 Absence::Sealed => "sealed",
                 Absence::SealedSuspect | Absence::Capped => "suspect",
@@ -243,6 +219,7 @@ impl Absent {
             folder,
             objects: 0,
             perhaps_replicated: 0,
+            is_only_told: false,
             why,
             producer,
             successors,
@@ -295,26 +272,12 @@ impl Absent {
     }
 
     pub(super) fn add_named(&mut self, named: &[Named]) {
-        self.named.extend(named);
-    }
-
-    pub(super) fn has_named(&self) -> bool {
-        !self.named.is_empty()
+        self.named.extend_from_slice(named);
     }
 
     /// Those that this machine has named.
     pub(crate) fn named_by(&self, producer: MachineId) -> &[Named] {
         if producer == self.producer { &self.named } else { &[] }
-    }
-
-    /// This doubt, for an object that only the named ones could be later than. A new disk has most likely saved all that it
-    /// has after the old one's loss, though it could have lain in a drawer meanwhile. So that is no lack.
-    pub(crate) fn beside(mut self, position: u64) -> Self {
-        let is_later = |it: &Named| it.later_disk.is_some_and(|disk| disk.abs_diff(position) < ONE_OUTBOX);
-        if Absence::UNSENT.contains(&self.why) && self.named.iter().all(is_later) {
-            self.why = Absence::OnAnEarlierDisk;
-        }
-        self
     }
 
     pub(super) fn claimed_at(self, claimed: Vec<Range<u64>>) -> Self {
@@ -328,6 +291,7 @@ impl Absent {
 
     /// Positions tell what came first only in a log that has not forked.
     pub(crate) fn located_in(mut self, runs: &[Run]) -> Self {
+        let runs = Vec::from_iter(runs.iter().filter(|run| !run.is_of_losses()));
         self.is_located &= !runs.is_empty() && runs.windows(2).all(|pair| pair[0].end <= pair[1].start);
         self
     }
@@ -393,6 +357,11 @@ impl Doubts {
     /// Leaves out those about objects that are absent for any of these reasons.
     pub fn without(&self, reasons: &[Absence]) -> Self {
         self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if reasons.contains(&absent.why)))
+    }
+
+    /// Leaves out those about objects of which only their producer's account tells.
+    pub fn shown_by_batches(&self) -> Self {
+        self.only(|doubt| !matches!(doubt, Doubt::Absent(absent) if absent.is_only_told))
     }
 
     /// Those that a listing tells of. A loss that is written off is told only to whoever reads, or keeps a copy of, a
@@ -535,22 +504,14 @@ impl Display for Absent {
                  version, so read again when those are back."
             }
             Absence::OnTheirWay => "still on the way from it, since it sends its newest data first. Read again later.",
-            Absence::HeldUp | Absence::ReportedHeldUp => {
+            Absence::HeldUp => {
                 "held up: its disk failed to read them, and they will come if it reads them again. Until then, any of \
                  its older files may be short, or an old version, so read again later. Only if that disk is beyond \
-                 cure, run `blindmesh write-off` on your laptop."
+                 cure, an admin can run `blindmesh write-off`."
             }
-            Absence::Lost | Absence::Reported => {
+            Absence::Lost => {
                 "lost: its disk damaged them before they were sent. Any of its older files may be short, or an old \
-                 version. To accept that and read them, run `blindmesh write-off` on your laptop."
-            }
-            Absence::OnAnEarlierDisk => {
-                "lost: an earlier disk damaged them before they were sent. What the new one saved before it heard of \
-                 that is not proved to be later, until it is saved again."
-            }
-            Absence::Rumoured => {
-                "said to be lost, by an archive that has no signature to show for it. If so, its files may be short, or \
-                 an old version. See `blindmesh status` on that machine."
+                 version. To accept that and read them, an admin must run `blindmesh write-off`."
             }
             Absence::KnownElsewhere(archives) => {
                 return write!(
@@ -565,9 +526,8 @@ impl Display for Absent {
                  old version. If its gateway cannot send them again, run `blindmesh write-off` to accept that."
             }
             Absence::Abandoned => {
-                "lost: it was removed or wiped, or put back from an image, before it had sent its backlog. Its older \
-                 files may be short, or an old version. To accept that, run `blindmesh write-off` on your laptop. \
-                 If it was only copied, and both copies still run, they may yet come."
+                "unsent: it sends its newest data first, and was removed, wiped or copied before it had sent those. \
+                 They come only if that card runs again. Its older files may be short, or an old version."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \

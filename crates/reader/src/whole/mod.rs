@@ -9,11 +9,14 @@
 //! which only warn. [`Salvage`](crate::Salvage) has no archives to
 //! ask, and begins at step 4.
 
+mod accounts;
 mod demand;
 mod doubt;
 mod fetch;
 mod holes;
+mod outboxes;
 mod roll_call;
+mod write_off;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -32,10 +35,11 @@ use tokio::time::timeout;
 pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::Fetcher;
-use self::holes::{Accounts, Losses};
+use self::holes::Losses;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
 pub(crate) use self::roll_call::is_offline;
 use self::roll_call::{Patience, RollCalls};
+pub use self::write_off::Loss;
 use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
@@ -114,24 +118,17 @@ impl Checker {
     }
 
     pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
-        let (lost, accounts) = (self.store.batches_lost(), self.losses.accounts(prefix));
-        let doubts = self.check_once(prefix, demand, &accounts, followed).await?;
-        // The scrub may have taken a batch away after we looked for those that we lack. And a report that came with the
-        // archives' answers counts only against later ones.
-        let later = self.losses.accounts(prefix);
-        if self.store.batches_lost() == lost && !self.losses.would_differ(&accounts, &later) {
-            return Ok(doubts);
+        let lost = self.store.batches_lost();
+        let doubts = self.check_once(prefix, demand, followed).await?;
+        // The scrub may have taken a batch away after we looked for those that we lack.
+        if self.store.batches_lost() == lost {
+            Ok(doubts)
+        } else {
+            self.check_once(prefix, demand, followed).await
         }
-        self.check_once(prefix, demand, &later, followed).await
     }
 
-    async fn check_once(
-        &self,
-        prefix: &str,
-        demand: Demand,
-        accounts: &Accounts,
-        followed: &Followed,
-    ) -> Result<Doubts> {
+    async fn check_once(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
         followed.batches_lost.store(self.store.batches_lost(), SeqCst);
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
@@ -146,7 +143,7 @@ impl Checker {
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         // A read that hears no archive is warned that anything may be missing.
         followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
-        doubts.extend(self.losses.holes(&producers, accounts, &doubts));
+        doubts.extend(self.losses.holes(&producers, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contests_under(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
@@ -215,9 +212,17 @@ impl Checker {
         self.fetcher.fetch_unlisted(&roll, &producers).await;
     }
 
-    pub async fn write_off(&self) -> Result<u64> {
+    /// What an admin could write off under this prefix.
+    pub async fn losses(&self, prefix: &str) -> Result<Vec<Loss>> {
+        let producers = producers_under(&self.store.roster(), prefix);
+        self.list_batches_of(producers.clone()).await;
+        Ok(producers.into_iter().flat_map(|producer| self.losses.not_written_off(producer)).collect())
+    }
+
+    /// Accepts what only this laptop cannot take in or open. Returns how many objects that adds.
+    pub async fn write_off(&self, prefix: &str) -> Result<u64> {
         self.indexer.forget_rotten();
-        Ok(self.losses.write_off()? + self.write_off_suspects().await?)
+        self.write_off_suspects(&producers_under(&self.store.roster(), prefix)).await
     }
 
     /// Notes that these doubts go to a user. A `write-off` may be meant for anything, and reads say no more of the suspect
@@ -239,7 +244,7 @@ impl Checker {
         }
     }
 
-    async fn write_off_suspects(&self) -> Result<u64> {
+    async fn write_off_suspects(&self, producers: &BTreeSet<MachineId>) -> Result<u64> {
         let suspects = self.indexer.query(|snapshot, visibility| {
             let mut suspects = Vec::new();
             for producer in snapshot.sealed_producers()? {
@@ -252,15 +257,15 @@ impl Checker {
         let (mut suspects, mut capped) = (suspects.await.unwrap_or_default(), self.logs.capped());
         let _changing = self.suspect_files.lock();
         let (warned, mut known) = (suspects_warned_of(&*self.store), suspects_written_off(&*self.store));
-        suspects.retain(|it| warned.contains(&it.producer));
-        capped.retain(|it| warned.contains(it));
+        suspects.retain(|it| warned.contains(&it.producer) && producers.contains(&it.producer));
+        capped.retain(|it| warned.contains(it) && producers.contains(it));
         let sealed: u64 =
             suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
         // Nothing here says how many the cap has kept out.
         let objects = sealed + capped.into_iter().filter(|&it| known.1.insert(it)).count() as u64;
         if objects > 0 {
             save_cbor(&*self.store, SUSPECTS_FILE, known)?;
-            save_cbor(&*self.store, WARNED_FILE, BTreeSet::<MachineId>::new())?;
+            save_cbor(&*self.store, WARNED_FILE, &warned - producers)?;
         }
         Ok(objects)
     }

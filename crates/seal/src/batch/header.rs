@@ -1,18 +1,20 @@
 //! The fields before a batch's items, in each version of the format.
 
-use super::MAX_BATCH_OBJECTS;
-use super::optional;
+use super::{Account, LOSS_LOG, MAX_BATCH_OBJECTS, Missed, optional};
 use crate::layout::Fields;
 use crate::{BatchId, CapsuleId, Era, Error, LabelVersion, MAX_LINKS, MAX_POSITION, MachineId, SUITE, era};
 
 /// The version that is written. It is the first whose head can be checked alone.
 pub(crate) const BATCH_VERSION: u8 = 4;
+/// In the place of a version: a loss that was signed by itself, before there were accounts.
+pub(super) const EARLIER_LOSS: u8 = 0;
 
 pub(crate) const HAS_PREV: u64 = 1;
 pub(crate) const HAS_COVER: u64 = 2;
 pub(crate) const HAS_OLD_LABELS: u64 = 4;
 pub(crate) const HAS_OUTBOX_START: u64 = 32;
 const HAS_OPTIONAL_FIELDS: u64 = 64;
+pub(super) const IS_ACCOUNT: u64 = 128;
 
 /// Where a batch is in its producer's log. This is what its head says.
 #[derive(Clone, Copy)]
@@ -38,21 +40,48 @@ pub(super) struct Header {
     pub keying: Keying,
     /// Where the head's fields end and the contents begin, unless the batch is of an earlier version.
     pub contents_at: Option<usize>,
+    /// What it has in the place of objects.
+    pub account: Option<Box<Account>>,
+}
+
+impl Keying {
+    const NONE: Self =
+        Self { capsule: CapsuleId::NONE, first_link: 0, cover: None, label_version: LabelVersion::Two };
 }
 
 impl Header {
     pub fn read(fields: &mut Fields) -> Result<Self, Error> {
         let unread = fields.0.len();
         let (version, flags) = read_flags(fields)?;
+        if version == EARLIER_LOSS {
+            return Self::read_earlier_loss(fields);
+        }
         if version != BATCH_VERSION {
             return Self::read_earlier(fields, version, flags);
         }
         let place = Place::read(fields, flags)?;
         let contents_at = Some(unread - fields.0.len());
+        if flags & IS_ACCOUNT != 0 {
+            let account = Some(Account::read(fields)?.into());
+            return Ok(Self { place, keying: Keying::NONE, contents_at, account });
+        }
         let (capsule, first_link) = read_chain(fields, place.count)?;
         let cover = read_cover(fields, flags)?;
         let keying = Keying { capsule, first_link, cover, label_version: label_version(flags) };
-        Ok(Self { place, keying, contents_at })
+        Ok(Self { place, keying, contents_at, account: None })
+    }
+
+    /// How many items follow.
+    pub fn objects(&self) -> u16 {
+        if self.account.is_some() { 0 } else { self.place.count }
+    }
+
+    fn read_earlier_loss(fields: &mut Fields) -> Result<Self, Error> {
+        let (producer, lost) = (MachineId::from_bytes(fields.array()?), Missed::read(fields)?);
+        let first = LOSS_LOG + lost.position;
+        let place =
+            Place { producer, first, count: 1, prev: None, era: Some(Era::default()), outbox_start: None };
+        Ok(Self { place, keying: Keying::NONE, contents_at: None, account: Some(Account::of(lost).into()) })
     }
 
     /// Earlier versions have the same fields, but not the head's first.
@@ -70,6 +99,7 @@ impl Header {
             place: Place { producer, first, count, prev, era, outbox_start: None },
             keying: Keying { capsule, first_link, cover, label_version: label_version(flags) },
             contents_at: None,
+            account: None,
         })
     }
 }
@@ -78,6 +108,10 @@ impl Place {
     /// Reads a head of the present version, from after its flags to before its hash.
     pub fn read(fields: &mut Fields, flags: u64) -> Result<Self, Error> {
         let (producer, first, count) = read_positions(fields)?;
+        let is_fit_for_account = first >= LOSS_LOG && count == 1 && flags & (HAS_COVER | HAS_OLD_LABELS) == 0;
+        if flags & IS_ACCOUNT != 0 && !is_fit_for_account {
+            return Err(Error::Malformed("account"));
+        }
         let prev = read_prev(fields, flags)?;
         let era = Some(Era::read(fields, flags)?);
         let outbox_start = fields.optional(flags & HAS_OUTBOX_START != 0, |fields| {
@@ -94,16 +128,21 @@ pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
     const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
     let [version, suite] = fields.array()?;
     let (known, implied) = match version {
+        EARLIER_LOSS => (0, 0),
         1 => (OF_VERSION_1, HAS_OLD_LABELS),
         2 => (OF_VERSION_1 | HAS_OLD_LABELS | era::SECOND_VERSION_FLAGS, 0),
         3 => (OF_VERSION_3, 0),
-        BATCH_VERSION => (OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS, 0),
+        BATCH_VERSION => (OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT, 0),
         _ => return Err(Error::UnknownVersion(version)),
     };
     if suite != SUITE {
         return Err(Error::UnknownSuite(suite));
     }
-    let flags = if version == 1 { fields.u8()?.into() } else { fields.varint()? };
+    let flags = match version {
+        EARLIER_LOSS => 0,
+        1 => fields.u8()?.into(),
+        _ => fields.varint()?,
+    };
     if flags & !known != 0 || version > 2 && !era::are_possible(flags) {
         return Err(Error::Malformed("batch flags"));
     }

@@ -1,11 +1,13 @@
 //! A run of objects under one signature, read in place from the bytes that were signed.
 
+mod account;
 mod head;
 pub(crate) mod header;
 mod optional;
 
 use std::{fmt, sync::Arc};
 
+pub use account::{Account, LOSS_LOG, MAX_STRETCHES, Missed};
 use bytes::Bytes;
 pub use head::Head;
 pub(crate) use head::id_of;
@@ -83,6 +85,7 @@ struct Parsed {
     keying: Keying,
     /// Where its contents begin, and their hash, unless it is of an earlier version.
     contents: Option<(usize, [u8; 32])>,
+    account: Option<Box<Account>>,
     items_at: usize,
     body_bytes: u64,
 }
@@ -124,7 +127,7 @@ impl Batch {
         let header = Header::read(&mut fields)?;
         let mut bytes = Vec::with_capacity(without_ids.len() + ID_BYTES * usize::from(header.place.count));
         bytes.extend_from_slice(&without_ids[..without_ids.len() - fields.0.len()]);
-        for _ in 0..header.place.count {
+        for _ in 0..header.objects() {
             let entry = fields.0;
             let (_, size, _) = read_after_id(&mut fields, header.keying.label_version)?;
             let body = unread.take(size.try_into().or(Err(Error::Truncated))?)?;
@@ -147,18 +150,20 @@ impl Batch {
             return Err(Error::OutOfBounds("batch length"));
         }
         let mut fields = Fields(&bytes);
-        let Header { place, keying, contents_at } = Header::read(&mut fields)?;
+        let header = Header::read(&mut fields)?;
         let items_at = bytes.len() - fields.0.len();
-        let body_bytes = check_items(&mut fields, place.count, keying.label_version)?;
+        let body_bytes = check_items(&mut fields, header.objects(), header.keying.label_version)?;
+        let Header { place, keying, contents_at, account } = header;
         let unsigned = &bytes[..bytes.len() - fields.0.len()];
         fields.take(Signature::BYTES)?;
         fields.finish()?;
         let contents = contents_at.map(|at| (at, blake3::hash(&unsigned[at..]).into()));
-        let id = match &contents {
-            Some((at, hash)) => id_of(mesh, &unsigned[..*at], hash),
-            None => BatchId::from_bytes(Domain::Batch.digest(mesh, unsigned)),
+        let id = match (&contents, account.as_ref().and_then(|it| it.last_lost)) {
+            (Some((at, hash)), _) => id_of(mesh, &unsigned[..*at], hash),
+            (None, Some(lost)) => lost.earlier_id(mesh),
+            (None, None) => BatchId::from_bytes(Domain::Batch.digest(mesh, unsigned)),
         };
-        Ok(Self(Arc::new(Parsed { bytes, id, place, keying, contents, items_at, body_bytes })))
+        Ok(Self(Arc::new(Parsed { bytes, id, place, keying, contents, account, items_at, body_bytes })))
     }
 
     /// What proves its place in the log to a machine that does not have it.
@@ -182,7 +187,7 @@ impl Batch {
     pub fn without_ids(&self) -> Vec<u8> {
         let (header, items) = self.0.bytes.split_at(self.0.items_at);
         let (mut bytes, mut fields) = (header.to_vec(), Fields(items));
-        for _ in 0..self.count() {
+        for _ in 0..self.objects() {
             let entry = fields.0;
             read_entry(&mut fields, self.0.keying.label_version).expect("the batch was parsed");
             bytes.extend_from_slice(&entry[ID_BYTES..entry.len() - fields.0.len()]);
@@ -211,7 +216,17 @@ impl Batch {
         self.0.place.first
     }
 
-    /// How many objects it has: at least one.
+    /// What it has in the place of objects, if it is of a log of losses.
+    pub fn account(&self) -> Option<&Account> {
+        self.0.account.as_deref()
+    }
+
+    /// How many objects it has: one for each position, unless it has an account.
+    pub fn objects(&self) -> u32 {
+        if self.account().is_some() { 0 } else { self.count() }
+    }
+
+    /// How many positions it has: at least one.
     pub fn count(&self) -> u32 {
         self.0.place.count.into()
     }
@@ -226,7 +241,7 @@ impl Batch {
         self.0.place.prev
     }
 
-    /// The capsule whose chain wrapped its keys.
+    /// The capsule whose chain wrapped its keys. An account has [`CapsuleId::NONE`].
     pub fn capsule(&self) -> CapsuleId {
         self.0.keying.capsule
     }
@@ -264,7 +279,7 @@ impl Batch {
 
     /// Whether its capsule says what was saved before it. Until version 3 none did, so those objects are no part of any proof.
     pub fn has_life(&self) -> bool {
-        self.bytes()[0] > 2 && self.0.keying.label_version != LabelVersion::One
+        self.bytes()[0] > 2 && self.account().is_none() && self.0.keying.label_version != LabelVersion::One
     }
 
     /// Its life, up to its last object.
@@ -274,7 +289,7 @@ impl Batch {
 
     /// Every capsule that a reader needs.
     pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
-        std::iter::once(self.capsule()).chain(self.cover())
+        self.account().is_none().then(|| self.capsule()).into_iter().chain(self.cover())
     }
 
     /// Its objects, in order of position.
@@ -285,7 +300,7 @@ impl Batch {
     /// Its objects, each with its access record.
     pub fn entries(&self) -> impl Iterator<Item = (Item<'_>, AccessRecord)> {
         let mut fields = Fields(&self.0.bytes[self.0.items_at..]);
-        (0..self.count()).map_while(move |_| read_entry(&mut fields, self.0.keying.label_version).ok())
+        (0..self.objects()).map_while(move |_| read_entry(&mut fields, self.0.keying.label_version).ok())
     }
 
     /// The total length of its objects' ciphertexts.

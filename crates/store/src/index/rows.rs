@@ -196,8 +196,13 @@ impl Row {
         Run { start: self.batch.first, end: self.batch.end(), base: self.filed.prev, tip: self.batch.id }
     }
 
+    /// Whether its batch has an account in the place of objects.
+    pub fn is_account(&self) -> bool {
+        self.batch.first >= blindmesh_seal::LOSS_LOG && self.filed.capsule == CapsuleId::NONE
+    }
+
     pub fn capsules(&self) -> impl Iterator<Item = CapsuleId> + use<> {
-        std::iter::once(self.filed.capsule).chain(self.filed.cover)
+        (!self.is_account()).then_some(self.filed.capsule).into_iter().chain(self.filed.cover)
     }
 
     /// The other keys under which this batch can be found.

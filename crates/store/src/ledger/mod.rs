@@ -164,7 +164,7 @@ impl Ledger {
             shelved.runs.split(run, row.batch.first, parent);
         }
         shelved.runs.add(row.run());
-        shelved.objects += beside.only_here;
+        shelved.objects += if row.is_account() { 0 } else { beside.only_here };
         let all = &beside.others | &beside.own;
         shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &all);
         if shelf == Shelf::Held {
@@ -183,7 +183,7 @@ impl Ledger {
         let run = self.locate(shelf, *row)?;
         let shelved = self.shelved_mut(shelf, row.batch.producer);
         shelved.runs.remove(run, row.run());
-        shelved.objects = shelved.objects.saturating_sub(beside.only_here);
+        shelved.objects = shelved.objects.saturating_sub(if row.is_account() { 0 } else { beside.only_here });
         shelved.rivals.get_or_insert_default().count_rivals(row.batch.positions(), &beside.others);
         Ok(())
     }

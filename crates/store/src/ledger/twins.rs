@@ -65,7 +65,9 @@ impl Ledger {
 
     /// Must be called for a batch and for its neighbours before it is listed, if it has any or may be shifted.
     pub fn learn_objects(&mut self, batch: &Batch) {
-        let ids: Vec<ObjectId> = batch.items().map(|item| item.id).collect();
+        let mut ids: Vec<ObjectId> = batch.items().map(|item| item.id).collect();
+        // Two accounts at one position are a fork, as two objects are.
+        ids.extend(batch.account().map(|_| ObjectId::from_bytes(*batch.id().as_bytes())));
         self.index.set(Tag::Twins.key_of(&batch.reference()), &ids);
     }
 

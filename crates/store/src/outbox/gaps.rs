@@ -11,8 +11,8 @@ use crate::log::{Log, LogName};
 
 const GUESSED: &str = "guessed";
 const UNUSED: &str = "unused";
-/// A report has room for no more. Further guesses count as lost, so that readers and the gateway agree.
-pub const MOST_UNUSED: usize = 4;
+/// An account has room for no more. Further guesses count as lost, so that readers and the gateway agree.
+const MOST_UNUSED: usize = blindmesh_seal::MAX_STRETCHES;
 
 #[derive(Clone, PartialEq)]
 pub struct Guess {
@@ -37,7 +37,7 @@ fn parse(name: &str) -> Option<(&str, Vec<u64>)> {
 }
 
 impl Outbox {
-    /// The positions that were left free and never had an object, in at most [`MOST_UNUSED`] stretches.
+    /// The positions that were left free and never had an object, in at most [`MAX_STRETCHES`](blindmesh_seal::MAX_STRETCHES) stretches.
     pub fn unused(&self) -> Vec<Range<u64>> {
         self.view.lock().unused().iter().take(MOST_UNUSED).cloned().collect()
     }

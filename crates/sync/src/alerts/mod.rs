@@ -20,8 +20,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub use fault::{Fault, Faults};
 pub use reporter::LinkCosts;
 pub(crate) use reporter::Reporter;
-pub use reports::{Account, GatewayReport, SignedLoss, stored_accounts};
-pub(crate) use reports::{Reports, faults_said_of};
+pub(crate) use reports::{EarlierReport, Reports};
+pub use reports::{GatewayReport, earlier_losses};
 
 use serde::{Deserialize, Serialize};
 pub(crate) use setbacks::Setbacks;

@@ -9,7 +9,7 @@ use blindmesh_store::Outbox;
 
 use super::Faults;
 use crate::Now;
-use crate::wire::{Backlog, Report};
+use crate::wire::{Alarm, Backlog, Report};
 
 /// An alert that comes and goes causes a visit no more often than this, for each costs radio bytes.
 const UNASKED_VISIT_EVERY: Duration = Duration::from_secs(600);
@@ -35,8 +35,10 @@ pub(crate) struct Reporter {
     /// The outbox's end when it was last seen to grow, and when that was.
     last_save: Option<(u64, Now)>,
     has_saved_since_report: bool,
-    /// The last report that was made.
-    told: Option<Report>,
+    /// The alerts that stood at the last visit.
+    told: Option<Faults>,
+    /// What the last report said had been spent.
+    told_kb: u32,
     /// When the visits that were made unasked will have been paid for.
     quiet_at: Now,
 }
@@ -56,14 +58,14 @@ impl Reporter {
 
     /// Whether an alert that was told has since ended.
     pub fn has_untold_cure(&self, faults: Faults) -> bool {
-        self.told.is_some_and(|told| told.faults.iter().any(|fault| !faults.contains(fault)))
+        self.told.is_some_and(|told| told.iter().any(|fault| !faults.contains(fault)))
     }
 
     /// Whether the alerts have changed since the last visit, and another is to be made now. A cure is always told.
     /// A new alert waits until that visit too can be afforded.
     pub fn wants_visit(&mut self, now: Now, faults: Faults) -> bool {
         let is_affordable = self.quiet_at <= now + UNASKED_VISIT_EVERY * (UNASKED_VISITS_AT_ONCE - 2);
-        let has_changed = self.told.is_some_and(|told| told.faults != faults);
+        let has_changed = self.told.is_some_and(|told| told != faults);
         let is_wanted = self.has_untold_cure(faults) || is_affordable && has_changed;
         if is_wanted {
             self.quiet_at = self.quiet_at.max(now) + UNASKED_VISIT_EVERY;
@@ -72,54 +74,40 @@ impl Reporter {
     }
 
     /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
-    /// the position in the log at which the outbox begins. `word` has what it says of holes.
+    /// the position in the log at which the outbox begins.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
         outbox: &Outbox,
         waiting_from: Option<u64>,
-        word: Report,
+        alarm: Option<Alarm>,
     ) -> Option<Report> {
         self.watch(now, outbox);
-        let report = self.describe(now, faults, outbox, waiting_from, word);
-        let told = self.told.get_or_insert(report);
+        let report = Report { alarm, ..self.figures(now, outbox, waiting_from) };
         let is_news =
-            self.has_saved_since_report || report.spent_kb.abs_diff(told.spent_kb) >= NOTABLE_SPENDING_KB;
-        (self.has_saved_since_report, told.faults) = (false, faults);
-        let is_due = is_news
-            || !faults.is_empty()
-            || report.alarm.is_some()
-            || report.backlog.is_some()
-            || report.tells_of_holes();
+            self.has_saved_since_report || report.spent_kb.abs_diff(self.told_kb) >= NOTABLE_SPENDING_KB;
+        (self.has_saved_since_report, self.told) = (false, Some(faults));
+        let is_due = is_news || alarm.is_some() || report.backlog.is_some();
         if is_due {
-            *told = report;
+            self.told_kb = report.spent_kb;
         }
         is_due.then_some(report)
     }
 
-    /// The same, whether or not it is news, and without counting it as told.
-    pub fn describe(
-        &self,
-        now: Now,
-        faults: Faults,
-        outbox: &Outbox,
-        waiting_from: Option<u64>,
-        word: Report,
-    ) -> Report {
+    fn figures(&self, now: Now, outbox: &Outbox, waiting_from: Option<u64>) -> Report {
         let backlog = waiting_from.map(|first| Backlog {
             first,
             objects: saturated(outbox.end() - outbox.cursor().position),
             size_kb: kb(outbox.pending_bytes()),
         });
         Report {
-            faults,
             saved_ago_s: self.last_save.map(|(_, at)| saturated(now.saturating_sub(at).as_secs())),
             spent_kb: kb(self.costs.spent),
             spared_kb: kb(self.costs.spared),
             backlog,
             budget_kb: self.costs.budget.map(kb),
-            ..word
+            alarm: None,
         }
     }
 }
@@ -148,24 +136,34 @@ mod tests {
     }
 
     #[test]
-    fn a_fault_is_told_at_every_visit_and_good_health_at_none() {
+    fn an_alarm_is_told_and_good_health_is_not_but_what_was_spent_before_a_start_is_told_once() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
-        let told = [well, ill, ill, well]
-            .map(|faults| reporter.report(Now::ZERO, faults, &outbox, None, Report::default()));
-        assert_eq!(told.map(|report| report.map(|report| report.faults)), [None, Some(ill), Some(ill), None]);
+        let alarm = Some(Alarm::sign(&crate::kit::signer(crate::kit::GATEWAYS[0]), 1, ill));
+        let told = [(well, None), (ill, alarm), (ill, alarm), (well, None)]
+            .map(|(faults, alarm)| reporter.report(Now::ZERO, faults, &outbox, None, alarm));
+        assert_eq!(
+            told.map(|report| report.map(|report| report.alarm)),
+            [None, Some(alarm), Some(alarm), None]
+        );
         assert!(!reporter.wants_visit(Now::ZERO, well));
+
+        let mut restarted = Reporter::default();
+        restarted.set_costs(LinkCosts { spent: 11_000_000, ..LinkCosts::default() });
+        let spent =
+            [(); 2].map(|()| restarted.report(Now::ZERO, well, &outbox, None, None).map(|it| it.spent_kb));
+        assert_eq!(spent, [Some(11_000), None]);
     }
 
     #[test]
     fn an_alert_that_flaps_causes_few_visits_and_is_never_left_standing() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, None, Report::default());
+        reporter.report(Now::ZERO, Faults::default(), &outbox, None, None);
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, None, Report::default());
+                reporter.report(now, faults.into_iter().collect(), &outbox, None, None);
                 visits += 1;
             }
             assert!(!reporter.has_untold_cure(faults.into_iter().collect()));

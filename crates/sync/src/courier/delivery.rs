@@ -39,7 +39,7 @@ impl Deliveries {
 
     /// `is_ready` if whoever carries them out can take another.
     pub fn underway(&mut self, is_ready: bool, sent: u64) -> Underway {
-        let bytes = self.open.values().map(Batch::body_bytes).sum();
+        let bytes = self.open.values().map(|batch| batch.body_bytes().max(1)).sum();
         let has_room = is_ready && self.open.len() < DELIVERIES && bytes < DELIVERY_BYTES;
         Underway { proofs: std::mem::take(&mut self.proofs), bytes, sent, has_room }
     }

@@ -10,8 +10,11 @@ use blindmesh_seal::{Domain, MachineId, MeshId, Note, Signature, Signer, Subject
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
+use super::Parcel;
 use super::Rejection;
-use crate::wire::{RelayedReport, Report, blob};
+use crate::Fault;
+use crate::alerts::EarlierReport;
+use crate::wire::{Alarm, RelayedReport, blob};
 
 /// What a courier's file begins with.
 #[derive(Clone, Debug, Encode, Decode)]
@@ -33,12 +36,12 @@ pub struct Letter {
     pub time: Option<u32>,
     #[n(6)]
     enclosure: Option<Box<Enclosure>>,
-    /// How its author is. That has a signature of its own, so that it can be passed on.
+    /// Its author's alarm. That has a signature of its own, so that it can be passed on.
     #[n(7)]
-    pub(crate) report: Option<Box<Report>>,
-    /// The objects that others have signed that they lost, for their other disks to hear of.
+    pub(crate) report: Option<Box<EarlierReport>>,
+    /// Others' alarms, so that a card which was put back can outdo its own.
     #[n(8)]
-    pub(crate) losses: Option<Box<[RelayedReport]>>,
+    pub(crate) alarms: Option<Box<[RelayedReport]>>,
     /// A random number that all the letters of one file share. It shows where a file that was cut ends in a stream.
     #[n(9)]
     pub export: Option<u32>,
@@ -58,9 +61,18 @@ struct Enclosure {
 }
 
 impl Letter {
-    /// Whether its author says that it has ever lost an object, or cannot read one.
+    /// Whether its author says that it has lost an object, or cannot read one.
     pub fn tells_of_loss(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| report.done_before.is_some())
+        self.alarm().is_some_and(|alarm| alarm.faults.contains(Fault::SavedLost))
+    }
+
+    pub(crate) fn alarm(&self) -> Option<Alarm> {
+        self.report.as_ref()?.alarm
+    }
+
+    /// The loss that the letter of an earlier release tells of.
+    pub fn earlier_loss(&self) -> Option<Parcel> {
+        Some(Parcel::of_account(&self.report.as_ref()?.loss(self.mesh, self.author)?))
     }
 
     pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
@@ -75,7 +87,7 @@ impl Letter {
             time,
             enclosure: None,
             report: None,
-            losses: None,
+            alarms: None,
             export: None,
         }
     }

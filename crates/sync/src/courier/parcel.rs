@@ -26,7 +26,8 @@ pub struct Parcel {
 #[derive(Clone)]
 pub struct CheckedParcel {
     pub(crate) batch: Batch,
-    pub(crate) capsule: Capsule,
+    /// An account has none.
+    pub(crate) capsule: Option<Capsule>,
     pub(crate) cover: Option<Capsule>,
     pub(crate) bodies: CutBodies,
 }
@@ -36,6 +37,10 @@ impl Parcel {
         let capsules = std::iter::once(&cut.capsule).chain(cover).map(Capsule::to_bytes).collect();
         let bodies = if let CutBodies::Small(bytes) = &cut.bodies { bytes.clone() } else { Bytes::new() };
         Self { batch: batch.bytes().clone(), capsules, bodies }
+    }
+
+    pub(crate) fn of_account(batch: &Batch) -> Self {
+        Self { batch: batch.bytes().clone(), capsules: Vec::new(), bodies: Bytes::new() }
     }
 
     /// Its batch, if the signature is good.
@@ -56,7 +61,7 @@ impl Parcel {
         if roster.machine(batch.producer()).is_none_or(|producer| producer.role == Role::Archive) {
             return Err(Rejection::UnknownProducer);
         }
-        let capsule = self.capsule(batch.capsule(), &batch, roster)?;
+        let capsule = batch.capsules().next().map(|id| self.capsule(id, &batch, roster)).transpose()?;
         let cover = batch.cover().map(|id| self.capsule(id, &batch, roster)).transpose()?;
         let bodies = if batch.is_large() {
             let is_it =

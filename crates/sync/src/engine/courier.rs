@@ -6,6 +6,7 @@ use blindmesh_store::{Bodies, Cut, CutBodies, Error, OutboxCursor};
 
 use super::{Engine, Side};
 use crate::SyncId;
+use crate::alerts::EarlierReport;
 use crate::courier::{CheckedParcel, Letter, Parcel, Rejection, Underway, check_receipts};
 use crate::keys::has_sure_keys;
 use crate::limits::EARLY_ENVELOPE_BYTES;
@@ -20,9 +21,11 @@ impl Engine {
             (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out_with(heads));
         let mut letter = Letter::sign(&self.signer, waiting, &roster, time);
         let faults = self.faults_to_report().unwrap_or_default();
-        letter.report =
-            self.side.with_publisher(|it| Some(Box::new(it.report_for_courier(cx!(self), faults))));
-        letter.losses = Some(self.reports.named_losses(None).into_boxed_slice()).filter(|it| !it.is_empty());
+        let alarm = self.side.with_publisher(|it| Some(it.alarm_for_courier(cx!(self), faults)));
+        letter.report = alarm.map(|alarm| EarlierReport::of(alarm).into());
+        let standing =
+            self.reports.alarms().filter(|it| it.alarm.is_some_and(|alarm| !alarm.faults.is_empty()));
+        letter.alarms = Some(Box::from_iter(standing)).filter(|it| !it.is_empty());
         let held_back = self.roster.beyond(roster.ids());
         // If they cannot be read, the generations stay behind too.
         let mut envelopes = self.side.with_keys(|it| it.envelopes_at_hand(cx!(self)));
@@ -53,17 +56,23 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes what a letter says of its author's losses, and of this machine's.
-    pub fn take_report(&mut self, now: Now, letter: &Letter) {
+    /// Takes a letter's alarms: its author's, and this machine's.
+    pub fn take_alarms(&mut self, now: Now, letter: &Letter) {
         self.begin_activity(now);
-        self.side
-            .with_publisher(|it| it.hear_losses(cx!(self), letter.losses.as_deref().unwrap_or_default()));
-        let Some(&report) = letter.report.as_deref().filter(|_| letter.is_signed()) else { return };
+        self.side.with_publisher(|it| {
+            it.on_carried_alarms(cx!(self), letter.alarms.as_deref().unwrap_or_default())
+        });
+        let Some(alarm) = letter.alarm() else { return };
         if let Side::Gateway { publisher } = &mut self.side {
-            publisher.carry_report(cx!(self), letter.author, report);
+            publisher.carry_alarm(cx!(self), letter.author, alarm);
         } else {
-            self.reports.on_carried(cx!(self), letter.author, report, letter.waiting.start);
+            self.reports.on_carried(cx!(self), letter.author, alarm);
         }
+    }
+
+    /// This machine's accounts that are not replicated, for the end of an export.
+    pub fn accounts_for_export(&mut self) -> Vec<Parcel> {
+        self.side.with_publisher(|it| it.accounts_for_export(cx!(self)))
     }
 
     /// Whether an archive has all the reports that were taken before the sync `since` began. An archive only has to have
@@ -123,6 +132,11 @@ impl Engine {
         receipts: Vec<Receipt>,
     ) -> Result<u64, Rejection> {
         self.begin_activity(now);
+        if self.side.publisher().is_some_and(|it| it.awaits_receipts_for(batch)) {
+            let receipts = check_receipts(&self.roster, batch, receipts)?;
+            self.side.with_publisher(|it| it.land_exported_account(cx!(self), batch, receipts));
+            return Ok(0);
+        }
         let waiting = self.side.with_publisher(|it| it.unlanded());
         if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
             return Ok(0);
@@ -187,8 +201,7 @@ impl Engine {
         CheckedParcel { batch, capsule, cover, bodies }: CheckedParcel,
     ) -> Result<bool, Error> {
         let Some(cost) = self.admit(&batch) else { return Ok(false) };
-        if std::iter::once(&capsule).chain(&cover).any(|it| self.take_capsule(it, Vec::new(), true).is_err())
-        {
+        if capsule.iter().chain(&cover).any(|it| self.take_capsule(it, Vec::new(), true).is_err()) {
             return Ok(false);
         }
         let bodies = match bodies {

@@ -88,7 +88,6 @@ impl Engine {
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));
         self.side.with_keys(|it| it.on_roster_changed(cx!(self)));
-        self.reports.on_roster_changed(cx!(self));
         cx!(self).emit(Event::RosterChanged);
         self.out.wake_by(self.now);
     }

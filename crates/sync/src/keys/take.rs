@@ -326,8 +326,8 @@ pub(crate) fn unkeyed_runs(cx: &mut Cx) -> Vec<(MachineId, Run)> {
 
 /// A power cut can leave a batch without even its capsule. That was never signed for, and nothing would open it.
 fn is_torn(cx: &mut Cx, batch: &BatchRef) -> bool {
-    let capsule = cx.store.batch(batch).map(|batch| batch.capsule());
-    capsule.is_ok_and(|id| matches!(cx.store.capsule_summary(&id), Ok(None)))
+    let capsule = cx.store.batch(batch).ok().and_then(|batch| batch.capsules().next());
+    capsule.is_some_and(|id| matches!(cx.store.capsule_summary(&id), Ok(None)))
 }
 
 fn warn_unstored(error: blindmesh_store::Error) {

@@ -68,6 +68,14 @@ impl OwnAlarm {
         }
     }
 
+    /// A courier's file has this one, which may be from before this disk was put back.
+    pub fn on_carried(&mut self, cx: &mut Cx, standing: Alarm) {
+        if standing.serial > self.serial && standing.is_signed_by(cx.roster.mesh(), cx.me()) {
+            self.serial = standing.serial;
+            self.renew(cx, self.faults);
+        }
+    }
+
     /// The clock only spares a new disk from being shown its predecessor's.
     fn renew(&mut self, cx: &mut Cx, faults: Faults) {
         self.is_due |= !self.faults.is_empty();

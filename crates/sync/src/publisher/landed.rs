@@ -13,7 +13,7 @@ use crate::statement::VerifiedReceipt;
 pub(super) struct Landed {
     /// All before this is replicated.
     cursor: OutboxCursor,
-    /// When the cursor last moved, or a stray landed, by the engine's counter.
+    /// When the cursor last moved, or a stray or an account landed, by the engine's counter.
     number: u64,
     /// The store has all before the cursor once this write is durable.
     stored_at: WriteNumber,
@@ -50,7 +50,7 @@ impl Landed {
 
     /// Copies a flight that is replicated to the store.
     pub fn keep(&mut self, cx: &mut Cx, flight: Flight) {
-        if flight.is_stray {
+        if !flight.has_range() {
             self.number = cx.next_number();
         }
         self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();

@@ -6,7 +6,7 @@
 //!
 //! If the backlog needs a cover after all, or part of it rots, its ids are others. That costs one more run.
 
-use blindmesh_seal::{BatchId, Era, MachineId, MeshId};
+use blindmesh_seal::{BatchId, Draft, Era, MachineId, MeshId};
 use blindmesh_store::{Cut, OutboxCursor, Result};
 
 use super::flight::cost_of;
@@ -65,9 +65,9 @@ impl Planning {
         if cut.draft.items.is_empty() {
             return plan;
         }
-        let prev = Some(foretell(self.mesh, self.producer, self.era, &cut, plan.cursor));
+        let prev = Some(foretell(self.mesh, self.producer, self.era, &cut.draft, plan.cursor));
         let cursor = OutboxCursor { position: cut.positions().end, prev };
-        Plan { cursor, bytes: plan.bytes + cost_of(&cut), ..plan }
+        Plan { cursor, bytes: plan.bytes + cost_of(&cut.draft), ..plan }
     }
 }
 
@@ -76,10 +76,10 @@ pub(super) fn foretell(
     mesh: MeshId,
     producer: MachineId,
     era: Era,
-    cut: &Cut,
+    draft: &Draft,
     before: OutboxCursor,
 ) -> BatchId {
-    let mut draft = cut.draft.clone();
+    let mut draft = draft.clone();
     draft.era = era;
     draft.id(mesh, producer, batch_ending_at(draft.first, before))
 }

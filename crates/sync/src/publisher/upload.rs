@@ -33,6 +33,10 @@ impl Upload<'_> {
         for batch in self.flights.take_unasked() {
             wire::put_message(self.out, &Message::Attest(batch.reference()));
         }
+        // Readers are to hear of a loss before they have all that came after it.
+        if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
+            self.advance(cx, index, Lane::Urgent);
+        }
         self.cutter.look_ahead(cx, self.flights);
         for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
             if self.is_held_for_newest(range) {

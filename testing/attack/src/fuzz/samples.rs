@@ -134,18 +134,9 @@ fn rare_messages() -> Vec<Message> {
 }
 
 pub fn report() -> RelayedReport {
-    let (backlog, done_before) = (Some(Backlog { first: 1, objects: 2, size_kb: 3 }), Some(4));
-    let report = Some(Report { saved_ago_s: Some(5), backlog, done_before, ..Report::default() });
-    RelayedReport {
-        gateway: CAST.signers[GATEWAY].id(),
-        report,
-        age_ms: Some(6),
-        stamp_ms: 7,
-        heard_by: None,
-        signature: None,
-        lost: None,
-        alarm: None,
-    }
+    let backlog = Some(Backlog { first: 1, objects: 2, size_kb: 3 });
+    let report = Some(Report { saved_ago_s: Some(5), backlog, ..Report::default() });
+    RelayedReport { gateway: CAST.signers[GATEWAY].id(), report, age_ms: Some(6), alarm: None }
 }
 
 pub fn note() -> Note {

@@ -218,12 +218,13 @@ impl Stage {
         }
         if is_any_lost {
             let casualties = self.record.casualties().len() as u64;
-            side_by_side(&self.members(Role::Analyst), |analyst| self.write_off(analyst, casualties));
+            // The first is an admin, whose deed the others hear of as they sync.
+            self.members(Role::Analyst).into_iter().for_each(|analyst| self.write_off(analyst, casualties));
         }
     }
 
     fn write_off(&self, machine: &Machine, at_most: u64) {
-        let reply = machine.visit(|node| node.json::<serde_json::Value>(&["write-off"]));
+        let reply = machine.visit(|node| node.json::<serde_json::Value>(&["write-off", "--yes"]));
         match reply.and_then(|reply| reply.ok()?["objects"].as_u64()) {
             Some(objects) if objects <= at_most => {
                 self.record.note(format_args!("{} writes off {objects} objects", machine.name))

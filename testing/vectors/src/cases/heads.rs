@@ -1,6 +1,8 @@
 //! Batches of version 4, and their heads.
 
-use blindmesh_seal::{Batch, BatchId, Domain, Draft, Era, EraId, Heard, LabelVersion, Point, Signer};
+use blindmesh_seal::{
+    Account, Batch, BatchId, Domain, Dot, Draft, Era, EraId, Heard, LabelVersion, Missed, Point, Signer,
+};
 use hex::encode as hex;
 use serde_json::json;
 
@@ -69,6 +71,62 @@ pub(super) fn batches() -> Cases {
         ),
         ("bad-signature", "altered contents", flipped(good, CONTENTS_AT)),
         ("bad-signature", "signed whole, as an earlier version is", resigned(gateway, Domain::Batch, good)),
+    ] {
+        cases.refuse(reason, name, with(&bytes));
+    }
+    cases
+}
+
+pub(super) fn accounts() -> Cases {
+    let mesh = Mesh::new();
+    let (gateway, start) = (&mesh.gateway, 1 << 40);
+    let missed = |offset, end| Missed {
+        position: start + offset,
+        after: Dot { life: 0x1122_3344, end, is_heard: false },
+    };
+    let empty = Account::default().sign(gateway, start, None);
+    let stretch = |from, to| start + from..start + to;
+    let full = Account {
+        lost: vec![stretch(2, 4), stretch(9, 10)],
+        last_lost: Some(missed(9, 300)),
+        unread: vec![stretch(20, 30)],
+        last_unread: Some(missed(29, 0)),
+        unused: vec![stretch(40, 140)],
+    };
+    let signature = gateway
+        .sign(Domain::Loss, &minicbor::to_vec((start + 9, (0x1122_3344, 300), false)).expect("numbers"));
+    let earlier =
+        missed(9, 300).with_earlier_signature(mesh.id, gateway.id(), signature).expect("it is good");
+    let with = |bytes: &[u8]| json!({ "batch": hex(bytes) });
+    let (fields, contents) =
+        empty.bytes()[..empty.bytes().len() - 64].split_at(empty.head().bytes().len() - 96);
+    let signed = |fields: &[u8], contents: &[u8]| {
+        let signature = gateway.sign(Domain::Batch, &[fields, blake3::hash(contents).as_bytes()].concat());
+        [fields, contents, signature.as_bytes()].concat()
+    };
+    // Its flags take two bytes.
+    let (first_at, count_at) = (FIRST_AT + 1, FIRST_AT + 9);
+
+    let mut cases = Cases::new(json!({ "mesh": mesh.id, "batch": hex(empty.bytes()) }));
+    cases.accept("with nothing to tell", json!({}));
+    cases.accept("with every field, after another", with(full.sign(gateway, start, Some(&empty)).bytes()));
+    cases.accept("a loss that was signed by itself", with(earlier.bytes()));
+    for (reason, name, bytes) in [
+        (
+            "malformed",
+            "among the positions of objects",
+            signed(&patched(fields, first_at + 7, &[0]), contents),
+        ),
+        ("malformed", "at two positions", signed(&patched(fields, count_at, &[2]), contents)),
+        ("malformed", "an object that is neither there nor absent", signed(fields, &[0, 0, 0, 2, 0])),
+        ("out-of-bounds", "17 stretches", signed(fields, &[17])),
+        ("out-of-bounds", "an empty stretch", signed(fields, &[1, 5, 0, 0, 0, 0, 0])),
+        (
+            "out-of-bounds",
+            "a stretch of a log of losses",
+            signed(fields, &[&[1], &varint(1 << 61)[..], &[1, 0, 0, 0, 0]].concat()),
+        ),
+        ("bad-signature", "a loss that was signed by itself, moved", flipped(earlier.bytes(), 34)),
     ] {
         cases.refuse(reason, name, with(&bytes));
     }

@@ -25,7 +25,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 17] = [
+pub const MAKERS: [fn() -> Cases; 18] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -43,6 +43,7 @@ pub const MAKERS: [fn() -> Cases; 17] = [
     rosters_2::rosters,
     heads::batches,
     heads::heads,
+    heads::accounts,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

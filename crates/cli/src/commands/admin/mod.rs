@@ -9,6 +9,7 @@ pub mod retract;
 mod salvage;
 pub mod settle;
 pub mod trust;
+pub mod write_off;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -156,10 +156,8 @@ impl List {
     fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
         let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
         match self.view {
-            View::Objects if has_whole_folders => {
-                doubts.without(&Absence::REPORTED).without(&Absence::SEALED)
-            }
-            View::Objects => doubts.without(&Absence::REPORTED),
+            View::Objects if has_whole_folders => doubts.shown_by_batches().without(&Absence::SEALED),
+            View::Objects => doubts.shown_by_batches(),
             _ => doubts,
         }
     }

@@ -35,7 +35,7 @@ impl Snapshot<'_> {
             let mut count = self.store.objects(self.shelf, producer);
             if self.shelf == Shelf::Listed {
                 runs.extend(self.unlost_runs(producer).into_iter().map(|(_, run)| run));
-                count -= self.lost_objects(producer);
+                count = count.saturating_sub(self.lost_objects(producer));
             } else {
                 runs.extend(self.store.runs(Shelf::Held, producer));
             }

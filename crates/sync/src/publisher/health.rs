@@ -1,0 +1,73 @@
+//! What a producer says of itself at a visit, and in a courier's file.
+
+use blindmesh_seal::MachineId;
+
+use super::Publisher;
+use crate::cx::Cx;
+use crate::wire::{Alarm, RelayedReport, Report};
+use crate::{ConnId, Faults};
+
+impl Publisher {
+    pub fn alarm_for_courier(&mut self, cx: &mut Cx, faults: Faults) -> Alarm {
+        self.alarm.for_courier(cx, faults)
+    }
+
+    /// An archive has what this machine once signed of its alerts. If that is outdated, another visit puts it right.
+    pub fn on_reports(&mut self, cx: &mut Cx, conn: ConnId, reports: &[RelayedReport]) {
+        let faults = self.faults.unwrap_or_default();
+        if let Some(standing) = own_among(cx, reports).filter(|it| it.faults != faults) {
+            self.alarm.on_shown(cx, conn, standing);
+            self.stir(cx);
+        }
+    }
+
+    /// The same, from a courier's file. The next file that this machine writes outdoes it.
+    pub fn on_carried_alarms(&mut self, cx: &mut Cx, reports: &[RelayedReport]) {
+        if let Some(standing) = own_among(cx, reports) {
+            self.alarm.on_carried(cx, standing);
+        }
+    }
+
+    /// Keeps another machine's alarm for the next archive that this gateway visits.
+    pub fn carry_alarm(&mut self, cx: &mut Cx, author: MachineId, alarm: Alarm) {
+        self.carried_alarms.add(cx, author, alarm);
+        self.tell_carried_alarms(cx);
+        self.stir(cx);
+    }
+
+    pub(super) fn tell_carried_alarms(&mut self, cx: &mut Cx) -> Option<u64> {
+        self.carried_alarms.tell(cx, self.session.as_ref()?.conn())
+    }
+
+    pub(super) fn report(&mut self, cx: &mut Cx) -> Option<Report> {
+        let faults = self.faults.unwrap_or_default();
+        let alarm = self.alarm.for_visit(cx, faults);
+        self.has_told_alarm = alarm.is_some();
+        if self.faults.is_none() && alarm.is_none() {
+            return None;
+        }
+        let (waiting_from, outbox) = (self.waiting_from(), self.flights.outbox().unshifted());
+        self.reporter.report(cx.now, faults, outbox, waiting_from, alarm)
+    }
+
+    /// Whether a visit with its alarm is owed, or has yet to be welcomed.
+    pub(super) fn owes_alarm(&self) -> bool {
+        let is_visiting = self.session.as_ref().is_some_and(|session| session.is_visiting_since(0));
+        self.alarm.is_asked_for() || is_visiting && self.has_told_alarm
+    }
+
+    /// The same. `since` is when that was first so. Any later visit will do, or a liar could go on asking for another.
+    pub fn is_alarm_unheard(&self, cx: &mut Cx, since: &mut Option<u64>) -> bool {
+        self.owes_alarm() && self.welcomed < *since.get_or_insert_with(|| cx.next_number())
+    }
+
+    /// What is known to be lost is not waiting, even before the cutter has come to it.
+    fn waiting_from(&self) -> Option<u64> {
+        let is_waiting = self.unreplicated() > 0 && self.outbox().pending() > 0;
+        is_waiting.then(|| self.flights.outbox().cursor().position)
+    }
+}
+
+fn own_among(cx: &Cx, reports: &[RelayedReport]) -> Option<Alarm> {
+    reports.iter().filter(|it| it.gateway == cx.me()).find_map(|it| it.alarm)
+}

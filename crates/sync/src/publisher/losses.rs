@@ -1,0 +1,111 @@
+//! This disk's log of losses. Only it can know whether a hole in its log is on its way, held up, or lost.
+//!
+//! Whenever its outbox has something new to say of that, it signs an account, which is sent as any batch is.
+
+use std::ops::Range;
+
+use blindmesh_seal::{Account, Batch, BatchId, LOSS_LOG, MAX_STRETCHES, Missed};
+use bytes::Bytes;
+use minicbor::bytes::ByteVec;
+use rangemap::RangeSet;
+
+use super::lineage::Lineage;
+use crate::cx::Cx;
+
+/// If this is lost, or cannot be written, the next start signs the same batches again, or a fork that says no less.
+const FILE: &str = "accounts";
+/// Each account repeats the last losses, so one that no courier has brought receipts for can go.
+const MOST_UNREPLICATED: usize = 64;
+
+#[derive(Default)]
+pub(super) struct LossLog {
+    /// The last batch, and those before it that are not replicated. Each says whether it is.
+    batches: Vec<(Batch, bool)>,
+    has_signed_since_start: bool,
+}
+
+impl LossLog {
+    pub fn load(cx: &mut Cx) -> Self {
+        let saved: Vec<(ByteVec, bool)> = cx.load_state(FILE);
+        let mut batches = Vec::new();
+        for (bytes, is_replicated) in saved {
+            let batch = Batch::verify(cx.roster.mesh(), Bytes::copy_from_slice(&bytes)).ok();
+            let own = batch.filter(|batch| batch.producer() == cx.me() && batch.account().is_some());
+            batches.extend(own.map(|batch| (batch, is_replicated)));
+        }
+        Self { batches, has_signed_since_start: false }
+    }
+
+    /// What the outbox has to say now.
+    pub fn account(&self, lineage: &Lineage) -> Account {
+        let outbox = lineage.outbox().unshifted();
+        let told = self.last(lineage).and_then(Batch::account).cloned().unwrap_or_default();
+        let missed = |(position, after)| {
+            Some(Missed { position: lineage.in_log(position..position + 1)?.start, after })
+        };
+        let last_lost = outbox.last_loss().filter(|_| outbox.rotted() > 0).and_then(missed);
+        let unread = if outbox.unread() > 0 { outbox.kept() } else { None };
+        // After a shift, a gap's place in the log may be another boot's.
+        let unused = if lineage.outbox().shift() == 0 { outbox.unused() } else { Vec::new() };
+        let in_log = |positions| lineage.in_log(positions);
+        Account {
+            lost: last_stretches(outbox.rotted_positions().into_iter().filter_map(in_log).chain(told.lost)),
+            last_lost: last_lost.or(told.last_lost),
+            last_unread: unread.as_ref().and(outbox.last_unread()).and_then(missed),
+            unread: Vec::from_iter(unread.and_then(in_log)),
+            unused: last_stretches(unused.into_iter().filter(|gap| gap.end <= LOSS_LOG)),
+        }
+    }
+
+    /// The account that is to be signed, if any. A loss is told at once, but a card may find thousands as it reads its
+    /// backlog, and most read errors pass. So all else waits until it `has_read_all`.
+    pub fn due(&self, lineage: &Lineage, has_read_all: bool) -> Option<Account> {
+        let (account, none) = (self.account(lineage), Account::default());
+        let told = self.last(lineage).and_then(Batch::account).unwrap_or(&none);
+        let is_first_loss = !self.has_signed_since_start && account.lost != told.lost;
+        (account != *told && (has_read_all || is_first_loss)).then_some(account)
+    }
+
+    pub fn sign(&mut self, cx: &mut Cx, lineage: &Lineage, account: &Account) {
+        let batch = account.sign(cx.signer, lineage.outbox().unshifted().start(), self.last(lineage));
+        lineage.hear_losses(cx, account);
+        self.batches.push((batch, false));
+        self.has_signed_since_start = true;
+        self.save(cx);
+    }
+
+    /// Oldest first.
+    pub fn unreplicated(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(|(_, is_replicated)| !is_replicated).map(|(batch, _)| batch)
+    }
+
+    pub fn on_replicated(&mut self, cx: &mut Cx, id: BatchId) {
+        for (batch, is_replicated) in &mut self.batches {
+            *is_replicated |= batch.id() == id;
+        }
+        self.save(cx);
+    }
+
+    /// The last batch, unless that is of an outbox that has since been replaced.
+    fn last(&self, lineage: &Lineage) -> Option<&Batch> {
+        let start = Account::log_start(lineage.outbox().unshifted().start());
+        self.batches.last().map(|(batch, _)| batch).filter(|batch| batch.outbox_start() == Some(start))
+    }
+
+    fn save(&mut self, cx: &mut Cx) {
+        let last = self.batches.pop();
+        self.batches.retain(|(_, is_replicated)| !is_replicated);
+        self.batches.drain(..self.batches.len().saturating_sub(MOST_UNREPLICATED));
+        self.batches.extend(last);
+        let saved = self
+            .batches
+            .iter()
+            .map(|(batch, is_replicated)| (ByteVec::from(batch.bytes().to_vec()), *is_replicated));
+        cx.save_state(FILE, &Vec::from_iter(saved));
+    }
+}
+
+fn last_stretches(positions: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+    let mut all = Vec::from_iter(positions.collect::<RangeSet<_>>());
+    all.split_off(all.len().saturating_sub(MAX_STRETCHES))
+}
