@@ -822,13 +822,14 @@ fn what_a_card_could_not_read_is_missed_while_an_image_has_its_position_and_unti
             Ok(analyst.status()?.alerts.iter().all(|alert| alert.code != "gateway_saved_lost"))
         })?;
         let missed = read()?;
-        assert!(String::from_utf8_lossy(&missed.stderr).contains("is lost"), "{is_newest}: {missed:?}");
+        let is_told = String::from_utf8_lossy(&missed.stderr).contains("is held up");
+        assert!(missed.status.code() == Some(UNHEALTHY) && is_told, "{is_newest}: {missed:?}");
 
         with_newer.restore(gateway)?;
         gateway.sync()?;
         let read = read()?;
         assert!(
-            read.stdout == b"newer" && !String::from_utf8_lossy(&read.stderr).contains("lost"),
+            read.stdout == b"newer" && !String::from_utf8_lossy(&read.stderr).contains("At least"),
             "{read:?}"
         );
     }

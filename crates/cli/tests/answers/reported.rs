@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use blindmesh_sync::courier::{Entry, Found, Scanner};
+
 use crate::field::*;
 use crate::whole::rescue;
 
@@ -74,14 +76,147 @@ fn recover_read_tells_of_a_reported_loss() -> Result<()> {
 }
 
 #[test]
-fn recover_read_only_warns_of_a_loss_that_a_removed_gateway_has_reported() -> Result<()> {
+fn recover_read_tells_of_a_removed_gateways_loss_and_only_warns_once_that_is_written_off() -> Result<()> {
     let fleet = after_a_loss()?;
     assert_eq!(exit_code(&fleet["analyst-0"], &["remove", "gateway-0", "--yes"])?, 0);
     fleet["archive-0"].wait_for("the removal", |status| status.roster.removed == 1)?;
-    // An archive saves its reports as it stops.
+    fleet["archive-0"].stop();
+    let (code, _, said) = rescue(&fleet, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
+
+    fleet["archive-0"].start()?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &["write-off"])?, 0);
+    let written_off = fleet["analyst-0"].status()?.roster.digest;
+    fleet["archive-0"].wait_for("the write-off", |status| status.roster.digest == written_off)?;
     fleet["archive-0"].stop();
     let (code, files, said) = rescue(&fleet, &[])?;
     assert!(code == 0 && files["rating.txt"] == "older" && said.contains("is lost"), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
+fn only_an_admin_writes_off_a_loss_and_that_holds_on_every_laptop() -> Result<()> {
+    let fleet = after_a_loss()?;
+    let (admin, other) = (&fleet["analyst-0"], &fleet["analyst-1"]);
+    let refused = attempt(other, &["write-off"])?;
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("only an admin"));
+    assert_eq!([exit_code(other, &GET)?, exit_code(admin, &["write-off", "--dry-run"])?], [UNHEALTHY, 0]);
+    assert_eq!([exit_code(admin, &GET)?, exit_code(admin, &["write-off"])?], [UNHEALTHY, 0]);
+    other.wipe()?;
+    assert_eq!([exit_code(admin, &GET)?, exit_code(other, &GET)?], [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_write_off_shows_each_stations_losses_and_accepts_only_those_that_were_meant() -> Result<()> {
+    let mut fleet = after_a_loss()?;
+    fleet.enrol(Role::Gateway, 1)?;
+    let (admin, second) = (&fleet["analyst-0"], &fleet["gateway-1"]);
+    admin.sync()?;
+    second.put_replicated("rating.txt", b"older")?;
+    lose(second, "rating.txt")?;
+    assert_eq!(exit_code(second, &["sync"])?, 1);
+    let reads = || -> Result<_> {
+        Ok([exit_code(admin, &GET)?, exit_code(admin, &["get", "gateway-1/rating.txt"])?])
+    };
+
+    let plan = String::from_utf8_lossy(&attempt(admin, &["write-off", "--dry-run"])?.stderr).into_owned();
+    assert!(
+        plan.contains("gateway-0: 1 object damaged") && plan.contains("gateway-1: 1 object damaged"),
+        "{plan}"
+    );
+    assert_eq!([exit_code(admin, &["write-off"])?, exit_code(admin, &["write-off", "gateway-2"])?], [1, 1]);
+    assert_eq!(reads()?, [UNHEALTHY, UNHEALTHY]);
+    assert_eq!(exit_code(admin, &["write-off", "gateway-0"])?, 0);
+    assert_eq!(reads()?, [0, UNHEALTHY]);
+    Ok(())
+}
+
+#[test]
+fn an_admins_write_off_ends_the_alert_of_a_card_that_is_never_heard_again() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, admin, stick) = (&fleet["gateway-0"], &fleet["analyst-0"], fleet.root().join("stick"));
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+    assert_eq!(exit_code(admin, &["import", stick.to_str().unwrap()])?, 0);
+    fleet
+        .of(Role::Archive)
+        .try_for_each(|archive| wait_for_alert(archive, "gateway_saved_lost").map(drop))?;
+    assert_eq!(exit_code(admin, &["write-off"])?, 0);
+    fleet.of(Role::Archive).try_for_each(|archive| wait_for_no_alert(archive, "gateway_saved_lost"))
+}
+
+#[test]
+fn a_loss_outlasts_any_two_archives_and_counts_as_no_object() -> Result<()> {
+    let fleet = after_a_loss()?;
+    fleet["gateway-0"].wipe()?;
+    for (emptied, last) in
+        [(["archive-0", "archive-1"], "archive-2"), (["archive-1", "archive-2"], "archive-0")]
+    {
+        emptied.iter().try_for_each(|&archive| fleet[archive].wipe())?;
+        emptied.iter().try_for_each(|&archive| fleet[archive].start())?;
+        emptied.iter().try_for_each(|&archive| fleet[archive].sync().map(drop))?;
+        assert_eq!(fleet[last].status()?.objects.known, 1);
+    }
+    assert_eq!(exit_code(&fleet["analyst-1"], &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn a_card_that_lay_in_a_drawer_does_not_give_its_version_for_one_that_the_next_has_lost() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put_replicated("first", b"1.42")?;
+    gateway.wipe()?;
+    gateway.put("rating.txt", b"older")?;
+    let drawer = Image::of(gateway)?;
+    gateway.wipe()?;
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    drawer.restore(gateway)?;
+    gateway.sync()?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
+    Ok(())
+}
+
+#[test]
+fn a_card_that_keeps_no_write_signs_the_same_account_at_each_start() -> Result<()> {
+    let fleet = mesh()?;
+    let gateway = &fleet["gateway-0"];
+    gateway.put_replicated("rating.txt", b"older")?;
+    lose(gateway, "rating.txt")?;
+    let (image, mut accounts) = (Image::of(gateway)?, Vec::new());
+    for boot in 0..2 {
+        let (stick, mut scanner) = (fleet.root().join(format!("stick-{boot}")), Scanner::default());
+        image.restore(gateway)?;
+        assert_eq!(exit_code(gateway, &["export", stick.to_str().unwrap()])?, UNHEALTHY);
+        scanner.push(&fs::read(stick)?);
+        while let Some(found) = scanner.scan() {
+            if let Found::Entry(parcel @ Entry::Parcel(_)) = found {
+                accounts.push(parcel.to_bytes());
+            }
+        }
+    }
+    assert!(accounts.len() == 2 && accounts[0] == accounts[1], "{accounts:?}");
+    Ok(())
+}
+
+#[test]
+fn a_couriers_receipts_for_an_account_keep_it_out_of_the_next_file() -> Result<()> {
+    let fleet = mesh()?;
+    let (gateway, laptop) = (&fleet["gateway-0"], &fleet["analyst-0"]);
+    let stick = |name: &str| fleet.root().join(name).display().to_string();
+    gateway.set_flags(OFFLINE);
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["export", &stick("out")])?, UNHEALTHY);
+    assert_eq!(exit_code(laptop, &["import", &stick("out")])?, 0);
+    assert_eq!(exit_code(laptop, &["export", &stick("back")])?, 0);
+    assert_eq!(exit_code(gateway, &["import", &stick("back")])?, 0);
+    assert_eq!(exit_code(gateway, &["export", &stick("next")])?, UNHEALTHY);
+    let mut scanner = Scanner::default();
+    scanner.push(&fs::read(stick("next"))?);
+    let mut found = std::iter::from_fn(|| scanner.scan());
+    assert!(!found.any(|it| matches!(it, Found::Entry(Entry::Parcel(_)))));
     Ok(())
 }
 
@@ -352,7 +487,7 @@ fn the_loss_of_a_new_cards_first_object_outlasts_its_alert_and_that_card() -> Re
     gateway.sync()?;
     let unheard = doubted(analyst, &["get", "gateway-0/unheard"])?;
     assert!(
-        unheard.status.success() && String::from_utf8_lossy(&unheard.stderr).contains("not proved"),
+        unheard.status.success() && String::from_utf8_lossy(&unheard.stderr).contains("is lost"),
         "{unheard:?}"
     );
     gateway.put_replicated("other", b"")?;
@@ -504,7 +639,7 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     let assert_counts = |args: &[&str], lost: &str| -> Result<()> {
         let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
         assert!(said.contains(&format!("At least {lost} lost: its disk")), "{said}");
-        assert!(said.contains("At least 1 object of gateway-0 is either lost, or on archives"), "{said}");
+        assert!(said.contains("At least 1 object of gateway-0 is still on the way"), "{said}");
         Ok(())
     };
     analyst.set_flags(OFFLINE);
@@ -515,6 +650,6 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     lose(gateway, "flow")?;
     attempt(gateway, &["sync", "--timeout", "2s"])?;
     wait_for_alert(&east[0], "gateway_saved_lost")?;
-    assert_counts(&["get", "gateway-0/level"], "1 object of gateway-0 is")?;
+    assert_counts(&["get", "gateway-0/level"], "2 objects of gateway-0 are")?;
     Ok(())
 }

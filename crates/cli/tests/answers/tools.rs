@@ -91,27 +91,27 @@ fn after_a_loss() -> Result<Fleet> {
 }
 
 #[test]
-fn a_rescue_does_not_succeed_if_the_reports_of_losses_have_rotted() -> Result<()> {
+fn a_rescue_does_not_succeed_if_the_account_of_a_loss_has_rotted_or_is_cut_off() -> Result<()> {
     let mesh = after_a_loss()?;
     mesh["archive-0"].stop();
-    let reports = mesh["archive-0"].data_dir().join("files/gateway-reports");
-    rot(&reports, 25).and_then(|()| rot(&reports, 75))?;
-    assert_eq!(rescue(&mesh, &[])?.0, UNHEALTHY);
+    let segment = files_under(&mesh["archive-0"].data_dir().join("segments")).into_iter().max().unwrap();
+    let whole = fs::read(&segment)?;
+    // The account is its last batch, and has some 170 bytes.
+    let mut rotten = whole.clone();
+    rotten[whole.len() - 100] ^= 1;
+    for damaged in [&rotten[..], &whole[..whole.len() - 100]] {
+        fs::write(&segment, damaged)?;
+        let (code, _, said) = rescue(&mesh, &[])?;
+        assert!(
+            code == UNHEALTHY && said.contains("is damaged") && !said.contains("is lost"),
+            "{code}: {said}"
+        );
+    }
     Ok(())
 }
 
 #[test]
-fn nor_does_it_if_they_have_been_deleted() -> Result<()> {
-    let mesh = after_a_loss()?;
-    mesh["archive-0"].stop();
-    fs::remove_file(mesh["archive-0"].data_dir().join("files/gateway-reports"))?;
-    let (code, _, said) = rescue(&mesh, &[])?;
-    assert!(code == UNHEALTHY && said.contains("is damaged"), "{code}: {said}");
-    Ok(())
-}
-
-#[test]
-fn an_empty_archives_sync_ends_only_once_it_has_saved_the_reports_of_losses() -> Result<()> {
+fn an_empty_archives_sync_ends_only_once_it_has_saved_the_accounts_of_losses() -> Result<()> {
     let mesh = after_a_loss()?;
     let archive = &mesh["archive-0"];
     archive.wipe()?;

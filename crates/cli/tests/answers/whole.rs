@@ -601,7 +601,8 @@ fn backlog_that_is_on_its_way_or_was_wiped_stops_no_read_of_what_has_arrived() -
 }
 
 #[test]
-fn backlog_that_died_with_a_card_stays_lost_while_an_image_of_that_card_fills_its_positions() -> Result<()> {
+fn backlog_that_died_with_a_card_stays_unsent_while_an_image_of_that_card_fills_its_positions() -> Result<()>
+{
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     gateway.put_replicated("old", b"1.21")?;
@@ -617,7 +618,9 @@ fn backlog_that_died_with_a_card_stays_lost_while_an_image_of_that_card_fills_it
     gateway.set_flags([""; 0]);
 
     gateway.put_replicated("later", b"1.57")?;
-    assert!(answer(analyst, &["ls"])?.1.contains("is lost"));
+    // That card may be a copy which still runs, so nothing is called lost.
+    let (_, said) = answer(analyst, &["ls"])?;
+    assert!(said.contains("is unsent") && !said.contains("lost"), "{said}");
     answer(analyst, &["write-off"])?;
     gateway.put_many(&[], files(10), drop)?;
     gateway.put_replicated("later", b"1.63")?;
@@ -663,12 +666,13 @@ fn what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_th
     // Each is a batch, so one begins just where the dead card's newest did.
     (0..101).try_for_each(|number| gateway.put_replicated(&format!("more-{number}"), b"").map(drop))?;
     assert_eq!(sure(analyst, "gateway-0/later")?, "1.57");
-    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("is lost"));
+    assert!(answer(analyst, &["get", "gateway-0/old"])?.1.contains("is unsent"));
     Ok(())
 }
 
 #[test]
-fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Result<()> {
+fn the_backlog_of_the_last_card_is_on_its_way_until_a_new_one_publishes_and_is_never_called_lost()
+-> Result<()> {
     for how in ["wiped", "put back", "wiped, with no link"] {
         let mesh = mesh()?;
         let (gateway, analyst, stick) = (&mesh["gateway-0"], &mesh["analyst-0"], mesh.root().join("stick"));
@@ -691,14 +695,16 @@ fn a_new_card_that_has_saved_nothing_gives_up_the_backlog_of_the_last() -> Resul
         } else {
             gateway.sync()?;
         }
-        wait_until(how, || Ok(answer(analyst, &["ls"])?.1.contains("was removed or wiped")))?;
-        assert!(!answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
-        assert!(answer(analyst, &["ls"])?.1.contains("they may yet come"), "{how}");
-        answer(analyst, &["write-off"])?;
-        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
+        assert!(answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
 
         gateway.set_flags([""; 0]);
         gateway.put_replicated("later", b"1.57")?;
+        let (_, said) = answer(analyst, &["ls"])?;
+        assert!(
+            said.contains("unsent") && !said.contains("on the way") && !said.contains("lost"),
+            "{how}: {said}"
+        );
+        answer(analyst, &["write-off"])?;
         assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
         last_card.restore(gateway)?;
         gateway.sync()?;

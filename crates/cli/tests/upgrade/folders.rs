@@ -175,6 +175,69 @@ fn delivers_its_couriers_file(name: &str) -> Result<()> {
     Ok(())
 }
 
+/// `freeze-losses.sh` made these.
+const LOSSES: &str = "losses-at-090a275.tar.gz";
+
+/// The exit code of `recover read` on the first archive's folder, and what it said.
+fn rescue(fleet: &Fleet) -> Result<(Option<i32>, String)> {
+    let founding: Value = serde_json::from_slice(&fs::read(fleet.root().join("founding.json"))?)?;
+    let (phrase, out) = (fleet.root().join("phrase"), tempfile::tempdir()?);
+    fs::write(&phrase, founding["recovery_phrase"].as_str().unwrap())?;
+    let mut command = fleet["analyst-0"].plain_command(["recover", "read", "--from"]);
+    command.arg(fleet["archive-0"].dir()).arg("-o").arg(out.path()).arg("--phrase-file").arg(phrase);
+    let output = command.output()?;
+    Ok((output.status.code(), String::from_utf8_lossy(&output.stderr).into()))
+}
+
+#[test]
+fn the_losses_that_a_dead_card_signed_before_an_upgrade_still_count_and_so_does_their_write_off() -> Result<()>
+{
+    let fleet = upgraded(LOSSES)?;
+    let (analyst, archive, file) =
+        (&fleet["analyst-0"], &fleet["archive-0"], fleet.root().join("courier-file"));
+    let get = || analyst.plain_command(["get", "gateway-0/rating"]).output();
+    let read = get()?;
+    assert!(
+        read.status.success() && String::from_utf8_lossy(&read.stderr).contains("written off"),
+        "{read:?}"
+    );
+
+    // It is now repaired as any batch is.
+    archive.wipe()?;
+    archive.start()?;
+    archive.sync()?;
+    archive.stop();
+    let (code, said) = rescue(&fleet)?;
+    assert!(code == Some(3) && said.contains("1 object of gateway-0 is lost"), "{said}");
+
+    archive.start()?;
+    analyst.output(analyst.command(["import".as_ref(), file.as_os_str()]))?;
+    let read = get()?;
+    assert!(
+        read.status.code() == Some(3) && String::from_utf8_lossy(&read.stderr).contains("lost"),
+        "{read:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_rescue_of_a_folder_that_was_never_upgraded_tells_of_its_losses_or_that_their_file_is_damaged()
+-> Result<()> {
+    let fleet = unpack(LOSSES)?;
+    let (code, said) = rescue(&fleet)?;
+    assert!(code == Some(3) && said.contains("1 object of gateway-0 is lost"), "{said}");
+
+    let reports = fleet["archive-0"].data_dir().join("files/gateway-reports");
+    let rotten = Vec::from_iter(fs::read(&reports)?.iter().map(|byte| !byte));
+    fs::write(&reports, rotten)?;
+    for _ in ["rotten", "deleted"] {
+        let (code, said) = rescue(&fleet)?;
+        assert!(code == Some(3) && said.contains("is damaged"), "{said}");
+        fs::remove_file(&reports).ok();
+    }
+    Ok(())
+}
+
 #[test]
 fn a_folder_of_a_later_version_is_refused_untouched_whichever_half_of_it_says_so() -> Result<()> {
     let fleet = Fleet::found(BINARY)?;

@@ -221,7 +221,7 @@ impl Pins {
         let (mut batches, mut gone) = (BTreeMap::new(), BTreeSet::new());
         for (number, batch) in owed {
             match self.store.batch(&batch) {
-                Ok(read) if !self.store.is_written_off(&batch) => {
+                Ok(read) if read.objects() > 0 && !self.store.is_written_off(&batch) => {
                     batches.insert(number, read);
                 }
                 Ok(_) | Err(Damaged | Missing) => {

@@ -114,6 +114,9 @@ impl Chains {
             let earlier: Vec<Account> = earlier.filter_map(|batch| batch.account().cloned()).collect();
             // The folder may be older than the account of a loss, so here it takes the gateway's word to be anything else.
             let why = |hole: &Hole| match hole.fate {
+                Fate::HeldUp | Fate::Lost if hole.is_told && hole.is_written_off(roster, producer) => {
+                    Absence::WrittenOff
+                }
                 Fate::HeldUp if hole.is_told => Absence::HeldUp,
                 Fate::HeldUp | Fate::Lost => Absence::Lost,
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,

@@ -527,7 +527,8 @@ impl Display for Absent {
             }
             Absence::Abandoned => {
                 "unsent: it sends its newest data first, and was removed, wiped or copied before it had sent those. \
-                 They come only if that card runs again. Its older files may be short, or an old version."
+                 They come only if that card runs again. Its older files may be short, or an old version. If it \
+                 will not, an admin can run `blindmesh write-off`."
             }
             Absence::NoCopy => {
                 "not kept yet, because no archive in reach has a copy. The pin will fetch them once their gateway \

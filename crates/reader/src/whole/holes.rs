@@ -68,11 +68,16 @@ impl Hole {
         objects.map(|it| (it.position, it.after.life)).collect()
     }
 
-    fn is_written_off(&self, roster: &Roster, producer: MachineId, earlier: &EarlierWriteOffs) -> bool {
-        let named = self.named_in_it();
+    /// Whether an admin has accepted its loss.
+    pub fn is_written_off(&self, roster: &Roster, producer: MachineId) -> bool {
         self.fate != Fate::Backlog
-            && (are_written_off(roster, &ids_of(producer, &self.positions, &named))
-                || earlier.has(producer, &self.positions, &named))
+            && are_written_off(roster, &ids_of(producer, &self.positions, &self.named_in_it()))
+    }
+
+    /// The same, or this laptop's operator did so with an earlier release.
+    fn is_accepted(&self, roster: &Roster, producer: MachineId, earlier: &EarlierWriteOffs) -> bool {
+        self.is_written_off(roster, producer)
+            || self.fate != Fate::Backlog && earlier.has(producer, &self.positions, &self.named_in_it())
     }
 }
 
@@ -283,7 +288,7 @@ impl Losses {
             let (runs, mut holes) = self.log_of(producer);
             holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
             let why = |hole: &Hole| {
-                if hole.is_written_off(&roster, producer, &earlier) {
+                if hole.is_accepted(&roster, producer, &earlier) {
                     Absence::WrittenOff
                 } else {
                     hole.fate.absence()
@@ -314,7 +319,7 @@ impl Losses {
         let (station, earlier) =
             (roster.station_of(producer).name, EarlierWriteOffs::load(&*self.store.disk()));
         let loss = |objects, why, ids| Loss { station: station.clone(), objects, why, ids };
-        holes.retain(|hole| hole.fate != Fate::Backlog && !hole.is_written_off(&roster, producer, &earlier));
+        holes.retain(|hole| hole.fate != Fate::Backlog && !hole.is_accepted(&roster, producer, &earlier));
         let mut losses = Vec::new();
         for hole in holes {
             losses.push(loss(
@@ -397,9 +402,9 @@ pub(crate) fn doubts_about(
     for hole in holes {
         // The batch after a loss shows that at least its last object was never sent.
         let sure = hole.may_be_on_the_dark.then_some(u64::from(hole.fate == Fate::Lost));
-        let entry = absent.entry((why(hole), sure == Some(0), hole.is_shown));
+        let entry = absent.entry((why(hole), sure == Some(0)));
         let entry = entry.or_insert_with(|| Absent::new(roster, producer, why(hole)));
-        entry.is_only_told = !hole.is_shown;
+        entry.is_only_told = !hole.is_shown && (entry.is_only_told || entry.objects == 0);
         entry.add_named(&hole.named);
         entry.perhaps_replicated += sure.map_or(0, |sure| hole.len() - sure);
         if hole.named.iter().any(|named| hole.positions.end <= named.object.position + 1) {

@@ -120,14 +120,18 @@ impl Call for WriteOff {
         }
         change.await_consent(caller, plan).await?;
 
+        // What is gone from the archives may be known only to this laptop, whose own count of copies gives it up.
+        let is_given_up_here =
+            |loss: &Loss| loss.objects == 0 || loss.why == Absence::Vanished && prefix.is_empty();
+        let needs_admin = !losses.iter().all(is_given_up_here);
         let is_admin = node.roster().member(node.id()).is_some_and(|me| me.admin);
         let accepted: u64 = if is_admin { losses.iter().map(|loss| loss.objects).sum() } else { 0 };
         if is_admin && !losses.is_empty() {
             node.admin().write_off(&losses).await?;
         }
-        let here = self.write_off_here(node, &prefix, !losses.is_empty()).await?;
+        let here = self.write_off_here(node, &prefix, is_admin && !losses.is_empty() || needs_admin).await?;
         ensure!(
-            is_admin || names.is_empty(),
+            is_admin || !needs_admin,
             "only an admin can accept the losses of {}: run this on an admin's laptop",
             names.join(", ")
         );
