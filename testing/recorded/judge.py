@@ -26,7 +26,7 @@ ACCEPTED = re.compile(r"and written off|has retracted parts|has a gap|has suspec
 # These doubts are about one file, and stay in a healed mesh until an admin decides. S3 answers 409 for them.
 LASTING = re.compile(
     r"has a conflicting version|is joined from|that is suspect|has only suspect|has since been removed"
-    r"|has not all arrived|an earlier disk damaged|suspect, and|known to an archive|said to be lost"
+    r"|has not all arrived|suspect, and|known to an archive"
 )
 HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}

@@ -764,8 +764,6 @@ class Run:
         eve.start()
         do.sync(eve, seconds=120)
         time.sleep(3)
-        if ROTS & self.on:
-            eve.call("write-off", "--yes")
         for laptop in ("ada", "ben", "cara", "eve"):
             do.ls(m[laptop], dice, "", "--objects")
             do.ls(m[laptop], dice, "", "--versions")

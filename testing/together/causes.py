@@ -44,7 +44,7 @@ WORDS = {
     "No archive was asked": [OFFLINE],
     "which this machine has not fetched yet": [OFFLINE],
     "on the way from it": [SENDING],
-    "it was removed or wiped": [ABANDONED],
+    "was removed, wiped or copied": [ABANDONED],
     "damaged them": [ROTTED],
     "or on archives that are not in reach": [PARTED, OFFLINE],
     "lost, and written off": [ABANDONED, ROTTED],
@@ -71,7 +71,7 @@ ONLY_WARN = {
     "You still have all that was replicated",
     "What is missing here may be there",
     "on the way from it",
-    "it was removed or wiped",
+    "was removed, wiped or copied",
     "lost, and written off",
     "has a gap",
     "has suspect parts",
@@ -80,7 +80,7 @@ ONLY_WARN = {
 # The same for the codes in S3's header, and in JSON.
 CODES = {
     "behind": [DARK, PARTED, OFFLINE],
-    "unsent": [SENDING],
+    "unsent": [SENDING, ABANDONED],
     "lost": [ABANDONED, ROTTED],
     # One archive's folder does not show whether what it lacks was ever sent.
     "damaged": [ABANDONED],

@@ -34,6 +34,7 @@ NOT_DRAWN = {
     "vouch --sync-timeout": "It only bounds a wait.",
     "retract --sync-timeout": "It only bounds a wait.",
     "settle --sync-timeout": "It only bounds a wait.",
+    "write-off --dry-run --sync-timeout": "Neither changes anything. See crates/cli/tests/answers/reported.rs.",
     "recover join --sync-timeout": "It only bounds a wait.",
     "recover keys --sync-timeout": "It only bounds a wait.",
 }

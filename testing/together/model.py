@@ -37,8 +37,6 @@ class Station:
     is_written_off: bool = False
     # When the first tick was put on its card: see `settle.await_scans`.
     first_tick_at: float = inf
-    # Whether an object has ever rotted on its gateway.
-    has_rotted: bool = False
     # The moments at which its gateway took up a folder that it had not been watching, or a file went back in time.
     breaks: list = field(default_factory=list)
     # The names of files that their logger never replaces, and of those that it made again after `--watch-delete`.

@@ -115,8 +115,7 @@ def _compare(mesh, reads, dice, reader, station):
 
 
 def _write_off(mesh, station):
-    for analyst in mesh.analysts:
-        analyst.must("write-off", "--yes")
+    mesh.administer("write-off", "--yes")
     station.is_written_off = True
 
 

@@ -196,6 +196,9 @@ impl World {
                 if let Some(batch) = published =>
             {
                 let batch = batch.map_err(|error| Violation::Authentic(error.to_string()))?;
+                if batch.account().is_some() {
+                    return Ok(());
+                }
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,

@@ -4,7 +4,6 @@ from ..model import Known
 from ..story import only_if
 from .acts import deny_thefts
 from .feature import Feature, step
-from .rot import has_yet_to_accept_losses
 
 
 class Laptops(Feature):
@@ -54,7 +53,6 @@ class Laptops(Feature):
         laptop.use_proxy_and_serve_s3()
         mesh.spread_roster(mesh.admin)
         mesh.analysts.append(laptop)
-        has_yet_to_accept_losses(mesh, laptop)
         laptop.start()
         mesh.sync(laptop)
         mesh.await_all_archives(laptop)

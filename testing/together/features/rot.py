@@ -9,7 +9,7 @@ from .kills import darken
 
 
 class Rot(Feature):
-    draws = ["verify", "write-off"]
+    draws = ["verify", "write-off --yes"]
 
     @step(1.5)
     def on_an_archive(self, dice):
@@ -47,22 +47,12 @@ class Rot(Feature):
             raise Failure("no alert", f"{gateway.name} has lost {lost}")
         gateway.must("write-off")
         put_one(mesh, gateway, PUT_NAMES[1], mesh.contents(dice), "--wait")
-        gateway.station.has_rotted = True
-        for analyst in mesh.analysts:
-            has_yet_to_accept_losses(mesh, analyst)
+        mesh.admin.troubles["rot"] = lambda: _accept(mesh)
 
 
-def has_yet_to_accept_losses(mesh, analyst):
-    """Each laptop keeps its own write-offs, so one that is new or wiped has to make them again."""
-    if any(station.has_rotted for station in mesh.stations):
-        mesh.causes.add(ROTTED)
-        analyst.troubles["rot"] = lambda: _accept(mesh, analyst)
-
-
-def _accept(mesh, analyst):
-    mesh.sync(analyst)
-    mesh.await_all_archives(analyst)
-    analyst.must("write-off", "--yes")
+def _accept(mesh):
+    mesh.await_all_archives(mesh.admin)
+    mesh.administer("write-off", "--yes")
 
 
 def _flip_a_bit(path, share):

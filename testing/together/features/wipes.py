@@ -9,7 +9,6 @@ from ..story import only_if, wait_until
 from .acts import write_something
 from .feature import Feature, step
 from .kills import darken
-from .rot import has_yet_to_accept_losses
 
 
 class Wipes(Feature):
@@ -38,7 +37,6 @@ class Wipes(Feature):
         only_if(self.mesh.has_three_archives)
         with self.mesh.stopped(analyst, kill=True):
             _wipe(self.mesh, analyst)
-        has_yet_to_accept_losses(self.mesh, analyst)
         self.mesh.sync(analyst)
 
 

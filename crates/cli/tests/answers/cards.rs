@@ -849,6 +849,7 @@ fn what_a_card_cannot_read_for_now_is_held_up_and_is_lost_only_once_its_gateway_
         let is_said = |words: &str| -> Result<bool> {
             let read = attempt(analyst, &["get", "gateway-0/level.csv"])?;
             let said = String::from_utf8_lossy(&read.stderr);
+            eprintln!("DEBUG {words} {:?} {said}", read.status.code());
             assert!(words == "lost" || !said.contains("lost"), "{said}");
             Ok(read.status.code() == Some(UNHEALTHY) && said.contains(words))
         };

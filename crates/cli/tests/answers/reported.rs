@@ -96,8 +96,11 @@ fn recover_read_tells_of_a_removed_gateways_loss_and_only_warns_once_that_is_wri
 
 #[test]
 fn only_an_admin_writes_off_a_loss_and_that_holds_on_every_laptop() -> Result<()> {
-    let fleet = after_a_loss()?;
-    let (admin, other) = (&fleet["analyst-0"], &fleet["analyst-1"]);
+    let mut fleet = after_a_loss()?;
+    let other = fleet.add(Role::Analyst);
+    let (admin, other) = (&fleet["analyst-0"], &other);
+    fleet.admit(admin, std::slice::from_ref(other), false)?;
+    admin.sync()?;
     let refused = attempt(other, &["write-off"])?;
     assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("only an admin"));
     assert_eq!([exit_code(other, &GET)?, exit_code(admin, &["write-off", "--dry-run"])?], [UNHEALTHY, 0]);

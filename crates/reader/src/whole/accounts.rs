@@ -17,6 +17,8 @@ pub(super) struct Told {
     pub lost: RangeSet<u64>,
     pub unread: RangeSet<u64>,
     pub unused: RangeSet<u64>,
+    /// All that they gave up, even what had been sent after all.
+    pub given_up: RangeSet<u64>,
     /// The last missing object of each kind that each disk has named.
     pub named: Vec<Named>,
 }
@@ -53,6 +55,7 @@ impl Told {
         for account in unsent {
             told.add(log, &listed, std::slice::from_ref(account));
         }
+        told.given_up = told.lost.clone();
         for come in listed.iter().chain(told.unused.iter()) {
             told.lost.remove(come.clone());
             told.unread.remove(come.clone());

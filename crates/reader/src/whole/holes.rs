@@ -136,7 +136,7 @@ fn with_accounts(shown: Vec<Hole>, told: &Told, outboxes: &Outboxes) -> Vec<Hole
     let gaps: RangeSet<_> = shown.iter().map(|hole| hole.positions.clone()).collect();
     for mut hole in shown {
         // An account has room for only the last losses, but it tells of all that its disk has not given up.
-        let has_lost_more = told.lost.iter().any(|lost| outboxes.are_one(hole.positions.end, lost.start));
+        let has_lost_more = told.given_up.iter().any(|lost| outboxes.are_one(hole.positions.end, lost.start));
         if hole.fate == Fate::HeldUp && has_lost_more {
             hole.fate = Fate::Lost;
         }

@@ -91,6 +91,9 @@ impl Case<'_> {
     /// Compares a batch's objects with what was written, and returns the secrets that opened them.
     fn open(&self, parcel: &Parcel, seeds: &Seeds, expected: &HashMap<Id, usize>) -> Vec<Needle> {
         let batch = &parcel.batch;
+        if batch.account().is_some() {
+            return Vec::new();
+        }
         let Some(seed) = seeds.get(&batch.capsule()) else {
             self.findings.broken(Promise::Replicated, format!("no disk has a capsule that opens {batch:?}"));
             return Vec::new();
