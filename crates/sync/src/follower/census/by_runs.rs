@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::Tip;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{LOSS_LOG, MachineId};
 use blindmesh_store::{Band, Layers, Run, Shelf};
 use rangemap::RangeSet;
 
@@ -27,8 +27,13 @@ pub struct Unplaced {
     pub candidates: Vec<(MachineId, Run)>,
 }
 
-fn count(layers: &Layers) -> u64 {
-    layers.bands().fold(0, |sum, band| sum.saturating_add(band.positions().end - band.positions().start))
+/// How many objects these are. A log of losses has none.
+pub(in crate::follower) fn count(layers: &Layers) -> u64 {
+    layers.bands().fold(0, |sum, band| sum.saturating_add(objects_at(&band.positions())))
+}
+
+fn objects_at(positions: &Range<u64>) -> u64 {
+    positions.end.min(LOSS_LOG).saturating_sub(positions.start)
 }
 
 impl Snapshot<'_> {
@@ -66,14 +71,13 @@ impl Snapshot<'_> {
         }
     }
 
-    /// The positions at which a producer's objects are known to have reached an archive.
-    pub fn arrived(&self, producer: MachineId) -> RangeSet<u64> {
-        let known = if self.is_lazy {
-            self.known(producer)
+    /// A producer's runs, as far as this node knows them.
+    pub fn known_runs(&self, producer: MachineId) -> Vec<Run> {
+        if self.is_lazy {
+            self.last_runs(producer)
         } else {
-            Layers::flat(self.store.runs(Shelf::Listed, producer))
-        };
-        known.bands().map(|band| band.positions()).collect()
+            self.store.runs(Shelf::Listed, producer).to_vec()
+        }
     }
 
     /// How many objects live archives have of a producer, between them.
@@ -119,9 +123,10 @@ impl Snapshot<'_> {
         let mut repeated = self.repeated(producer);
         let stretch = |(positions, copies): (Range<u64>, usize)| {
             // Taken off a scarce stretch, a twin could hide a loss.
-            let twins = if copies >= COPIES { repeated.min(positions.end - positions.start) } else { 0 };
+            let twins = if copies >= COPIES { repeated.min(objects_at(&positions)) } else { 0 };
             repeated -= twins;
-            Stretch { positions, copies, is_listed: false, twins }
+            let accounts = positions.end - positions.start - objects_at(&positions);
+            Stretch { positions, copies, is_listed: false, twins: twins + accounts }
         };
         self.copies_of(producer, &self.known(producer), |_| true).into_iter().map(stretch).collect()
     }
