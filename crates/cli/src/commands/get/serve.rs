@@ -60,6 +60,7 @@ impl Call for Mirror {
             warnings: Warnings::default(),
             spoilers: Doubts::default(),
         };
+        let _kept_up_with = self.follow.then(|| source.selection.keep_up(&source.reader));
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();
