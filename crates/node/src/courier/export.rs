@@ -65,8 +65,11 @@ impl Courier {
         export.write_outbox(cursor, enough_bytes).await?;
         let lost = count_lost();
         if lost > 0 || lost_before > 0 {
-            // This export may be what has found them, or read them after all, and then the first letter's report is out of date.
+            // This export may be what has found them, or read them after all, and then the first letter's alarm is out of date.
             export.write(&numbered(self.unless_embargoed(|engine, _| engine.letter(&heads)).await?)).await?;
+        }
+        for account in self.unless_embargoed(|engine, _| engine.accounts_for_export()).await? {
+            export.write(&Entry::Parcel(account)).await?;
         }
         export.write(&Entry::End { objects: export.done.objects }).await?;
         Ok(Exported { lost, ..export.done })
@@ -96,11 +99,12 @@ impl Export<'_> {
 
     async fn write_frontiers(&mut self) -> Result<()> {
         let Courier { store, driver, .. } = self.courier;
-        let roster = driver.roster();
+        let (roster, mut saved) = (driver.roster(), self.courier.saved_frontiers().await);
         let members = roster.machines().map(|machine| machine.id).filter(|&id| roster.member(id).is_some());
         for producer in Vec::from_iter(members.filter(|&id| id != driver.cx().signer.id())) {
             // If they cannot be read now, the file goes without. That can cost a warning, and no data.
-            for proof in store.read_here(|store| last_batches(store, producer)).unwrap_or_default() {
+            let listed = || store.read_here(|store| last_batches(store, producer)).unwrap_or_default();
+            for proof in saved.remove(&producer).unwrap_or_else(listed) {
                 self.write(&Entry::Proof(proof)).await?;
             }
         }

@@ -5,26 +5,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use blindmesh_roster::Standing;
-use blindmesh_seal::{Batch, MachineId};
+use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::Run;
 use blindmesh_sync::{Query, Reach, Reply, Roll, Unlisted};
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Absence;
 use super::claims::{self, POLL_INTERVAL};
+use super::{Absence, is_offline};
 use crate::hedge::{Hedger, Verdict};
+use crate::ranges::{Patience, READ_TIMEOUT};
 use crate::tasks::blocking;
 use crate::{Logs, Network};
 
-const PRODUCERS_AT_ONCE: usize = 16;
+/// Each has one reply on its way, so they take 64 MiB at most.
+const PRODUCERS_AT_ONCE: usize = 128;
+/// The pause before an archive is asked again for batches that lie in its bucket.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -33,6 +41,8 @@ pub(super) struct Fetcher {
     turns: Turns,
     /// Apart, so that an archive which claims what it never hands over holds up no read of what is announced.
     turns_at_claims: Turns,
+    /// How many replies have brought batches.
+    replies: AtomicU64,
 }
 
 /// A lock for each producer, so that reads which lack the same batches fetch them once.
@@ -64,7 +74,49 @@ enum Sources<'a> {
 
 impl Fetcher {
     pub fn new(network: Arc<dyn Network>, logs: Arc<dyn Logs>, hedger: Arc<Hedger>) -> Self {
-        Self { network, logs, hedger, turns: Turns::default(), turns_at_claims: Turns::default() }
+        Self {
+            network,
+            logs,
+            hedger,
+            turns: Turns::default(),
+            turns_at_claims: Turns::default(),
+            replies: AtomicU64::default(),
+        }
+    }
+
+    /// Gives work up once no batch has come for `limit`. A station that has not been read yet may have many to bring.
+    pub async fn unless_stalled<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let replies = self.replies.load(Relaxed);
+            match timeout(limit, &mut work).await {
+                Err(_) if self.replies.load(Relaxed) > replies => {}
+                ended => return ended.ok(),
+            }
+        }
+    }
+
+    /// Fetches what the archives' have-lists have shown already, of those of these producers that the node does not mirror.
+    pub async fn fetch_shown(&self, mut producers: BTreeSet<MachineId>) {
+        producers.retain(|&producer| !self.logs.mirrors(producer));
+        let of_one = |archive| {
+            let runs_of = |&producer| {
+                self.network.claimed(archive, producer).into_iter().map(move |run| (producer, run))
+            };
+            self.fetch_from(archive, producers.iter().flat_map(runs_of).collect())
+        };
+        let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
+        join_all(in_reach.map(|(archive, _)| of_one(archive))).await;
+    }
+
+    /// Fetches runs that an archive claims. It stops at the first that is not handed over, and is then false.
+    async fn fetch_from(&self, archive: MachineId, mut runs: Vec<(MachineId, Run)>) -> bool {
+        runs.retain(|(producer, run)| self.logs.last_unlisted(*producer, run).is_some());
+        let fetches = stream::iter(runs.into_iter().rev()).map(|(producer, run)| async move {
+            let _turn = self.turns_at_claims.take(producer).await;
+            !matches!(self.fetch_run(producer, &run, Sources::Claimer(archive)).await, Ok(false))
+        });
+        fetches.buffer_unordered(PRODUCERS_AT_ONCE).all(ready).await
     }
 
     /// Lists every announced run of these producers, and returns those that it could not.
@@ -108,16 +160,7 @@ impl Fetcher {
         let of_one = move |archive| async move {
             let asking = claims::ask(&*self.network, archive, producers);
             let Some(claims) = self.hedger.ask_only(archive, asking).await else { return false };
-            for (producer, run) in claims.runs.iter().rev() {
-                if self.logs.last_unlisted(*producer, run).is_some() {
-                    let _turn = self.turns_at_claims.take(*producer).await;
-                    // An archive that does not hand over one thing that it claims is not given time for each.
-                    if matches!(self.fetch_run(*producer, run, Sources::Claimer(archive)).await, Ok(false)) {
-                        return false;
-                    }
-                }
-            }
-            !claims.is_indexing
+            self.fetch_from(archive, claims.runs).await && !claims.is_indexing
         };
         FuturesUnordered::from_iter(archives.iter().copied().map(of_one))
     }
@@ -185,7 +228,19 @@ impl Fetcher {
         let mut useless = BTreeSet::new();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
             let query = Query::Batches { producer, run: *run, positions: positions.clone() };
-            let Some((source, batches)) = self.ask_for_batches(sources, &useless, query).await else {
+            let found = match sources {
+                Sources::Claimer(archive) if useless.contains(&archive) => None,
+                Sources::Claimer(archive) => {
+                    let reply = self.hedger.ask_only(archive, self.network.ask(archive, query)).await;
+                    reply.and_then(batches_in).map(|batches| (archive, batches))
+                }
+                Sources::Any { holders, roll } => {
+                    let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
+                    let rank = |it: &MachineId| (!holders.contains(it), !roll.answered.contains(it));
+                    self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await
+                }
+            };
+            let Some((source, batches)) = found else {
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
             let logs = self.logs.clone();
@@ -194,29 +249,49 @@ impl Fetcher {
                 self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end);
             if !is_sound || is_stuck {
                 useless.insert(source);
+            } else {
+                self.replies.fetch_add(1, Relaxed);
             }
         }
         Ok(true)
     }
 
-    async fn ask_for_batches(
+    /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. `last` is at the last position wanted.
+    async fn await_batches<F: Future<Output = Heard>>(
         &self,
-        sources: Sources<'_>,
-        useless: &BTreeSet<MachineId>,
-        query: Query,
+        last: &BatchRef,
+        ask: impl Fn() -> F,
     ) -> Option<(MachineId, Vec<Bytes>)> {
-        let ask = |archive| {
-            let reply = self.network.ask(archive, query.clone());
-            async move { Some((archive, reply.await?)) }
-        };
-        let (holders, roll) = match sources {
-            Sources::Claimer(archive) if useless.contains(&archive) => return None,
-            Sources::Claimer(archive) => {
-                return batches_in(self.hedger.ask_only(archive, ask(archive)).await?);
+        let (mut patience, mut is_coming, mut answered_at) = (Patience::new(), false, Instant::now());
+        loop {
+            match ask().await {
+                Heard::Batches(archive, batches) => return Some((archive, batches)),
+                Heard::PutOff(archives) => {
+                    (answered_at, is_coming) = (Instant::now(), !archives.is_empty());
+                    if archives.into_iter().any(|archive| self.network.holds_soundly(archive, last)) {
+                        patience.on_sound_word();
+                    }
+                }
+                // A connection that ends says nothing of the bucket, and is mostly dialled again at once.
+                Heard::Nothing => {
+                    is_coming &= !is_offline(&*self.network) || answered_at.elapsed() < READ_TIMEOUT
+                }
             }
-            Sources::Any { holders, roll } => (holders, roll),
-        };
-        let (tried, mut found) = (Mutex::new(useless.clone()), None);
+            if !is_coming || patience.is_spent() {
+                return None;
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// Asks the archives in order of `rank`, but for the `useless`, until one gives batches.
+    async fn ask_each_once(
+        &self,
+        query: &Query,
+        useless: &BTreeSet<MachineId>,
+        rank: impl Fn(&MachineId) -> (bool, bool),
+    ) -> Heard {
+        let (tried, mut heard, mut put_off) = (Mutex::new(useless.clone()), Heard::Nothing, Vec::new());
         let untried = || {
             let mut reach = self.network.reach();
             reach.retain(|(archive, _)| !tried.lock().contains(archive));
@@ -225,30 +300,42 @@ impl Fetcher {
         let in_reach = || {
             let mut archives =
                 Vec::from_iter(untried().into_iter().filter(|it| it.1.can_be_asked()).map(|it| it.0));
-            archives.sort_by_key(|it| (!holders.contains(it), !roll.answered.contains(it)));
+            archives.sort_by_key(&rank);
             archives
         };
         loop {
             let ask = |archive| {
                 tried.lock().insert(archive);
-                ask(archive)
+                let reply = self.network.ask(archive, query.clone());
+                async move { Some((archive, reply.await?)) }
             };
-            let judge = |reply| {
-                found = batches_in(reply);
-                if found.is_some() { Verdict::Enough } else { Verdict::Lacking }
+            let judge = |(archive, reply)| {
+                put_off.extend(matches!(reply, Reply::Behind).then_some(archive));
+                let Some(batches) = batches_in(reply) else {
+                    heard = Heard::PutOff(put_off.clone());
+                    return Verdict::Lacking;
+                };
+                heard = Heard::Batches(archive, batches);
+                Verdict::Enough
             };
-            if self.hedger.ask_among(0, in_reach, ask, judge).await {
-                return found;
-            }
+            let is_found = self.hedger.ask_among(0, in_reach, ask, judge).await;
             // A roll call ends at the first answers, so the only holders may still be connecting.
             let is_coming =
                 |reach: Reach| reach.can_be_asked() || matches!(reach, Reach::Expected | Reach::Unheard);
-            if !untried().into_iter().any(|(_, reach)| is_coming(reach)) {
-                return None;
+            if is_found || !untried().into_iter().any(|(_, reach)| is_coming(reach)) {
+                return heard;
             }
             sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// What came of asking each source once.
+enum Heard {
+    Batches(MachineId, Vec<Bytes>),
+    /// Some answered without them. These said that they are on their way.
+    PutOff(Vec<MachineId>),
+    Nothing,
 }
 
 impl Missed {
@@ -257,9 +344,9 @@ impl Missed {
     }
 }
 
-fn batches_in((archive, reply): (MachineId, Reply)) -> Option<(MachineId, Vec<Bytes>)> {
+fn batches_in(reply: Reply) -> Option<Vec<Bytes>> {
     match reply {
-        Reply::Batches(batches) if !batches.is_empty() => Some((archive, batches)),
+        Reply::Batches(batches) if !batches.is_empty() => Some(batches),
         _ => None,
     }
 }

@@ -1,60 +1,71 @@
-//! The doubts about announced runs that a read could not list, and the write-off that accepts those which are lost.
+//! The doubts about announced runs that a read could not list, and what an admin can write off of them.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
-use parking_lot::Mutex;
 
 use super::fetch::Missed;
-use super::{Absence, Absent, Doubt, load_cbor, save_cbor};
-use crate::{Logs, Result, Store};
-
-/// The store's file of the positions that a read has found on no archive, since any were last written off.
-const FOUND_LOST_FILE: &str = "runs-found-lost";
-/// The store's file of those that this machine's operator has accepted.
-const WRITTEN_OFF_FILE: &str = "runs-written-off";
-
-/// Positions, each stretch by its producer, its start and its end.
-type Stretches = BTreeSet<(MachineId, u64, u64)>;
+use super::write_off::{Loss, are_written_off, ids_of};
+use super::{Absence, Absent, Doubt};
+use crate::Logs;
 
 pub(super) struct MissedRuns {
-    store: Arc<dyn Store>,
     logs: Arc<dyn Logs>,
-    /// Held while either file is changed.
-    files: Mutex<()>,
 }
 
 impl MissedRuns {
-    pub fn new(store: Arc<dyn Store>, logs: Arc<dyn Logs>) -> Self {
-        Self { store, logs, files: Mutex::default() }
+    pub fn new(logs: Arc<dyn Logs>) -> Self {
+        Self { logs }
     }
 
-    pub fn doubts(&self, Missed { producer, runs, why }: Missed) -> Vec<Doubt> {
-        let (roster, listed) = (self.logs.roster(), self.logs.trusted_runs(producer));
-        let mut missing = self.positions_missing(producer, &runs, &listed);
+    pub fn doubts(&self, missed: &Missed) -> Vec<Doubt> {
+        let (roster, listed) = (self.logs.roster(), self.logs.trusted_runs(missed.producer));
+        let (open, written_off) = self.open_and_written_off(missed, &listed);
         // The other side of a fork may be later than all that is listed, wherever it lies. So may what is suspect.
-        let is_forked = missing.iter().any(|it| listed.iter().any(|run| overlap(it, &run.positions())));
-        let listed = if is_forked || why == Absence::Capped { &[] } else { &listed[..] };
-        let mut written_off = Vec::new();
-        if matches!(why, Absence::Unfetched | Absence::Vanished) {
-            // The census tells of what it has seen vanish.
-            let census = self.logs.vanished(producer);
-            missing.retain(|it| {
-                [&census.counted, &census.written_off].iter().all(|known| known.gaps(it).next().is_some())
-            });
-            let accepted: Stretches = load_cbor(&*self.store, WRITTEN_OFF_FILE);
-            written_off = Vec::from_iter(missing.extract_if(.., |it| has(&accepted, producer, it)));
+        let is_forked =
+            open.iter().chain(&written_off).any(|it| listed.iter().any(|run| overlap(it, &run.positions())));
+        let listed = if is_forked || missed.why == Absence::Capped { &[] } else { &listed[..] };
+        let doubt = |why, stretches: Vec<Range<u64>>| {
+            let mut absent = Absent::new(&roster, missed.producer, why).claimed_at(stretches.clone());
+            stretches.into_iter().for_each(|positions| absent.add(positions));
+            absent.located_in(listed).into_doubt()
+        };
+        doubt(missed.why.clone(), open).into_iter().chain(doubt(Absence::WrittenOff, written_off)).collect()
+    }
+
+    /// Only what no archive has, though all have answered. The rest may be on some that are dark.
+    pub fn losses(&self, missed: &Missed) -> Vec<Loss> {
+        if missed.why != Absence::Vanished {
+            return Vec::new();
         }
-        if why == Absence::Vanished {
-            self.note_lost(producer, &missing);
+        let station = self.logs.roster().station_of(missed.producer).name;
+        let loss = |gone: Range<u64>| Loss {
+            station: station.clone(),
+            objects: gone.end - gone.start,
+            why: Absence::Vanished,
+            ids: ids_of(missed.producer, &gone, &[]),
+        };
+        self.open_and_written_off(missed, &self.logs.trusted_runs(missed.producer))
+            .0
+            .into_iter()
+            .map(loss)
+            .collect()
+    }
+
+    /// The positions that are missing, as far as an admin has not accepted that, and those of which one has.
+    fn open_and_written_off(&self, missed: &Missed, listed: &[Run]) -> (Vec<Range<u64>>, Vec<Range<u64>>) {
+        let mut missing = self.positions_missing(missed.producer, &missed.runs, listed);
+        if !matches!(missed.why, Absence::Unfetched | Absence::Vanished) {
+            return (missing, Vec::new());
         }
-        let mut absent = Absent::new(&roster, producer, why).claimed_at(missing.clone());
-        missing.into_iter().for_each(|positions| absent.add(positions));
-        let accepted = Absent::doubt(&roster, producer, Absence::WrittenOff, written_off, listed);
-        absent.located_in(listed).into_doubt().into_iter().chain(accepted).collect()
+        // The census tells of what it has seen vanish.
+        let (roster, census) = (self.logs.roster(), self.logs.vanished(missed.producer));
+        missing.retain(|it| {
+            [&census.counted, &census.written_off].iter().all(|known| known.gaps(it).next().is_some())
+        });
+        missing.into_iter().partition(|it| !are_written_off(&roster, &ids_of(missed.producer, it, &[])))
     }
 
     /// Where each run breaks off, and what is not listed before that. The stretches are in order, and do not overlap.
@@ -80,38 +91,6 @@ impl MissedRuns {
         });
         missing
     }
-
-    fn note_lost(&self, producer: MachineId, lost: &[Range<u64>]) {
-        let _changing = self.files.lock();
-        let mut known: Stretches = load_cbor(&*self.store, FOUND_LOST_FILE);
-        let before = known.len();
-        known.extend(lost.iter().map(|it| (producer, it.start, it.end)));
-        if known.len() > before {
-            // If that fails, the refusal only goes on.
-            _ = save_cbor(&*self.store, FOUND_LOST_FILE, known);
-        }
-    }
-
-    /// Accepts what reads have found on no archive, though all answered. Returns how many objects that is.
-    pub fn write_off(&self) -> Result<u64> {
-        let _changing = self.files.lock();
-        let mut lost: Stretches = load_cbor(&*self.store, FOUND_LOST_FILE);
-        let mut accepted: Stretches = load_cbor(&*self.store, WRITTEN_OFF_FILE);
-        lost.retain(|&(producer, start, end)| !has(&accepted, producer, &(start..end)));
-        let objects = lost.iter().map(|(_, start, end)| end - start).sum();
-        if objects > 0 {
-            accepted.extend(lost);
-            save_cbor(&*self.store, WRITTEN_OFF_FILE, accepted)?;
-            save_cbor(&*self.store, FOUND_LOST_FILE, Stretches::new())?;
-        }
-        Ok(objects)
-    }
-}
-
-/// On a fork, nothing shows where the missing batches begin. So a stretch is also known by where the run breaks off.
-fn has(stretches: &Stretches, producer: MachineId, positions: &Range<u64>) -> bool {
-    let mut its_own = stretches.range((producer, 0, 0)..=(producer, u64::MAX, u64::MAX));
-    its_own.any(|&(_, start, end)| end == positions.end || start <= positions.start && positions.end < end)
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {

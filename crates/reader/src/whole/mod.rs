@@ -8,13 +8,16 @@
 //! Whatever goes wrong on the way becomes a [`Doubt`], and `demand` decides which of those stop the read.
 //! [`Salvage`](crate::Salvage) has no archives to ask, and begins at step 4.
 
+mod accounts;
 mod claims;
 mod demand;
 mod doubt;
 mod fetch;
 mod holes;
 mod missed;
+mod outboxes;
 mod roll_call;
+mod write_off;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -33,12 +36,13 @@ use tokio::time::timeout;
 
 pub use self::demand::{Demand, Weight};
 pub use self::doubt::{Absence, Absent, Doubt, Doubts};
-use self::fetch::Fetcher;
-use self::holes::{Accounts, Losses};
+use self::fetch::{Fetcher, Missed};
+use self::holes::Losses;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
 use self::missed::MissedRuns;
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
+pub use self::write_off::Loss;
 use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
@@ -95,7 +99,7 @@ impl Checker {
         let (network, store, logs) = (host.clone(), host.clone(), host.clone());
         let roll_calls = RollCalls::new(network.clone(), hedger.clone(), None);
         let hasty_calls = RollCalls::new(network.clone(), hedger.clone(), Some(AT_HAND_CALL));
-        let missed = MissedRuns::new(store.clone(), logs.clone());
+        let missed = MissedRuns::new(logs.clone());
         let fetcher = Fetcher::new(network.clone(), logs.clone(), hedger);
         let losses = Losses::new(host);
         Self {
@@ -126,24 +130,17 @@ impl Checker {
     }
 
     pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
-        let (lost, accounts) = (self.store.batches_lost(), self.losses.accounts(prefix));
-        let doubts = self.check_once(prefix, demand, &accounts, followed).await?;
-        // The scrub may have taken a batch away after we looked for those that we lack. And a report that came with the
-        // archives' answers counts only against later ones.
-        let later = self.losses.accounts(prefix);
-        if self.store.batches_lost() == lost && !self.losses.would_differ(&accounts, &later) {
-            return Ok(doubts);
+        let lost = self.store.batches_lost();
+        let doubts = self.check_once(prefix, demand, followed).await?;
+        // The scrub may have taken a batch away after we looked for those that we lack.
+        if self.store.batches_lost() == lost {
+            Ok(doubts)
+        } else {
+            self.check_once(prefix, demand, followed).await
         }
-        self.check_once(prefix, demand, &later, followed).await
     }
 
-    async fn check_once(
-        &self,
-        prefix: &str,
-        demand: Demand,
-        accounts: &Accounts,
-        followed: &Followed,
-    ) -> Result<Doubts> {
+    async fn check_once(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
         followed.batches_lost.store(self.store.batches_lost(), SeqCst);
         let mut doubts = self.get_news(prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
@@ -158,7 +155,7 @@ impl Checker {
         self.rebuilds_checked.fetch_max(rebuilds, SeqCst);
         // A read that hears no archive is warned that anything may be missing.
         followed.rebuilds.store(if doubts.is_cut_off() { u64::MAX } else { rebuilds }, SeqCst);
-        doubts.extend(self.losses.holes(&producers, accounts, &doubts));
+        doubts.extend(self.losses.holes(&producers, &doubts));
         doubts.extend(producers.iter().flat_map(|&producer| self.losses.vanished(producer)));
         doubts.extend(contests_under(&self.store.roster(), prefix));
         doubts.extend(self.indexer.rotten_under(prefix));
@@ -194,16 +191,20 @@ impl Checker {
         let reach = self.network.reach();
         let is_any = |kind| reach.iter().any(|(_, reach)| *reach == kind);
         if is_any(Reach::Followed) && (is_any(Reach::Unfollowed) || is_any(Reach::Detour)) {
-            self.hear_archives("", &self.roll_calls).await?;
+            self.hear_of_the_mirrored().await?;
         }
         Ok(())
     }
 
-    /// Lists all that is announced. The follower does without archives that are slow to answer, or to be dialled.
-    /// Returns whether too few answered to be certain of that.
+    /// Lists all that is announced of the producers that this node mirrors. The follower does without archives that are slow to
+    /// answer, or to be dialled. Returns whether too few answered to be certain of that.
     pub async fn list_all(&self) -> Result<bool> {
         let is_following = self.network.reach().iter().any(|(_, reach)| *reach == Reach::Followed);
-        Ok(is_following && self.hear_archives("", &self.roll_calls).await?.is_uncertain())
+        Ok(is_following && self.hear_of_the_mirrored().await?.is_uncertain())
+    }
+
+    async fn hear_of_the_mirrored(&self) -> Result<Doubts> {
+        self.hear_archives_of("", &self.roll_calls, |producer| self.logs.mirrors(producer)).await
     }
 
     /// The same, but a laptop that follows no archive calls the roll too, and lists nothing.
@@ -223,9 +224,14 @@ impl Checker {
 
     /// Lists all that has arrived from these producers, whether or not it is announced.
     pub async fn list_batches_of(&self, producers: BTreeSet<MachineId>) {
+        self.list_all_of(&producers).await;
+    }
+
+    async fn list_all_of(&self, producers: &BTreeSet<MachineId>) -> Vec<Missed> {
         let roll = self.roll_calls.call(producers.clone()).await;
-        self.fetcher.fetch_announced(&roll, &producers).await;
-        self.fetcher.fetch_claimed(&self.archives(), &producers).count().await;
+        let missed = self.fetcher.fetch_announced(&roll, producers).await;
+        self.fetcher.fetch_claimed(&self.archives(), producers).count().await;
+        missed
     }
 
     /// Lists what each archive in reach claims of these producers, until `is_found`.
@@ -243,9 +249,18 @@ impl Checker {
         self.store.roster().archives().map(|archive| archive.id).collect()
     }
 
-    pub async fn write_off(&self) -> Result<u64> {
+    /// What an admin could write off under this prefix.
+    pub async fn losses(&self, prefix: &str) -> Result<Vec<Loss>> {
+        let producers = producers_under(&self.store.roster(), prefix);
+        let missed = self.list_all_of(&producers).await;
+        let of_logs = producers.into_iter().flat_map(|producer| self.losses.not_written_off(producer));
+        Ok(of_logs.chain(missed.iter().flat_map(|it| self.missed.losses(it))).collect())
+    }
+
+    /// Accepts what only this laptop cannot take in or open. Returns how many objects that adds.
+    pub async fn write_off(&self, prefix: &str) -> Result<u64> {
         self.indexer.forget_rotten();
-        Ok(self.losses.write_off()? + self.missed.write_off()? + self.write_off_suspects().await?)
+        self.write_off_suspects(&producers_under(&self.store.roster(), prefix)).await
     }
 
     /// Notes that these doubts go to a user. A `write-off` may be meant for anything, and reads say no more of the suspect
@@ -267,7 +282,7 @@ impl Checker {
         }
     }
 
-    async fn write_off_suspects(&self) -> Result<u64> {
+    async fn write_off_suspects(&self, producers: &BTreeSet<MachineId>) -> Result<u64> {
         let suspects = self.indexer.query(|snapshot, visibility| {
             let mut suspects = Vec::new();
             for producer in snapshot.sealed_producers()? {
@@ -280,15 +295,15 @@ impl Checker {
         let (mut suspects, mut capped) = (suspects.await.unwrap_or_default(), self.logs.capped());
         let _changing = self.suspect_files.lock();
         let (warned, mut known) = (suspects_warned_of(&*self.store), suspects_written_off(&*self.store));
-        suspects.retain(|it| warned.contains(&it.producer));
-        capped.retain(|it| warned.contains(it));
+        suspects.retain(|it| warned.contains(&it.producer) && producers.contains(&it.producer));
+        capped.retain(|it| warned.contains(it) && producers.contains(it));
         let sealed: u64 =
             suspects.iter().filter(|it| known.0.insert(it.id)).map(|it| u64::from(it.count)).sum();
         // Nothing here says how many the cap has kept out.
         let objects = sealed + capped.into_iter().filter(|&it| known.1.insert(it)).count() as u64;
         if objects > 0 {
             save_cbor(&*self.store, SUSPECTS_FILE, known)?;
-            save_cbor(&*self.store, WARNED_FILE, BTreeSet::<MachineId>::new())?;
+            save_cbor(&*self.store, WARNED_FILE, &warned - producers)?;
         }
         Ok(objects)
     }
@@ -303,16 +318,35 @@ impl Checker {
         match demand {
             Demand::Whole | Demand::NoLack => self.hear_archives(prefix, &self.roll_calls).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
-            Demand::AtHand => timeout(AT_HAND_TIMEOUT, self.hear_archives(prefix, &self.hasty_calls))
-                .await
-                .unwrap_or(Ok(Doubt::Offline.into())),
-            Demand::AtOnce => Ok(Doubt::Unasked.into()),
+            Demand::AtHand => {
+                let heard = self
+                    .fetcher
+                    .unless_stalled(AT_HAND_TIMEOUT, self.hear_archives(prefix, &self.hasty_calls));
+                heard.await.unwrap_or(Ok(Doubt::Offline.into()))
+            }
+            Demand::AtOnce => {
+                let claimed = self.fetcher.fetch_shown(producers_under(&roster, prefix));
+                self.fetcher.unless_stalled(AT_HAND_TIMEOUT, claimed).await;
+                Ok(Doubt::Unasked.into())
+            }
         }
     }
 
     async fn hear_archives(&self, prefix: &str, calls: &RollCalls) -> Result<Doubts> {
+        self.hear_archives_of(prefix, calls, |_| true).await
+    }
+
+    async fn hear_archives_of(
+        &self,
+        prefix: &str,
+        calls: &RollCalls,
+        is_meant: impl Fn(MachineId) -> bool,
+    ) -> Result<Doubts> {
+        let meant = |roster: &Roster| {
+            BTreeSet::from_iter(producers_under(roster, prefix).into_iter().filter(|&id| is_meant(id)))
+        };
         loop {
-            let asked = producers_under(&self.store.roster(), prefix);
+            let asked = meant(&self.store.roster());
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
             let (roll, updated) = join(calls.call(asked.clone()), self.indexer.update(prefix)).await;
             updated?;
@@ -321,7 +355,7 @@ impl Checker {
                 return Ok(Doubt::Removed.into());
             }
             // The answers may have come behind the admission of a producer that we did not ask about.
-            if !producers_under(&roster, prefix).is_subset(&asked) {
+            if !meant(&roster).is_subset(&asked) {
                 continue;
             }
             let mut doubts =
@@ -336,7 +370,7 @@ impl Checker {
             let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
             for missed in self.fetcher.fetch_announced(&roll, &asked).await {
                 if missed.why != Absence::Capped || !accepted.contains(&missed.producer) {
-                    doubts.extend(self.missed.doubts(missed));
+                    doubts.extend(self.missed.doubts(&missed));
                 }
             }
             return Ok(doubts);

@@ -112,20 +112,12 @@ impl Args {
                         if is_analyst { ", so" } else { ", so this is as of the last `blindmesh sync`, and" };
                     remark(format!("The node is not running{as_of} copies are not counted."))?;
                 }
-                let is_uncounted = is_analyst && client.is_running() && takes_no_census(&client)?;
-                if is_uncounted {
-                    remark("This machine keeps only its own objects, so copies are not counted.")?;
-                }
                 print(replies, context, objects::HEADING, |line: &objects::Line, out| {
-                    line.describe(client.is_running() && !is_uncounted, out)
+                    line.describe(client.is_running(), out)
                 })
             }
         }
     }
-}
-
-fn takes_no_census(client: &crate::local::Client) -> Result<bool> {
-    Ok(client.ask_within(&super::status::Report, None)?.copies.is_empty())
 }
 
 fn print<L: DeserializeOwned>(
@@ -156,10 +148,8 @@ impl List {
     fn lacks(&self, selection: &Selection, doubts: Doubts) -> Doubts {
         let has_whole_folders = !selection.needs_names() && !self.pattern.trim_end_matches('/').contains('/');
         match self.view {
-            View::Objects if has_whole_folders => {
-                doubts.without(&Absence::REPORTED).without(&Absence::SEALED)
-            }
-            View::Objects => doubts.without(&Absence::REPORTED),
+            View::Objects if has_whole_folders => doubts.shown_by_batches().without(&Absence::SEALED),
+            View::Objects => doubts.shown_by_batches(),
             _ => doubts,
         }
     }

@@ -6,8 +6,10 @@
 //!
 //! `schedule` gives a producer its turn, `choose` says what to ask for and `source` whom, and `request` sees
 //! it through. No more is asked for than our line carries, and `pause` lets first copies go first.
+//! `displace` takes back a long request that would keep scarcer objects waiting.
 
 mod choose;
+mod displace;
 mod pause;
 mod request;
 mod schedule;
@@ -16,6 +18,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use blindmesh_roster::Roster;
 use blindmesh_seal::{BatchRef, MachineId};
 use blindmesh_store::Run;
 
@@ -23,7 +26,7 @@ use self::pause::Pause;
 use self::request::{ObjectSize, Request};
 use self::source::Source;
 use super::need::{Need, Ours};
-use super::{Arrivals, Claims, Load, SuspectBytes};
+use super::{Arrivals, Claims, Load, Scope, SuspectBytes};
 use crate::cx::Cx;
 use crate::limits::{PENALTY, STRIPES, WANTS};
 use crate::{ConnId, Now};
@@ -33,6 +36,7 @@ const SHARES: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
+    scope: Scope,
     /// Producers of which somebody may have what we lack.
     pending: BTreeMap<MachineId, Pending>,
     /// Producers to ask for, the most pressing last.
@@ -40,6 +44,7 @@ pub(crate) struct Fetcher {
     /// Those of them whose turn came while all their sources were busy, the most pressing first.
     passed_over: VecDeque<MachineId>,
     next_ranking: Now,
+    next_displacing: Now,
     next_reconsidering: Now,
     /// When an archive last came within reach.
     met_at: Now,
@@ -165,9 +170,19 @@ impl Fetcher {
         })
     }
 
+    pub fn mirrors(&self, cx: &Cx, producer: MachineId) -> bool {
+        self.scope.mirrors(cx, producer)
+    }
+
+    pub(super) fn change_scope(&mut self, cx: &mut Cx, change: impl FnOnce(&mut Scope, &Roster)) {
+        change(&mut self.scope, cx.roster);
+        self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer));
+        self.reconsider_all_claims(cx);
+    }
+
     pub fn consider_claim(&mut self, cx: &mut Cx, claims: &Claims, archive: MachineId, producer: MachineId) {
         let is_news = claims.runs(archive, producer) != Ours::of(cx, producer).runs();
-        if is_news && archive != cx.me() && cx.is_writer(producer) {
+        if is_news && archive != cx.me() && cx.is_writer(producer) && self.mirrors(cx, producer) {
             self.pending(producer, cx.now).claimers.insert(archive);
             self.fetch_soon(cx);
         }
