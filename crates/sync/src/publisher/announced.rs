@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use blindmesh_seal::{Batch, BatchId, MachineId};
-use blindmesh_store::{OutboxCursor, Run};
+use blindmesh_store::{OutboxCursor, Run, Shelf};
 use minicbor::{Decode, Encode};
 
 use super::Publisher;
@@ -52,7 +52,11 @@ impl Announcing {
     pub fn start(&mut self, cx: &mut Cx, landed: impl Iterator<Item = OutboxCursor>) {
         self.unconfirmed = cx.load_state(FILE);
         for OutboxCursor { position, prev } in landed {
-            if let Some(tip) = prev.filter(|&tip| Some(tip) != self.unconfirmed.landed && position > 0) {
+            // A range that has overtaken a backlog names a batch that is only planned. Our store has what was replicated.
+            let kept = cx.store.at(Shelf::Listed, cx.me(), position.saturating_sub(1)).unwrap_or_default();
+            let is_replicated = |tip| kept.iter().any(|batch| batch.id == tip && batch.end() == position);
+            if let Some(tip) = prev.filter(|&tip| Some(tip) != self.unconfirmed.landed && is_replicated(tip))
+            {
                 self.unconfirmed.add(Run { start: position - 1, end: position, base: None, tip }, 0);
             }
         }
