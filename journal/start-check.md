@@ -43,6 +43,9 @@ anyway, so no read from it would be certain. `--stale` now fails there too, unti
 **A laptop does not wait four seconds for a frozen archive.** Once its read is certain, its other dials get 150 ms and six round trips. This is the one history that is weaker than before: the laptop's disk has forgotten a
 removal, which was never announced, and the only archives that have it are slower than that and reach none of the others. The alternative was four seconds on every `put --wait` beside a frozen archive.
 
+A gateway gets no such shortcut, since a thief's three archives could sign its findings, and one lost packet would then hide an honest archive. So it still pays the four seconds, once for each start. With two of nine archives frozen and no node running,
+seven runs of `put --wait` took 0.25 to 0.77 s on a laptop, and 4.2 to 4.4 s on a gateway. That was a debug build, on a host whose load was about twice its cores.
+
 ## A wrong guess
 
 An archive that withholds the findings could at first stop a gateway for good, where withholding answers had only cost it dials. The gateway now goes to another archive when findings are all that it lacks.
