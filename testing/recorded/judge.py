@@ -431,7 +431,7 @@ class Judge:
             if (
                 stations
                 and not self.is_calm(read)
-                and ("are dark" in said or "still on the way" in said or "no archive in reach, so" in said)
+                and ("are dark" in said or "no archive in reach, so" in said)
             ):
                 continue  # What would prove the order has yet to arrive.
             self.check(

@@ -150,3 +150,21 @@ fn an_announced_version_that_every_archive_has_lost_stops_reads_of_its_station_u
     );
     Ok(())
 }
+
+#[test]
+fn a_follower_that_asks_for_no_announcements_is_told_of_none() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 3, 1)?;
+    let gateway = &mesh["gateway-0"];
+    let (mut asking, mut sparing) = (gateway.events()?, gateway.events_with(&["--no-announced"])?);
+    for text in ["old", "new"] {
+        assert!(put_wait(&mesh, text)?.status.success());
+        while asking.next().expect("the gateway runs")?.event != "announced" {}
+    }
+    let mut replicated = 0;
+    while replicated < 2 {
+        let event = sparing.next().expect("the gateway runs")?.event;
+        assert_ne!(event, "announced");
+        replicated += usize::from(event == "replicated");
+    }
+    Ok(())
+}

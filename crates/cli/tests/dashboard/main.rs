@@ -56,6 +56,7 @@ fn an_open_page_follows_the_mesh_into_trouble() {
     fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
     page.wait_for("#verdict", "The data is safe Every object has at least three live copies");
     page.wait_for("#copies", "Three 1");
+    page.wait_for("#reads", "Certain, 2 to spare");
     page.wait_for(
         "#stations",
         "gateway-2 no data yet none seen not heard not told not told not told gateway-0 sending",
@@ -89,6 +90,7 @@ fn a_page_is_kept_current_however_long_it_takes_to_arrive() {
     wait_until("a slow refresh", || Ok(page.eval(refreshes) == true)).unwrap();
     fleet["gateway-0"].put_replicated("level.csv", b"1.42").unwrap();
     page.wait_for("#copies", "Three 1");
+    page.wait_for("#reads", "Certain, 2 to spare");
 }
 
 #[test]
@@ -147,6 +149,21 @@ fn a_laptop_tells_prometheus_that_it_is_watching_only_while_it_counts_copies() {
     assert!(get(&address, "/metrics").1.contains("\nblindmesh_ready 0"));
     archives().iter().for_each(|archive| archive.start().unwrap());
     wait_until("it to count", || Ok(get(&address, "/metrics").1.contains("\nblindmesh_ready 1"))).unwrap();
+}
+
+#[test]
+fn the_metrics_say_whether_reads_are_certain_and_how_many_archives_can_be_spared() -> anyhow::Result<()> {
+    let fleet = Fleet::running(BINARY, 1, 7, 1)?;
+    let address = serve(&fleet["analyst-0"]);
+    for (dead, certain, spare) in [(0, 1, 3), (3, 1, 0), (4, 0, 0)] {
+        fleet.of(Role::Archive).take(dead).for_each(Node::kill);
+        wait_until(&format!("the metrics to tell of {dead} dead"), || {
+            let metrics = get(&address, "/metrics").1;
+            Ok(metrics.contains(&format!("\nblindmesh_reads_certain {certain}"))
+                && metrics.contains(&format!("\nblindmesh_archives_spare {spare}")))
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
