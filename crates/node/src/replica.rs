@@ -85,6 +85,10 @@ impl Network for ReaderHost {
         self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec())
     }
 
+    fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
+        self.driver.with_engine(|engine, _| engine.seconded(producer))
+    }
+
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {
         Box::pin(self.driver.ask(archive, query))
     }

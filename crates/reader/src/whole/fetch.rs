@@ -33,6 +33,8 @@ use crate::{Logs, Network};
 const PRODUCERS_AT_ONCE: usize = 128;
 /// The pause before an archive is asked again for batches that lie in its bucket.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// How long a read waits for the next batches that are not announced.
+const SECONDED_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
@@ -117,6 +119,29 @@ impl Fetcher {
             !matches!(self.fetch_run(producer, &run, Sources::Claimer(archive)).await, Ok(false))
         });
         fetches.buffer_unordered(PRODUCERS_AT_ONCE).all(ready).await
+    }
+
+    /// Lists what more than one archive shows beyond what is announced, so that a write is read as soon as it is replicated.
+    /// No read depends on that, so it is soon given up. One archive alone cannot make a read wait for it.
+    pub async fn fetch_seconded(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
+        let of_one = |&producer: &MachineId| {
+            let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
+            let mut runs = self.network.seconded(producer);
+            runs.retain(|(run, claimers)| {
+                claimers.iter().any(|it| roll.answered.contains(it))
+                    && !announced.iter().any(|it| it.run.start <= run.start && it.run.tip == run.tip)
+            });
+            (!runs.is_empty()).then_some((producer, runs))
+        };
+        let wanted = Vec::from_iter(producers.iter().filter_map(of_one));
+        let fetches =
+            stream::iter(wanted).for_each_concurrent(PRODUCERS_AT_ONCE, |(producer, runs)| async move {
+                let _turn = self.turns.take(producer).await;
+                for (run, holders) in runs.iter().rev() {
+                    _ = self.fetch_run(producer, run, Sources::Any { holders, roll }).await;
+                }
+            });
+        self.unless_stalled(SECONDED_TIMEOUT, fetches).await;
     }
 
     /// Lists every announced run of these producers, and returns those that it could not.

@@ -367,6 +367,8 @@ impl Checker {
             if doubts.is_cut_off() {
                 return Ok(doubts);
             }
+            // This comes first, since what is announced mostly lies on the same chain, and so comes with it.
+            self.fetcher.fetch_seconded(&roll, &asked).await;
             let accepted = LazyCell::new(|| suspects_written_off(&*self.store).1);
             for missed in self.fetcher.fetch_announced(&roll, &asked).await {
                 if missed.why != Absence::Capped || !accepted.contains(&missed.producer) {

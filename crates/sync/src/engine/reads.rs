@@ -1,9 +1,10 @@
 //! What a read needs in order to learn whether this node is up to date, and to get there.
 //!
-//! The follower fetches everything, in its own time. A read cannot wait for that. It asks the archives for
-//! the [`Runs`](crate::Query::Runs) of the producers that matter to it, and then for the
+//! The follower fetches in its own time, if at all. A read cannot wait for that. It learns from a roll call
+//! the runs of the producers that matter to it, and then asks for the
 //! [`Batches`](crate::Query::Batches) that this node does not list.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -165,6 +166,19 @@ impl Engine {
     /// The runs of a producer that an archive itself last told us of, however long ago.
     pub fn claimed(&self, archive: MachineId, producer: MachineId) -> &[Run] {
         self.follower.claims().get(archive).map_or(&[], |holder| holder.first_hand(producer))
+    }
+
+    /// The runs of a producer that we do not list, and that more than one archive itself has told us of, each with those archives.
+    pub fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
+        let mut claimers = BTreeMap::<Run, Vec<MachineId>>::new();
+        for (archive, holder) in self.follower.claims().iter().filter(|(_, holder)| !holder.is_discounted) {
+            holder
+                .first_hand(producer)
+                .iter()
+                .for_each(|&run| claimers.entry(run).or_default().push(archive));
+        }
+        claimers.retain(|run, archives| archives.len() > 1 && self.last_unlisted(producer, run).is_some());
+        Vec::from_iter(claimers)
     }
 
     /// The last positions of a claimed run whose batches we do not list. `None` if we list it all.

@@ -130,6 +130,10 @@ impl Network for Laptop {
         self.with_engine(|engine, _| engine.claimed(archive, producer).to_vec())
     }
 
+    fn seconded(&self, producer: MachineId) -> Vec<(Run, Vec<MachineId>)> {
+        self.with_engine(|engine, _| engine.seconded(producer))
+    }
+
     fn ask(&self, archive: MachineId, query: Query) -> BoxFuture<'_, Option<Reply>> {
         let (sender, reply) = oneshot::channel();
         let mut world = self.world.lock();
