@@ -28,4 +28,4 @@ one, read nothing.
 **Attacked again.** A mesh of four was rebuilt from one archive that had restarted, and all was read again. Until then a read said that no archive "has an undamaged copy", which could make an operator give up on a sound disk. It now says that none gives one out with its key.
 The proof for a mesh of three stands: any message that would tell the two histories apart has to come from one of the two that cannot be reached.
 
-**Later.** Fixed with the lists: such an archive now gives out no key. The price is that it gives none if the other two are dead, either. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.
+**Later.** Fixed with the lists: such an archive now gives out no key. The price is that it gives none if the other two are dead, either, except to an admin, who could force those out anyway. See [lists.md](lists.md). Its script is now an ordinary test, in `testing/known/settled/`.

@@ -54,7 +54,8 @@ fn what_has_the_fewest_copies_is_fetched_first() -> Result {
         assert!(fetched < safe.len() / 2, "{fetched} objects with three copies went first");
         mesh.throttle("archive-5", None);
         mesh.heal();
-        Ok(())
+        // Four of six, of which one has just started, are no quorum for the load's last `sync`.
+        Ok(mesh["archive-3"].start()?)
     })
 }
 
