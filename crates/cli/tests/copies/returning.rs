@@ -213,6 +213,15 @@ fn a_wiped_gateway_saves_offline_and_publishes_only_once_it_has_caught_up() -> R
     })
 }
 
+/// What an admin has to do once half of the archives are out.
+fn restate(mesh: &Mesh) -> Result {
+    let (analyst, phrase) = (&mesh["analyst-0"], mesh.root().join("phrase"));
+    std::fs::write(&phrase, mesh.recovery_phrase())?;
+    let mut command = analyst.command(["recover", "restate", "--yes"]);
+    command.arg("--phrase-file").arg(phrase);
+    Ok(analyst.output(command).map(drop)?)
+}
+
 #[test]
 fn with_one_archive_left_an_admin_removes_the_dead_and_refills_new_ones() -> Result {
     let mut mesh = Mesh::running(1, 4)?;
@@ -227,6 +236,7 @@ fn with_one_archive_left_an_admin_removes_the_dead_and_refills_new_ones() -> Res
     }
     let waiting = save(&mesh[BUSY], 0..100, OBJECT)?;
     dead.iter().try_for_each(|name| mesh["analyst-0"].remove(name, &["--force", "--sync-timeout=1s"]))?;
+    restate(&mesh)?;
     mesh.admit(Role::Archive, 2)?;
     mesh.under_load(|| {
         for name in ["archive-4", "archive-5"] {
@@ -251,7 +261,8 @@ fn with_a_version_on_three_dead_archives() -> Result<Mesh> {
     let near = ["archive-0", "archive-1", "archive-2", "analyst-0", BUSY];
     let far = ["archive-3", "archive-4", "archive-5", "gateway-1"];
     mesh.separate(&near, &far);
-    replicate(&mesh["gateway-1"], 0..1, 200)?;
+    save(&mesh["gateway-1"], 0..1, 200)?;
+    mesh["gateway-1"].sync_without_quorum()?;
     far.iter().for_each(|name| mesh[name].kill());
     Ok(mesh)
 }
@@ -294,6 +305,8 @@ fn reads_do_not_vouch_while_those_that_shared_with_a_removed_archive_are_dark() 
         assert!(!is_vouched_for()?, "after {removed}");
     }
     analyst.remove("archive-5", &["--force", "--sync-timeout=3s"])?;
+    assert!(!is_vouched_for()?, "half of the list is gone");
+    restate(&mesh)?;
     wait_until("a sure read", is_vouched_for)?;
     // All is settled now, so a dark archive costs no answer.
     ["archive-0", "archive-1", "archive-2"].iter().try_for_each(|name| mesh[name].sync().map(drop))?;
