@@ -186,12 +186,27 @@ impl Logs for ReaderHost {
         }
     }
 
+    fn mirrors(&self, producer: MachineId) -> bool {
+        self.driver.with_engine(|engine, _| engine.mirrors(producer))
+    }
+
+    fn mirror(&self, prefix: &str) {
+        self.driver.with_engine(|engine, now| engine.mirror(now, prefix.to_owned()));
+    }
+
+    fn unmirror(&self, prefix: &str) {
+        self.driver.with_engine(|engine, _| engine.unmirror(prefix));
+    }
+
     fn vanished(&self, producer: MachineId) -> blindmesh_sync::Vanished {
         self.driver.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account {
-        self.driver.with_engine(|engine, _| engine.account_of(producer))
+    fn unsent_account(&self, producer: MachineId) -> blindmesh_seal::Account {
+        if producer != self.driver.cx().signer.id() {
+            return Default::default();
+        }
+        self.driver.with_engine(|engine, _| engine.own_account())
     }
 }
 
@@ -202,6 +217,13 @@ impl KeyStore for ReaderHost {
 
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>> {
         self.store.read_here(|store| store.capsule(id))
+    }
+
+    fn keep_without_seal(&self, capsule: &Capsule) {
+        // After any other failure, a read can only prove less of the order, and so warns of more.
+        while let Err(Error::Cold) = self.driver.with_engine(|engine, _| engine.list_capsule(capsule)) {
+            block_here(|| self.store.queued_io().run());
+        }
     }
 
     fn envelopes(&self) -> Result<Vec<Note>> {

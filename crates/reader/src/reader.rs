@@ -21,7 +21,7 @@ use crate::repeats::Verdicts;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
 use crate::whole::{Checker, Followed, producers_under};
-use crate::{Demand, Doubts, Host, Result, Rewrapped, Store};
+use crate::{Demand, Doubts, Host, Logs, Result, Rewrapped, Store};
 
 /// An analyst's view of the dataset. Clones are cheap, and are the same reader.
 #[derive(Clone)]
@@ -34,6 +34,7 @@ pub struct Reader {
 /// Each part's state is private, and it may use only the parts that are listed before it.
 pub(crate) struct Parts {
     pub store: Arc<dyn Store>,
+    pub logs: Arc<dyn Logs>,
     capsules: Arc<Capsules>,
     pub ranges: Arc<Ranges>,
     pub indexer: Arc<Indexer>,
@@ -53,7 +54,7 @@ impl Reader {
             Arc::new(Hedger::new(move |archive| network.received_from(archive), move || line.line_delay()));
         let locker = Arc::new(Locker::new(&folder.join("pins")));
         let keyring = Arc::new(Keyring::new(host.clone(), signer.id(), key));
-        let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
+        let capsules = Arc::new(Capsules::new(&host, hedger.clone(), keyring.clone(), locker.clone()));
         let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
         let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog::folder_in(folder)));
@@ -63,7 +64,18 @@ impl Reader {
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::default();
-        let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
+        let parts = Parts {
+            store: host.clone(),
+            logs: host,
+            capsules,
+            ranges,
+            indexer,
+            checker,
+            opener,
+            pins,
+            keys,
+            verdicts,
+        };
         Self { parts: Arc::new(parts), demand: Demand::Whole, followed: Arc::default() }
     }
 
@@ -121,7 +133,7 @@ impl Reader {
         self.parts.capsules.copies_of(ids).await
     }
 
-    /// Lists all that is announced. Returns whether too few archives answered to be certain of that.
+    /// Lists all that is announced of the producers that this node mirrors. Returns whether too few archives answered to be certain of that.
     pub async fn list_all(&self) -> Result<bool> {
         self.parts.checker.list_all().await
     }
@@ -129,6 +141,12 @@ impl Reader {
     /// The same, but a laptop that follows no archive calls the roll too, and lists nothing.
     pub async fn list_all_or_count(&self) -> Result<bool> {
         self.parts.checker.list_all_or_count().await
+    }
+
+    /// Lists every producer's batches, for a search by id. Returns why some may still be missing.
+    pub async fn list_every_batch(&self) -> Result<Doubts> {
+        let doubts = self.parts.checker.list_every_batch().await?;
+        self.parts.indexer.catch_up().await.map(|()| doubts)
     }
 
     /// Returns once the catalog lists all that the store does, by name wherever the keys are to be had, and
@@ -158,9 +176,14 @@ impl Reader {
         Ok(is_catalog_intact && are_pins_intact)
     }
 
-    /// Accepts the losses so far: they stop no read, and no listing warns of them. Returns how many objects they are.
-    pub async fn write_off(&self) -> Result<u64> {
-        self.parts.checker.write_off().await
+    /// What an admin could write off under this prefix.
+    pub async fn losses(&self, prefix: &str) -> Result<Vec<crate::Loss>> {
+        self.parts.checker.losses(prefix).await
+    }
+
+    /// Accepts the suspect data under this prefix that reads here have warned of. Returns how many objects that adds.
+    pub async fn write_off(&self, prefix: &str) -> Result<u64> {
+        self.parts.checker.write_off(prefix).await
     }
 
     /// Rewraps every stale capsule from its recovery seal, for when no generation that is left opens it.

@@ -198,6 +198,9 @@ impl World {
             {
                 let batch = batch.map_err(|error| Violation::Authentic(error.to_string()))?;
                 self.promises.parents.insert(batch.id(), batch.prev());
+                if batch.account().is_some() {
+                    return Ok(());
+                }
                 let readers = match &self.ledger.capsules[&batch.cover().unwrap_or(batch.capsule())] {
                     Target::Generation(generation) => &self.ledger.readers[generation],
                     Target::Direct(analysts) => analysts,

@@ -15,6 +15,7 @@ mod reported;
 mod slow_links;
 mod times;
 mod tools;
+mod unread;
 mod watching;
 mod whole;
 

@@ -1191,3 +1191,194 @@ fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_res
         assert_eq!(scene.follower.claims().runs(id(ARCHIVES[0]), id(GATEWAYS[0])).len(), 1);
     }
 }
+
+/// Three peers have ten objects, and the first of those is arriving from one of them, with no end. Then `scarce` is called
+/// with that peer. Gives it, its request's number, and the requests and withdrawals of the next three seconds.
+fn beside_a_safe_transfer(scarce: impl Fn(&mut Scene, usize)) -> (usize, u64, Vec<(usize, Message)>) {
+    let mut scene = Scene::new();
+    (0..3).for_each(|peer| scene.claim(peer, 10));
+    let (busy, number) = scene.request();
+    let (conn, began) = (scene.peers[busy], scene.kit.now);
+    scarce(&mut scene, busy);
+    let mut sent = Vec::new();
+    for _ in 0..12 {
+        sent.extend(scene.run_with(STEP, &Endless { conn, began, now: scene.kit.now, bytes_per_s: 100_000 }));
+    }
+    sent.retain(|(_, message)| matches!(message, Message::Want(_) | Message::Withdraw(_)));
+    (busy, number, sent)
+}
+
+#[test]
+fn a_safe_transfer_gives_way_to_scarce_objects_of_the_same_gateway() {
+    for claimed in [0..20, 10..20] {
+        let (busy, number, sent) = beside_a_safe_transfer(|scene, _| {
+            claim_runs(scene, 3, id(GATEWAYS[0]), vec![Run { start: claimed.start, ..runs(20)[0] }]);
+        });
+        let [(from, Message::Withdraw(withdrawn)), (3, Message::Want(want))] = &sent[..] else {
+            panic!("{sent:?}")
+        };
+        assert_eq!((*from, *withdrawn, want.positions.clone()), (busy, number, 10..20));
+    }
+}
+
+#[test]
+fn a_safe_transfer_gives_way_to_another_gateways_scarce_objects_only_if_they_need_its_source() {
+    let (busy, number, sent) =
+        beside_a_safe_transfer(|scene, it| claim_runs(scene, it, id(GATEWAYS[1]), runs(5)));
+    let is_withdrawal =
+        |it: &(usize, Message)| matches!(it, (from, Message::Withdraw(n)) if (*from, *n) == (busy, number));
+    assert!(sent.iter().any(is_withdrawal), "{sent:?}");
+
+    let (.., sent) = beside_a_safe_transfer(|scene, _| claim_runs(scene, 3, id(GATEWAYS[1]), runs(5)));
+    assert!(matches!(sent[..], [(3, Message::Want(_))]), "{sent:?}");
+}
+
+#[test]
+fn a_transfer_gives_way_that_was_asked_for_before_the_other_holders_had_been_heard() {
+    let mut scene = Scene::new();
+    scene.claim(0, 10);
+    let ((_, number), conn, began) = (scene.request(), scene.peers[0], scene.kit.now);
+    (1..3).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(3, 20);
+    let sent = (0..12).flat_map(|_| {
+        let now = scene.kit.now;
+        scene.run_with(STEP, &Endless { conn, began, now, bytes_per_s: 100_000 })
+    });
+    assert!(
+        sent.into_iter().any(|it| matches!(it, (0, Message::Withdraw(withdrawn)) if withdrawn == number))
+    );
+}
+
+#[test]
+fn the_scarce_side_of_a_fork_is_asked_for_before_safe_objects() {
+    let mut scene = Scene::new();
+    let ours = vec![(id(GATEWAYS[0]), vec![list_one(&mut scene, 0)])];
+    scene.follower.on_committed(&mut scene.kit.cx(), ours);
+    (0..3).for_each(|peer| scene.claim(peer, 40));
+    scene.claim(3, 1);
+    let asked = wants(scene.run_for(STEP));
+    assert_eq!(asked.first().map(|(peer, want)| (*peer, want.positions.clone())), Some((3, 0..1)));
+}
+
+/// For how many seconds the first peer stays live once so many of the other three have lost it.
+fn outlives_its_loss(witnesses: usize, mut each_second: impl FnMut(&mut Scene)) -> usize {
+    let mut scene = Scene::new();
+    // A storm has made round trips long, so our own connection would outlast the heartbeat.
+    scene.kit.conns.get_mut(scene.peers[0]).unwrap().rtt = Duration::from_secs(5);
+    for &conn in &scene.peers[1..=witnesses] {
+        scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[1])]);
+    }
+    let is_live = |_: &usize| {
+        each_second(&mut scene);
+        scene.follower.claims().counts(id(ARCHIVES[1]))
+    };
+    let seconds = (0..60).take_while(is_live).count();
+    assert!(seconds == 60 || witnesses < 2 || scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[1])));
+    seconds
+}
+
+#[test]
+fn a_silent_archive_that_most_others_have_lost_is_dark_before_its_heartbeat_runs_out() {
+    let is_silent = |scene: &mut Scene| {
+        scene.kit.advance(4 * STEP);
+        scene.peers[1..].iter().for_each(|&it| scene.kit.conns.get_mut(it).unwrap().heard_at = scene.kit.now);
+        scene.follower.keep_house(&mut scene.kit.cx());
+    };
+    let (lost, kept) = (outlives_its_loss(2, is_silent), outlives_its_loss(1, is_silent));
+    assert!(lost <= 13 && kept >= 19, "{lost} and {kept}");
+}
+
+#[test]
+fn an_archive_that_only_we_can_reach_stays_live() {
+    assert_eq!(outlives_its_loss(3, |scene| drop(scene.run_for(4 * STEP))), 60);
+}
+
+#[test]
+fn an_archive_that_was_heard_through_others_is_dark_soon_after_they_have_all_lost_it() {
+    let mut scene = Scene::of(ADMIN);
+    let (nonce, through) = (0..8)
+        .flat_map(|_| scene.run_for(STEP))
+        .find_map(|(peer, message)| match message {
+            Message::Probe { nonce, .. } => Some((nonce, peer)),
+            _ => None,
+        })
+        .expect("a probe of the archive to which there is no connection");
+    let list = super::HaveList::default().digest();
+    let answer = crate::Answer::sign(&signer(ARCHIVES[0]), nonce, scene.kit.roster.heads(), Some(list));
+    scene.follower.on_answer(&mut scene.kit.cx(), scene.peers[through], answer);
+    for &conn in &scene.peers {
+        scene.follower.on_unreachable(&scene.kit.cx(), conn, vec![id(ARCHIVES[0])]);
+    }
+    scene.run_for(Duration::from_secs(4));
+    assert!(scene.follower.claims().counts(id(ARCHIVES[0])), "it may only be restarting");
+    scene.run_for(Duration::from_secs(2));
+    assert!(scene.follower.calls_dark(scene.kit.now, id(ARCHIVES[0])));
+}
+
+/// A lazy laptop, to which the first peer has shown both sides of a fork at 5..8, and the others only the longer.
+fn beside_a_fork(rivals: Vec<blindmesh_store::Band>) -> Scene {
+    let (mut scene, gateway) = (Scene::of(ADMIN), id(GATEWAYS[0]));
+    let side = |end| Run { start: 5, base: Some(runs(5)[0].tip), ..runs(end)[0] };
+    claim_runs(&mut scene, 0, gateway, vec![runs(5)[0], side(8), side(10)]);
+    scene
+        .follower
+        .on_overlaps(id(ARCHIVES[1]), vec![(gateway, crate::wire::Overlaps { rivals, repeated: 0 })]);
+    (1..4).for_each(|peer| scene.claim(peer, 10));
+    scene
+}
+
+#[test]
+fn a_lazy_laptop_fetches_nothing_and_counts_the_scarce_side_of_a_fork_but_not_a_twin() {
+    for (rivals, scarce) in [(vec![blindmesh_store::Band::new(5..8, 1)], vec![(5..8, 1)]), (vec![], vec![])] {
+        let mut scene = beside_a_fork(rivals);
+        assert!(wants(scene.run_for(8 * STEP)).is_empty());
+        let (census, _) = scene.follower.take_census(&mut scene.kit.cx());
+        let below = census[&id(GATEWAYS[0])].below_three().map(|it| (it.positions.clone(), it.copies));
+        assert_eq!(Vec::from_iter(below), scarce);
+    }
+}
+
+#[test]
+fn a_lazy_laptop_takes_no_run_for_a_copy_of_another_until_three_archives_have_shown_its_tip() {
+    let mut scene = Scene::of(ADMIN);
+    scene.claim(0, 8);
+    (1..4).for_each(|peer| scene.claim(peer, 10));
+    for shown_by in &ARCHIVES[2..] {
+        let Scene { kit, follower, .. } = &mut scene;
+        let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+        assert!(!snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
+        follower.note_shown(id(shown_by), runs(8)[0].tip);
+    }
+    let Scene { kit, follower, .. } = &scene;
+    let snapshot = follower.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert!(snapshot.resting_on(&[id(ARCHIVES[1])]).is_empty());
+}
+
+#[test]
+fn a_lazy_laptop_discounts_an_archive_that_cannot_show_what_it_alone_claims_before_that_raises_the_alarm() {
+    let (mut scene, liar) = (Scene::of(ADMIN), id(ARCHIVES[1]));
+    scene.claim(0, 10);
+    for _ in 0..160 {
+        scene.run_for(STEP);
+        for news in scene.kit.news() {
+            if let News::Ask { asker: Asker::Audit(archive), .. } = news {
+                scene.follower.on_audit_reply(&mut scene.kit.cx(), archive, Some(Reply::Batches(Vec::new())));
+            }
+        }
+        assert!(!scene.follower.take_census(&mut scene.kit.cx()).1);
+    }
+    assert!(scene.follower.claims().is_discounted(liar));
+}
+
+#[test]
+fn a_lazy_laptop_remembers_the_runs_that_two_archives_claim_and_not_one_archives_word() {
+    let mut scene = Scene::of(ADMIN);
+    (0..2).for_each(|peer| scene.claim(peer, 10));
+    scene.claim(2, 99);
+    scene.follower.save(&mut scene.kit.cx());
+    scene.kit.run_jobs();
+    let (kit, mut restarted) = (&mut scene.kit, Follower::default());
+    restarted.start(&mut kit.cx());
+    let snapshot = restarted.snapshot(Role::Analyst, &kit.config, &kit.roster, &kit.store);
+    assert_eq!(snapshot.last_runs(id(GATEWAYS[0])), runs(10));
+}

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use blindmesh_seal::BatchId;
 pub(crate) use frontier::Known;
-pub use frontier::last_batches;
+pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
 pub(crate) use partners::PartnerReceipt;
 pub(crate) use receipts::Signed;

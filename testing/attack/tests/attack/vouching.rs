@@ -1,5 +1,6 @@
 //! An archive is sure only once it knows all that is announced, and is ready only once it holds that.
 
+use blindmesh_sync::Keep;
 use blindmesh_sync::wire::{Frame, Lane, Message, ProducerRuns};
 use blindmesh_sync::{Query, Reply, State};
 
@@ -61,7 +62,8 @@ fn a_link_that_drops_in_mid_refill_is_no_proof_of_having_caught_up() {
     let mut ring = with_one_object();
     ring.stop(EMPTIED);
     hold_batches_back(&mut ring);
-    [EMPTIED, ADMIN].into_iter().for_each(|who| ring.start(who, |_| {}));
+    ring.start(EMPTIED, |_| {});
+    ring.start(ADMIN, |config| config.keep = Keep::Catalog);
     ring.run_for(3 * SECOND);
     cut_links(&mut ring);
     assert_eq!([EMPTIED, ADMIN].map(|who| state(&mut ring, who)), [State::CatchingUp; 2]);
@@ -240,7 +242,7 @@ fn an_archive_that_finds_rot_goes_on_telling_readers_of_the_run_and_fetches_it_a
 fn a_laptop_whose_link_drops_while_it_fetches_has_not_caught_up() {
     let mut ring = with_one_object();
     hold_batches_back(&mut ring);
-    ring.start(ADMIN, |_| {});
+    ring.start(ADMIN, |config| config.keep = Keep::Catalog);
     ring.run_for(3 * SECOND);
     cut_links(&mut ring);
     assert_eq!(state(&mut ring, ADMIN), State::CatchingUp);

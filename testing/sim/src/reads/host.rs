@@ -236,8 +236,20 @@ impl Logs for Laptop {
         self.with_engine(|engine, _| engine.vanished(producer))
     }
 
-    fn account_of(&self, producer: MachineId) -> blindmesh_sync::Account {
-        self.with_engine(|engine, _| engine.account_of(producer))
+    fn mirrors(&self, producer: MachineId) -> bool {
+        self.with_engine(|engine, _| engine.mirrors(producer))
+    }
+
+    fn mirror(&self, prefix: &str) {
+        self.with_engine(|engine, now| engine.mirror(now, prefix.to_owned()));
+    }
+
+    fn unmirror(&self, prefix: &str) {
+        self.with_engine(|engine, _| engine.unmirror(prefix));
+    }
+
+    fn unsent_account(&self, _: MachineId) -> blindmesh_seal::Account {
+        Default::default()
     }
 }
 
@@ -249,6 +261,10 @@ impl KeyStore for Laptop {
 
     fn capsule(&self, id: &CapsuleId) -> Result<Option<Capsule>> {
         self.when_warm(|| self.look(|store| store.capsule(id)))
+    }
+
+    fn keep_without_seal(&self, capsule: &Capsule) {
+        _ = self.when_warm(|| self.with_engine(|engine, _| engine.list_capsule(capsule)));
     }
 
     fn envelopes(&self) -> Result<Vec<Note>> {

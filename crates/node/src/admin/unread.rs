@@ -1,0 +1,125 @@
+//! What an admin needs to know of logs that this laptop has not read.
+//!
+//! It lists only the stations that it reads, and a removal must not make the rest of a machine's history suspect. So it goes
+//! by the archives' runs, and asks for single batches of them. Only a cut-off needs the whole log.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::Tip;
+use blindmesh_roster::limits::MAX_TIPS;
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+use blindmesh_sync::Unplaced;
+use blindmesh_sync::limits::{COPIES, RUNS_PER_PRODUCER};
+use futures_util::future::{join, join_all};
+use futures_util::{StreamExt, stream};
+use rangemap::RangeSet;
+
+use super::{Admin, AdminError};
+use crate::Result;
+use crate::unlisted::{archives_in_reach, batches_from};
+
+/// A removal waits this long for what would only make its plan more telling.
+pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
+
+/// How many runs are looked for on other archives at once.
+const RUNS_AT_ONCE: usize = 32;
+
+impl Admin {
+    /// Every run of a producer that this laptop lists, or that the archives have. With no link, that is as it last heard.
+    pub(super) async fn known_tips(&self, producer: MachineId) -> Vec<Tip> {
+        let mut tips = self.listed_tips(producer);
+        let unlisted = self.unlisted_runs(producer).await;
+        tips.extend(unlisted.into_iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }));
+        tips
+    }
+
+    /// A run that rests on one archive's word counts once that has shown both its ends, signed by the producer.
+    async fn unlisted_runs(&self, producer: MachineId) -> BTreeSet<Run> {
+        if !self.driver.with_engine(|engine, _| engine.is_lazy()) {
+            return BTreeSet::new();
+        }
+        let mut runs = BTreeSet::from_iter(self.driver.with_engine(|engine, _| engine.runs_of(producer)));
+        runs.retain(|run| self.last_unlisted(producer, run).is_some());
+        let mut shown = Vec::new();
+        for archive in archives_in_reach(&self.driver) {
+            let mut claimed = self.driver.with_engine(|engine, _| engine.claimed(archive, producer).to_vec());
+            claimed.retain(|run| !runs.contains(run) && self.last_unlisted(producer, run).is_some());
+            shown.extend(claimed.into_iter().take(MAX_TIPS).map(|run| self.if_shown(archive, producer, run)));
+        }
+        runs.extend(join_all(shown).await.into_iter().flatten());
+        runs
+    }
+
+    async fn if_shown(&self, archive: MachineId, producer: MachineId, run: Run) -> Option<Run> {
+        let at = |position| batches_from(&self.driver, archive, producer, run, position..position + 1);
+        let (first, last) = join(at(run.start), at(run.end - 1)).await;
+        let (first, last) = (first.first()?, last.first()?);
+        (first.first() == run.start && (last.end(), last.id()) == (run.end, run.tip)).then_some(run)
+    }
+
+    pub(super) fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
+        self.driver.with_engine(|engine, _| engine.last_unlisted(producer, run))
+    }
+
+    /// Lists a producer's whole log on a lazy laptop, as far as the archives in reach hand it over.
+    pub(super) async fn list_log(&self, producer: MachineId) {
+        let has_more = self.claims_of(producer).iter().any(|run| self.last_unlisted(producer, run).is_some());
+        // A reader that cannot be opened must not hold up a removal.
+        if has_more
+            && self.driver.with_engine(|engine, _| engine.is_lazy())
+            && !archives_in_reach(&self.driver).is_empty()
+            && let Ok(reader) = self.reader.get()
+        {
+            reader.list_batches_of([producer].into()).await;
+        }
+    }
+
+    /// Refuses a choice that could not look at all the history before it, since that would pass for suspect.
+    /// What will never be listed is no ground, or a thief could prevent every cut-off.
+    pub(super) fn check_is_listed_before(&self, producer: MachineId, tips: &[Tip]) -> Result<()> {
+        let listed = self.listed_tips(producer);
+        let (is_lazy, is_capped) = self
+            .driver
+            .with_engine(|engine, _| (engine.is_lazy(), engine.capped_producers().contains(&producer)));
+        if !is_lazy || is_capped || listed.len() >= RUNS_PER_PRODUCER {
+            return Ok(());
+        }
+        let mut runs = self.driver.with_engine(|engine, _| engine.runs_of(producer));
+        if !archives_in_reach(&self.driver).is_empty() {
+            let claimed = self.claims_of(producer);
+            runs.retain(|run| claimed.contains(run));
+        }
+        let listed = RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
+        let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
+        let mut earlier =
+            runs.iter().map(|run| run.start..run.end.min(chosen_end)).filter(|it| !it.is_empty());
+        if earlier.any(|positions| listed.gaps(&positions).next().is_some()) {
+            return Err(AdminError::Unread(self.driver.roster().name_of(producer)).into());
+        }
+        Ok(())
+    }
+
+    /// Asks the archives that stay whether they have the tips of these, where their runs end elsewhere.
+    pub(super) async fn place_runs_of(&self, archives: &[MachineId]) {
+        let place = |Unplaced { producer, run, candidates }| async move {
+            let ask = |(archive, theirs)| async move {
+                (archive, batches_from(&self.driver, archive, producer, theirs, run.end - 1..run.end).await)
+            };
+            let mut shown = stream::iter(candidates).map(ask).buffer_unordered(COPIES + 1);
+            let mut copies = 0;
+            while copies < COPIES
+                && let Some((archive, batches)) = shown.next().await
+            {
+                if batches.first().is_some_and(|batch| batch.id() == run.tip) {
+                    self.driver.with_engine(|engine, _| engine.note_shown(archive, run.tip));
+                    copies += 1;
+                }
+            }
+        };
+        let unplaced = self.driver.with_engine(|engine, _| engine.unplaced(archives));
+        stream::iter(unplaced).for_each_concurrent(RUNS_AT_ONCE, place).await;
+    }
+}
