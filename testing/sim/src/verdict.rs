@@ -229,6 +229,9 @@ impl World {
         let seeds: Option<Vec<_>> =
             batch.capsules().map(|id| self.recovery.open_capsule(keys.capsules.get(&id)?).ok()).collect();
         let seeds = seeds?;
+        if batch.account().is_some() {
+            return Some(());
+        }
         for (item, key) in batch.items().zip(object_keys(batch, &seeds[0], seeds.get(1)).ok()?) {
             let plaintext = decrypt(
                 self.recovery.mesh_id(),
