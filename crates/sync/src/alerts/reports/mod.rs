@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Run, Shelf, Store};
+use blindmesh_store::Run;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,9 @@ use super::{Fault, Faults};
 use crate::cx::Cx;
 use crate::wire::{Alarm, Backlog, Message, RelayedReport, Report};
 use crate::{ConnId, EARLIER_REPORTS_FILE, Now};
+
+/// A producer's runs, as far as this node knows them.
+type RunsOf<'a> = dyn Fn(MachineId) -> Vec<Run> + 'a;
 
 const FILE: &str = "gateway-health";
 const CARRIED_FILE: &str = "carried-alarms";
@@ -276,31 +279,31 @@ impl Reports {
         &self,
         fault: Fault,
         roster: &Roster,
-        store: &Store,
+        runs: &RunsOf,
     ) -> impl Iterator<Item = MachineId> {
-        let has_it = move |gateway: &MachineId| self.faults_of(*gateway, roster, store).contains(fault);
+        let has_it = move |gateway: &MachineId| self.faults_of(*gateway, roster, runs).contains(fault);
         self.gateways.keys().copied().filter(has_it)
     }
 
     /// An admin's write-off ends the alert of a loss, since its card may never be heard from again.
-    fn faults_of(&self, gateway: MachineId, roster: &Roster, store: &Store) -> Faults {
+    fn faults_of(&self, gateway: MachineId, roster: &Roster, runs: &RunsOf) -> Faults {
         let faults = self.gateways.get(&gateway).map(Known::faults).unwrap_or_default();
         let stands =
-            |fault: &Fault| *fault != Fault::SavedLost || !are_losses_written_off(gateway, roster, store);
+            |fault: &Fault| *fault != Fault::SavedLost || !are_losses_written_off(gateway, roster, runs);
         faults.iter().filter(stands).collect()
     }
 
-    pub fn of(&self, gateway: MachineId, roster: &Roster, store: &Store, now: Now) -> Option<GatewayReport> {
+    pub fn of(&self, gateway: MachineId, roster: &Roster, runs: &RunsOf, now: Now) -> Option<GatewayReport> {
         let known = self.gateways.get(&gateway)?;
         let latest = known.visits().max_by_key(|visit| visit.rank(now));
         let figures = known.reported.and_then(|visit| visit.report).unwrap_or_default();
         let backlog = latest.and_then(|visit| visit.report?.backlog);
-        let listed = store.runs(Shelf::Listed, gateway);
+        let listed = &runs(gateway);
         let (waiting_objects, waiting_bytes) = backlog.map_or((0, 0), |backlog| unlisted(backlog, listed));
         Some(GatewayReport {
             ago_s: latest.and_then(|visit| visit.age_ms(now)).map(|age_ms| age_ms / 1_000),
             alerts: self
-                .faults_of(gateway, roster, store)
+                .faults_of(gateway, roster, runs)
                 .iter()
                 .map(|fault| fault.code().to_owned())
                 .collect(),
@@ -314,8 +317,8 @@ impl Reports {
     }
 }
 
-fn are_losses_written_off(producer: MachineId, roster: &Roster, store: &Store) -> bool {
-    let runs = store.runs(Shelf::Listed, producer);
+fn are_losses_written_off(producer: MachineId, roster: &Roster, runs: &RunsOf) -> bool {
+    let runs = &runs(producer);
     let mut last = runs.iter().filter(|run| run.is_of_losses() && run.is_last_among(runs)).peekable();
     last.peek().is_some() && last.all(|run| roster.is_retracted(&run.write_off_id(producer)))
 }

@@ -67,11 +67,12 @@ impl Node {
     }
 
     fn is_ailing(&self) -> bool {
-        self.reports.with_fault(Fault::WatchGone, &self.kit.roster, &self.kit.store).eq([id(GATEWAYS[0])])
+        self.reports.with_fault(Fault::WatchGone, &self.kit.roster, &|_| Vec::new()).eq([id(GATEWAYS[0])])
     }
 
     fn report(&self) -> GatewayReport {
-        self.reports.of(id(GATEWAYS[0]), &self.kit.roster, &self.kit.store, self.kit.now).unwrap()
+        let runs = |id| self.kit.store.runs(blindmesh_store::Shelf::Listed, id).to_vec();
+        self.reports.of(id(GATEWAYS[0]), &self.kit.roster, &runs, self.kit.now).unwrap()
     }
 }
 
