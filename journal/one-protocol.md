@@ -34,4 +34,5 @@ before its own `Hello` has left, so no archive could name it. An operator looks 
 
 They had been refused as never released, though that commit was on the main branch. No file needs rewriting. Its batches are of version 2, whose era has two more fields, and its roster
 records may have a settlement or an allowance in the open. Both are read again. Its capsules name no earlier lives, so its objects are ordered by era and position, and need no proof, like the first release's.
+Its backlog is sent in new batches, which at first claimed lives for it, so that a file's old and new rows read as a conflict. Now an outbox with no trail notes its end at the upgrade, and batches before that have flag 256.
 The file of eras does not decode, and is made again from the gateway's own last batch.

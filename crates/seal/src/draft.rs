@@ -3,14 +3,14 @@
 use crate::{
     AccessRecord, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId, ObjectId,
     SUITE, Signature, Signer,
-    batch::header::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OUTBOX_START, HAS_PREV},
+    batch::header::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OUTBOX_START, HAS_PREV, IS_BEFORE_LIVES},
     batch::id_of,
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
 };
 
 /// The most that a batch has besides its items: the longest header, and the signature.
-pub const BATCH_OVERHEAD_BYTES: usize = 79 + 32 + 34 + MAX_ERA_BYTES + 9 + Signature::BYTES;
+pub const BATCH_OVERHEAD_BYTES: usize = 80 + 32 + 34 + MAX_ERA_BYTES + 9 + Signature::BYTES;
 
 /// An [`Item`] that is not in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,13 +57,15 @@ pub struct Draft {
     pub era: Era,
     /// See [`Batch::outbox_start`]. It is no greater than `first`.
     pub outbox_start: Option<u64>,
+    /// Whether a build saved them whose capsules named no earlier lives. See [`Batch::has_life`].
+    pub is_before_lives: bool,
 }
 
 impl Draft {
     /// A draft with no objects yet.
     pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
-        let (items, records, era, outbox_start) = Default::default();
-        Self { first, capsule, first_link, items, records, era, outbox_start }
+        let (items, records, era, outbox_start, is_before_lives) = Default::default();
+        Self { first, capsule, first_link, items, records, era, outbox_start, is_before_lives }
     }
 
     /// Signs the batch. A `cover` seals the records a second time, under its next link, so that a
@@ -111,6 +113,7 @@ impl Draft {
             | flag(HAS_COVER, has_cover)
             | flag(HAS_OLD_LABELS, has_old_labels)
             | flag(HAS_OUTBOX_START, self.outbox_start.is_some())
+            | flag(IS_BEFORE_LIVES, self.is_before_lives && !has_old_labels)
             | self.era.flags();
         out.extend_from_slice(&[BATCH_VERSION, SUITE]);
         put_varint(out, flags);

@@ -8,7 +8,7 @@ from .conventions import Fields, hashed, keyed, require, signed_id
 from .objects import payload_length
 
 MOST_BYTES = 262144
-FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 256}
+FLAGS_BELOW = {1: 4, 2: 64, 3: 32, 4: 512}
 LOSS_LOG = 2**61
 
 
@@ -150,7 +150,7 @@ class Batch(Head):
         if self.version < 4:
             read_era = {2: _era_of_version_2, 3: _era}.get(self.version)
             self.era, self.outbox_start = read_era and read_era(fields, flags), None
-        self.has_life = self.version > 2 and not self.has_old_labels
+        self.has_life = self.version > 2 and not self.has_old_labels and not flags & 256
         self.era_id = self.era.id if self.era else ()
         self.items = [_item(fields, 1 if self.has_old_labels else 2) for _ in range(self.count)]
         self.is_large = sum(item.size for item in self.items) > MOST_BYTES

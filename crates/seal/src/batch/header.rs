@@ -15,6 +15,7 @@ pub(crate) const HAS_OLD_LABELS: u64 = 4;
 pub(crate) const HAS_OUTBOX_START: u64 = 32;
 const HAS_OPTIONAL_FIELDS: u64 = 64;
 pub(super) const IS_ACCOUNT: u64 = 128;
+pub(crate) const IS_BEFORE_LIVES: u64 = 256;
 
 /// Where a batch is in its producer's log. This is what its head says.
 #[derive(Clone, Copy)]
@@ -33,6 +34,7 @@ pub(super) struct Keying {
     pub first_link: u16,
     pub cover: Option<(CapsuleId, u16)>,
     pub label_version: LabelVersion,
+    pub has_life: bool,
 }
 
 pub(super) struct Header {
@@ -45,8 +47,18 @@ pub(super) struct Header {
 }
 
 impl Keying {
-    const NONE: Self =
-        Self { capsule: CapsuleId::NONE, first_link: 0, cover: None, label_version: LabelVersion::Two };
+    const NONE: Self = Self {
+        capsule: CapsuleId::NONE,
+        first_link: 0,
+        cover: None,
+        label_version: LabelVersion::Two,
+        has_life: false,
+    };
+
+    fn new((capsule, first_link): (CapsuleId, u16), cover: Option<(CapsuleId, u16)>, flags: u64) -> Self {
+        let has_life = flags & (HAS_OLD_LABELS | IS_BEFORE_LIVES) == 0;
+        Self { capsule, first_link, cover, label_version: label_version(flags), has_life }
+    }
 }
 
 impl Header {
@@ -65,9 +77,7 @@ impl Header {
             let account = Some(Account::read(fields)?.into());
             return Ok(Self { place, keying: Keying::NONE, contents_at, account });
         }
-        let (capsule, first_link) = read_chain(fields, place.count)?;
-        let cover = read_cover(fields, flags)?;
-        let keying = Keying { capsule, first_link, cover, label_version: label_version(flags) };
+        let keying = Keying::new(read_chain(fields, place.count)?, read_cover(fields, flags)?, flags);
         Ok(Self { place, keying, contents_at, account: None })
     }
 
@@ -87,7 +97,7 @@ impl Header {
     /// Earlier versions have the same fields, but not the head's first.
     fn read_earlier(fields: &mut Fields, version: u8, flags: u64) -> Result<Self, Error> {
         let (producer, first, count) = read_positions(fields)?;
-        let (capsule, first_link) = read_chain(fields, count)?;
+        let chain = read_chain(fields, count)?;
         let prev = read_prev(fields, flags)?;
         let cover = read_cover(fields, flags)?;
         let era = match version {
@@ -97,7 +107,7 @@ impl Header {
         };
         Ok(Self {
             place: Place { producer, first, count, prev, era, outbox_start: None },
-            keying: Keying { capsule, first_link, cover, label_version: label_version(flags) },
+            keying: Keying::new(chain, cover, flags),
             contents_at: None,
             account: None,
         })
@@ -126,13 +136,15 @@ impl Place {
 pub(super) fn read_flags(fields: &mut Fields) -> Result<(u8, u64), Error> {
     const OF_VERSION_1: u64 = HAS_PREV | HAS_COVER;
     const OF_VERSION_3: u64 = OF_VERSION_1 | HAS_OLD_LABELS | era::ERA_FLAGS;
+    const OF_VERSION_4: u64 =
+        OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT | IS_BEFORE_LIVES;
     let [version, suite] = fields.array()?;
     let (known, implied) = match version {
         EARLIER_LOSS => (0, 0),
         1 => (OF_VERSION_1, HAS_OLD_LABELS),
-        2 => (OF_VERSION_1 | HAS_OLD_LABELS | era::SECOND_VERSION_FLAGS, 0),
+        2 => (OF_VERSION_1 | HAS_OLD_LABELS | era::SECOND_VERSION_FLAGS, IS_BEFORE_LIVES),
         3 => (OF_VERSION_3, 0),
-        BATCH_VERSION => (OF_VERSION_3 | HAS_OUTBOX_START | HAS_OPTIONAL_FIELDS | IS_ACCOUNT, 0),
+        BATCH_VERSION => (OF_VERSION_4, 0),
         _ => return Err(Error::UnknownVersion(version)),
     };
     if suite != SUITE {

@@ -277,9 +277,9 @@ impl Batch {
         self.0.place.outbox_start
     }
 
-    /// Whether its capsule says what was saved before it. Until version 3 none did, so those objects are no part of any proof.
+    /// Whether its capsule says what was saved before it. Until `313f794` none did, so those objects are no part of any proof.
     pub fn has_life(&self) -> bool {
-        self.bytes()[0] > 2 && self.account().is_none() && self.0.keying.label_version != LabelVersion::One
+        self.0.keying.has_life
     }
 
     /// Its life, up to its last object.
