@@ -193,7 +193,7 @@ class LostVersion(unittest.TestCase):
         return complaints
 
     def test_a_loss_at_the_end_of_a_log_is_named(self):
-        self.assertIn("gauge has lost the object at", self.complaints_after(is_followed=False))
+        self.assertIn("gauge has lost the objects from", self.complaints_after(is_followed=False))
 
     def test_so_is_a_gap(self):
-        self.assertIn("gauge has no batch from", self.complaints_after(is_followed=True))
+        self.assertIn("gauge has lost the objects from", self.complaints_after(is_followed=True))
