@@ -642,7 +642,7 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     let assert_counts = |args: &[&str], lost: &str| -> Result<()> {
         let said = String::from_utf8_lossy(&attempt(analyst, args)?.stderr).into_owned();
         assert!(said.contains(&format!("At least {lost} lost: its disk")), "{said}");
-        assert!(said.contains("At least 1 object of gateway-0 is still on the way"), "{said}");
+        assert_eq!(said.matches("At least").count(), 1, "{said}");
         Ok(())
     };
     analyst.set_flags(OFFLINE);

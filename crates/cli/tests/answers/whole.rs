@@ -651,7 +651,7 @@ fn what_is_proved_later_than_a_dead_backlog_stays_so_when_its_card_saves_past_th
 }
 
 #[test]
-fn the_backlog_of_the_last_card_is_on_its_way_until_a_new_one_publishes_and_is_never_called_lost()
+fn the_backlog_of_the_last_card_is_not_told_of_until_a_new_one_publishes_and_is_never_called_lost()
 -> Result<()> {
     for how in ["wiped", "put back", "wiped, with no link"] {
         let mesh = mesh()?;
@@ -675,13 +675,13 @@ fn the_backlog_of_the_last_card_is_on_its_way_until_a_new_one_publishes_and_is_n
         } else {
             gateway.sync()?;
         }
-        assert!(answer(analyst, &["ls"])?.1.contains("on the way"), "{how}");
+        assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
 
         gateway.set_flags([""; 0]);
         gateway.put_replicated("later", b"1.57")?;
         let (_, said) = answer(analyst, &["ls"])?;
         assert!(
-            said.contains("unsent") && !said.contains("on the way") && !said.contains("lost"),
+            said.contains("unsent") && !said.contains("lost"),
             "{how}: {said}"
         );
         answer(analyst, &["write-off"])?;
