@@ -156,7 +156,7 @@ fn the_metrics_say_whether_reads_are_certain_and_how_many_archives_can_be_spared
     let fleet = Fleet::running(BINARY, 1, 7, 1)?;
     let address = serve(&fleet["analyst-0"]);
     for (dead, certain, spare) in [(0, 1, 3), (3, 1, 0), (4, 0, 0)] {
-        fleet.of(Role::Archive).take(dead).for_each(Node::kill);
+        fleet.of(Role::Archive).take(dead).for_each(|archive| archive.kill());
         wait_until(&format!("the metrics to tell of {dead} dead"), || {
             let metrics = get(&address, "/metrics").1;
             Ok(metrics.contains(&format!("\nblindmesh_reads_certain {certain}"))
