@@ -12,10 +12,14 @@ The engine's roll call now says which runs are announced, and when that is certa
 
 | Option | For | Against |
 |---|---|---|
-| **Only the announced runs** (chosen) | Each has three signatures, so one that cannot be had is a fact, and the reader needs no rule for guessing whether it was replicated. No single archive can slow a read. | For a moment after its third receipt, a write is not read. |
+| Only the announced runs | Each has three signatures, so one that cannot be had is a fact, and the reader needs no rule for guessing whether it was replicated. No single archive can slow a read. | For a moment after its third receipt, a write is not read. |
 | Those, and whatever the answering archives claim | It closes most of that moment. | It promises nothing more, and brings back the archive that claims and stays mute. Each answer would carry a list of runs even where the digests agree. |
+| **The announced runs, and those that two archives' have-lists show** (chosen) | It closes most of that moment. A laptop has those lists anyway, and of two archives one is honest. | An archive must bring the laptop's list up to date before it answers a call. |
 
-These were argued, and not measured. Claims are still asked for in three cases, each time with a short wait and never as a ground for refusal:
+We began with the first, and it passed while laptops mirrored every station. Once they were lazy, two dozen tests read an old version with exit 0: each had seen an empty outbox, or
+imported a courier's file, and then read at once. Users do the same. The third goes first and mostly brings the announced runs with it, so it should seldom cost a round trip. It is never a ground for refusal.
+
+A single archive's claims are asked for in three cases, each time with a short wait and never as a ground for refusal:
 
 - **An id is not found.** Whoever has an id got it from the writer, perhaps before the announcement. So every archive in reach is asked, and the read goes on at the first that has it.
 - **The read is not certain.** Under `--stale` a user wants what there is, and on the small side of a split that was never announced. A test found this: three archives are killed at the instant of the third receipt, and one comes back alone.

@@ -1,6 +1,7 @@
 //! What a removal must leave: an admin, three archives, a quorum to hand the list over, and three copies of each object.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::time::Duration;
 
 use blindmesh_roster::{Member, Role, Roster};
@@ -8,8 +9,10 @@ use blindmesh_seal::MachineId;
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::quorum::{Certainty, Purpose, Roll, Scope};
 use blindmesh_sync::{Engine, Now, Obstacle, Reach};
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
+use super::unread::RUNS_AT_ONCE;
 use super::{Admin, AdminError, LOOK, names_of};
 use crate::Result;
 
@@ -96,9 +99,12 @@ impl Admin {
         // An announcement can come ahead of the have-lists.
         let deadline = Instant::now() + timeout;
         loop {
-            self.driver.with_engine(|engine, _| {
-                theirs.retain(|(_, producer, run)| engine.is_held_nowhere(*producer, run))
-            });
+            let unless_held = |it @ (_, producer, run)| async move {
+                let is_gone = self.driver.with_engine(|engine, _| engine.is_held_nowhere(producer, &run));
+                (is_gone || !self.is_tip_held(producer, run).await).then_some(it)
+            };
+            let looks = stream::iter(theirs).map(unless_held).buffered(RUNS_AT_ONCE);
+            theirs = looks.filter_map(ready).collect().await;
             let Some(&(holder, ..)) = theirs.first() else { return Ok(()) };
             if Instant::now() >= deadline {
                 return Err(AdminError::LastToHold(self.driver.roster().name_of(holder)).into());

@@ -4,6 +4,7 @@
 //! by the archives' runs, and asks for single batches of them. Only a cut-off needs the whole log.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use crate::unlisted::{archives_in_reach, batches_from};
 pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
 
 /// How many runs are looked for on other archives at once.
-const RUNS_AT_ONCE: usize = 32;
+pub(super) const RUNS_AT_ONCE: usize = 32;
 
 impl Admin {
     /// Every run of a producer that this laptop lists, or that the archives have. With no link, that is as it last heard.
@@ -100,6 +101,23 @@ impl Admin {
             return Err(AdminError::Unread(self.driver.roster().name_of(producer)).into());
         }
         Ok(())
+    }
+
+    /// Whether an archive in reach has a run's last batch. Its positions do not show that, since a fork's other side has them too.
+    pub(super) async fn is_tip_held(&self, producer: MachineId, run: Run) -> bool {
+        let (in_reach, last) = (archives_in_reach(&self.driver), run.end - 1);
+        let mut claims = self.driver.with_engine(|engine, _| {
+            let of_one =
+                |&archive: &MachineId| engine.claimed(archive, producer).iter().map(move |&it| (archive, it));
+            Vec::from_iter(in_reach.iter().flat_map(of_one))
+        });
+        claims.retain(|(_, theirs)| theirs.positions().contains(&last));
+        if claims.iter().any(|(_, theirs)| theirs.tip == run.tip) {
+            return true;
+        }
+        let ask = |(archive, theirs)| batches_from(&self.driver, archive, producer, theirs, last..run.end);
+        let shown = stream::iter(claims).map(ask).buffer_unordered(COPIES + 1);
+        shown.any(|batches| ready(batches.first().is_some_and(|batch| batch.id() == run.tip))).await
     }
 
     /// Asks the archives that stay whether they have the tips of these, where their runs end elsewhere.
