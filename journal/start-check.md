@@ -38,7 +38,8 @@ model shows that one round is not enough; and a gateway knows only its roster's 
 ## Two prices
 
 **An archive of three that restarts alone gives out no key.** It used to, once it had tried the others, so that two dark archives would cost no answer. That is how it served a removed laptop. It is unsure
-anyway, so no read from it would be certain. `--stale` now fails there too, until another archive is back, or the others are removed.
+anyway, so no read from it would be certain. At first I had it refuse everybody, which broke the test that an object outlives any two of its signers. So it still answers an admin,
+who could force the other two out anyway.
 
 **A laptop does not wait four seconds for a frozen archive.** Once its read is certain, its other dials get 150 ms and six round trips. This is the one history that is weaker than before: the laptop's disk has forgotten a
 removal, which was never announced, and the only archives that have it are slower than that and reach none of the others. The alternative was four seconds on every `put --wait` beside a frozen archive.
