@@ -680,10 +680,7 @@ fn the_backlog_of_the_last_card_is_not_told_of_until_a_new_one_publishes_and_is_
         gateway.set_flags([""; 0]);
         gateway.put_replicated("later", b"1.57")?;
         let (_, said) = answer(analyst, &["ls"])?;
-        assert!(
-            said.contains("unsent") && !said.contains("lost"),
-            "{how}: {said}"
-        );
+        assert!(said.contains("unsent") && !said.contains("lost"), "{how}: {said}");
         answer(analyst, &["write-off"])?;
         assert_eq!(answer(analyst, &["ls"])?.1, "", "{how}");
         last_card.restore(gateway)?;

@@ -151,7 +151,8 @@ impl Engine {
         if !self.is_list_unsettled() {
             return;
         }
-        let has_announced_stored = self.roll_calls.has_announced_stored_runs(cx!(self));
+        let has_announced_stored =
+            self.earlier_losses.is_empty() && self.roll_calls.has_announced_stored_runs(cx!(self));
         let outlook = Outlook { in_reach: self.archives_in_reach(), has_announced_stored };
         if self.list_keepers.hand_over.advance(cx!(self), &mut self.roll_calls.knowledge.lists, &outlook) {
             self.roll_calls.begin(cx!(self), Caller::HandOver, Purpose::HandOver, Scope::All, None);

@@ -93,9 +93,8 @@ impl Sweep {
                     !knowledge.book.is_covered_by_members(producer, run, cx.roster, &cx.store)
                 }));
             // What the store holds is claimed only after a commit.
-            if unannounced.is_empty()
-                && (!look.runs.is_empty() || cx.store.runs(Shelf::Held, producer).is_empty())
-            {
+            let was_looked_at = |held: &Run| look.runs.iter().any(|run| run.start == held.start);
+            if unannounced.is_empty() && cx.store.runs(Shelf::Held, producer).iter().all(was_looked_at) {
                 self.stored.remove(&producer);
             }
             let wishes =
