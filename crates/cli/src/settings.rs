@@ -167,6 +167,14 @@ pub struct Watch {
     /// Delete files once they are finished and saved
     #[arg(long)]
     watch_delete: bool,
+    // These two end the gateway's own judgement of some files; there is no figure for that. Empty, since only the
+    // operator can know better. Set them where `ls` shows that it judged wrongly. See journal/one-file-one-key.md.
+    /// Files that stay listed when another takes their name, such as 'daily/*.csv'. It can be given more than once
+    #[arg(long, value_name = "PATTERN")]
+    watch_logs: Vec<watch::Pattern>,
+    /// Files that are new versions of the last one of their name, such as 'latest.jpg'. It can be given more than once
+    #[arg(long, value_name = "PATTERN")]
+    watch_overwritten: Vec<watch::Pattern>,
     // Gains nothing, so never turn it on: everything is packed unasked. See journal/compression.md.
     /// No longer needed, and accepted so that old settings still work
     #[arg(long, hide = true)]
@@ -181,6 +189,7 @@ impl Watch {
             gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
             delete: self.watch_delete,
+            policy: watch::Policy { logs: self.watch_logs.clone(), overwritten: self.watch_overwritten.clone() },
         })
     }
 }
@@ -245,14 +254,20 @@ pub fn flags(table: toml::Table) -> Result<Vec<(String, String)>> {
     let mut flags = Vec::new();
     for (key, value) in table {
         let name = key.replace('_', "-");
-        let flag = match value {
-            toml::Value::Boolean(false) => continue,
-            toml::Value::Boolean(true) => format!("--{name}"),
-            toml::Value::String(text) => format!("--{name}={text}"),
-            toml::Value::Integer(number) => format!("--{name}={number}"),
-            _ => bail!("`{key}` must be a string, a whole number or a boolean"),
+        let values = match value {
+            toml::Value::Array(values) => values,
+            value => vec![value],
         };
-        flags.push((key.replace('-', "_"), flag));
+        for value in values {
+            let flag = match value {
+                toml::Value::Boolean(false) => continue,
+                toml::Value::Boolean(true) => format!("--{name}"),
+                toml::Value::String(text) => format!("--{name}={text}"),
+                toml::Value::Integer(number) => format!("--{name}={number}"),
+                _ => bail!("`{key}` must be a string, a whole number, a boolean or a list of those"),
+            };
+            flags.push((key.replace('-', "_"), flag));
+        }
     }
     Ok(flags)
 }

@@ -67,6 +67,16 @@ impl Lease {
     }
 }
 
+/// It always fails.
+pub fn has_a_writer(_: &File) -> io::Result<bool> {
+    Err(Unsupported.into())
+}
+
+/// There is no way to ask for this.
+pub fn is_locked_to_write(_: &File, _offset: u64) -> bool {
+    false
+}
+
 /// Only a file that was under a [`Lease`] needs this.
 pub fn rename_if_free(_from: &Path, _to: &Path) -> io::Result<()> {
     Err(Unsupported.into())

@@ -26,6 +26,10 @@ pub struct Stat {
     pub changed: (i64, i64),
     /// Its modification time, which any program can set.
     pub written: (i64, i64),
+    /// When it was made, if its file system records that. Unlike its number, that is not given to the next file.
+    pub born: Option<(i64, i64)>,
+    /// How many names it has. One that is open may have none.
+    pub links: u64,
 }
 
 /// Makes durable which files a folder has, and under what names.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, StatxFlags};
 use rustix::io::ReadWriteFlags;
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, set_parent_process_death_signal};
 
 use crate::files::Stat;
 
@@ -96,14 +96,7 @@ impl Lease {
     /// `None` if the file is in use. It fails if the kernel will not say: the file is another user's and this process
     /// lacks `CAP_LEASE`, or its file system has no leases.
     pub fn take(file: File) -> io::Result<Option<Self>> {
-        const F_SETSIG: i32 = 10;
-        let lease = Self(file);
-        // The usual signal that a file is wanted would end the process. This one is ignored.
-        lease.control(F_SETSIG, libc::SIGURG)?;
-        match lease.control(libc::F_SETLEASE, libc::F_WRLCK) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-            taken => taken.map(|_| Some(lease)),
-        }
+        Ok(take_lease(&file, libc::F_WRLCK)?.then_some(Self(file)))
     }
 
     /// The file that it is on.
@@ -113,15 +106,40 @@ impl Lease {
 
     /// Whether nothing has begun to open the file since.
     pub fn is_unbroken(&self) -> bool {
-        self.control(libc::F_GETLEASE, 0).is_ok_and(|kind| kind == libc::F_WRLCK)
+        control(&self.0, libc::F_GETLEASE, 0).is_ok_and(|kind| kind == libc::F_WRLCK)
     }
+}
 
-    #[allow(unsafe_code, reason = "rustix has no leases")]
-    fn control(&self, command: i32, argument: i32) -> io::Result<i32> {
-        // SAFETY: the descriptor is open, and each of these commands takes a number and touches no memory.
-        let answer = unsafe { libc::fcntl(self.0.as_raw_fd(), command, argument) };
-        if answer < 0 { Err(io::Error::last_os_error()) } else { Ok(answer) }
+/// Whether any program has this file open to write. It fails where [`Lease::take`] does.
+pub fn has_a_writer(file: &File) -> io::Result<bool> {
+    let is_leased = take_lease(file, libc::F_RDLCK)?;
+    if is_leased {
+        control(file, libc::F_SETLEASE, libc::F_UNLCK)?;
     }
+    Ok(!is_leased)
+}
+
+fn take_lease(file: &File, kind: i32) -> io::Result<bool> {
+    const F_SETSIG: i32 = 10;
+    // The usual signal that a file is wanted would end the process. This one is ignored.
+    control(file, F_SETSIG, libc::SIGURG)?;
+    match control(file, libc::F_SETLEASE, kind) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+        taken => taken.map(|_| true),
+    }
+}
+
+#[allow(unsafe_code, reason = "rustix has no leases")]
+fn control(file: &File, command: i32, argument: i32) -> io::Result<i32> {
+    // SAFETY: the descriptor is open, and each of these commands takes a number and touches no memory.
+    let answer = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+    if answer < 0 { Err(io::Error::last_os_error()) } else { Ok(answer) }
+}
+
+/// Whether another process has locked this byte in order to write. Asking takes no lock.
+pub fn is_locked_to_write(file: &File, offset: u64) -> bool {
+    let wanted = Flock { start: offset, length: 1, ..FlockType::ReadLock.into() };
+    fcntl_getlk(file, &wanted).is_ok_and(|obstacle| obstacle.is_some())
 }
 
 /// A clock that nobody can set, and that runs on while the machine is suspended.

@@ -74,7 +74,7 @@ impl Args {
                 "--watch-delete works only on Linux: here blindmesh cannot tell whether a logger still has a file open"
             ),
             Some(options) => watch::start(node, options)?,
-            None => watch::stand_in(node),
+            None => watch::stand_down(node),
         }
         let listen = self.settings.listen.or(advertised_port(node.folder())?);
         let listening = node.start(NetOptions { listen, ..self.settings.network() }).await?;

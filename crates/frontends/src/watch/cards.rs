@@ -1,89 +1,143 @@
-//! Keeping clear of a card inside the folder that has stopped answering, so that the other files are still saved.
+//! Cards that are mounted inside the folder. One that stops answering must not keep the other files from being saved.
 //!
-//! Nothing can end a call that waits for such a card, and a gateway has no thread to spare. So before each scan another
-//! process tries each card, by having it write what it has. A card is left out until that has ended.
+//! Nothing can end a call that waits for such a card. So each card has a thread that makes all calls to it, and the
+//! watcher gives up on an answer that is late. The card is then left alone until that call has ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use blindmesh_platform::files::path_from_bytes;
+use parking_lot::Mutex;
 
 use super::{LEAST_SILENCE, files};
 
-/// How long a scan waits for a card's answer.
-const PATIENCE: Duration = Duration::from_secs(2);
-const POLL: Duration = Duration::from_millis(5);
+/// How long a call is waited for. That doubles each time that it runs out, or a slow card would never be read.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_PATIENCE: Duration = Duration::from_secs(8);
 
-#[derive(Default)]
-pub struct Cards {
-    /// By their paths in the folder.
-    silent: BTreeMap<PathBuf, Trial>,
+/// The watched folder, and the cards in it.
+#[derive(Clone)]
+pub struct Folder {
+    pub root: PathBuf,
+    /// By their paths.
+    cards: BTreeMap<PathBuf, Card>,
 }
 
-struct Trial {
-    process: Child,
-    began: Instant,
+/// A path, and the way to reach it.
+#[derive(Clone)]
+pub struct Place {
+    path: PathBuf,
+    pub card: Option<Card>,
 }
 
-impl Cards {
-    /// Tries each card in the folder. One that has answered since the last scan is not tried again, or a slow one would
-    /// always be left out.
-    pub fn try_all(&mut self, folder: &Path) {
-        let mut before = std::mem::take(&mut self.silent);
-        for card in mounted_in(folder) {
-            let trial =
-                before.remove(&card).or_else(|| self.silent.remove(&card)).or_else(|| Trial::begin(&card));
-            self.silent.extend(trial.map(|trial| (card, trial)));
+#[derive(Clone)]
+pub struct Card {
+    calls: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    /// When the call began that is under way.
+    busy_since: Option<Instant>,
+    patience: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it does not answer")]
+struct Silence;
+
+/// Whether this is the error of a call that was given up.
+pub fn is_silence(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|inner| inner.is::<Silence>())
+}
+
+impl Folder {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, cards: BTreeMap::new() }
+    }
+
+    /// Learns which cards are in it now.
+    pub fn find_cards(&mut self) {
+        let mut before = std::mem::take(&mut self.cards);
+        for path in mounted_in(&self.root) {
+            let card = before.remove(&path).or_else(|| Card::start().ok());
+            self.cards.extend(card.map(|card| (path, card)));
         }
-        self.silent.retain(|_, trial| !trial.is_answered());
     }
 
-    /// Those that a scan must leave out.
-    pub fn silent(&self) -> Vec<PathBuf> {
-        self.silent.keys().cloned().collect()
+    /// Where the file or folder with this listed name is.
+    pub fn place(&self, name: &str) -> Place {
+        let path = files::path_of(&self.root, name);
+        let card = self.cards.iter().rfind(|(point, _)| path.starts_with(point)).map(|(_, card)| card.clone());
+        Place { path, card }
     }
 
-    /// Says so if one has been silent for too long to be only slow.
+    /// The folder itself, and each card.
+    pub fn mount_points(&self) -> impl Iterator<Item = Place> {
+        let cards = self.cards.iter().map(|(path, card)| Place { path: path.clone(), card: Some(card.clone()) });
+        cards.chain([self.place("")])
+    }
+
+    /// Says so if a card has been silent for too long to be only slow.
     pub fn complaint(&self) -> Option<String> {
-        let (card, _) = self.silent.iter().find(|(_, trial)| trial.began.elapsed() >= LEAST_SILENCE)?;
-        Some(format!("{}: it does not answer", card.display()))
+        let is_hung = |card: &Card| card.state.lock().busy_since.is_some_and(|it| it.elapsed() >= LEAST_SILENCE);
+        let (path, _) = self.cards.iter().find(|(_, card)| is_hung(card))?;
+        Some(format!("{}: {Silence}", path.display()))
     }
 }
 
-impl Trial {
-    /// `None` if this machine cannot run it.
-    fn begin(card: &Path) -> Option<Self> {
-        let mut sync = Command::new("sync");
-        sync.arg("-f").arg(card).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-        Some(Self { process: sync.spawn().ok()?, began: Instant::now() })
+impl Place {
+    pub fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let Some(card) = &self.card else { return work(&self.path) };
+        let path = self.path.clone();
+        card.run(move || work(&path))
+    }
+}
+
+impl Card {
+    fn start() -> io::Result<Self> {
+        let (calls, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        thread::Builder::new().name("card".into()).spawn(move || queue.into_iter().for_each(|call| call()))?;
+        Ok(Self { calls, state: Arc::new(Mutex::new(State { busy_since: None, patience: LEAST_PATIENCE })) })
     }
 
-    /// A failure is an answer too, and the scan will meet it.
-    fn is_answered(&mut self) -> bool {
-        while matches!(self.process.try_wait(), Ok(None)) {
-            if self.began.elapsed() >= PATIENCE {
-                return false;
+    pub fn run<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+        let patience = {
+            let mut state = self.state.lock();
+            if state.busy_since.is_some() {
+                return Err(io::Error::other(Silence));
             }
-            thread::sleep(POLL);
-        }
-        true
+            state.busy_since = Some(Instant::now());
+            state.patience
+        };
+        let ((answer, answered), state) = (mpsc::channel(), self.state.clone());
+        self.leave_to(move || {
+            let outcome = work();
+            state.lock().busy_since = None;
+            let _ = answer.send(outcome);
+        });
+        answered.recv_timeout(patience).unwrap_or_else(|_| {
+            self.state.lock().patience = (patience * 2).min(MOST_PATIENCE);
+            Err(io::Error::other(Silence))
+        })
     }
-}
 
-impl Drop for Trial {
-    fn drop(&mut self) {
-        // It may be beyond killing, so it is not waited for.
-        let _ = self.process.kill().and_then(|()| self.process.try_wait());
+    /// Has its thread do something that nobody waits for.
+    pub fn leave_to(&self, work: impl FnOnce() + Send + 'static) {
+        self.calls.send(Box::new(work)).expect("its thread lasts as long as any sender");
     }
 }
 
 /// The kernel's list touches none of them.
-fn mounted_in(folder: &Path) -> Vec<PathBuf> {
+fn mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
     let (Ok(table), Ok(real)) = (fs::read("/proc/self/mounts"), folder.canonicalize()) else {
-        return Vec::new();
+        return BTreeSet::new();
     };
     let points =
         table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(1));

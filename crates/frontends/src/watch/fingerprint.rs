@@ -1,11 +1,11 @@
 //! Recognising a file by how it begins, without reading a year of it again at every append.
 
-use std::fs::File;
 use std::io;
 
-use blindmesh_platform::files::FileExt;
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
+
+use super::source::Source;
 
 const BLOCK_BYTES: u64 = 64 << 10;
 
@@ -29,17 +29,17 @@ impl Fingerprint {
     pub const EMPTY: Self = Self { len: 0, at_anchor: [0; 32], at_end: [0; 32] };
 
     /// Whether the file still has the last block or two that this covers.
-    pub fn matches_end(&self, file: &File) -> io::Result<bool> {
+    pub fn matches_end(&self, file: &Source) -> io::Result<bool> {
         Ok(self.extend(file, self.len)? == Some(*self))
     }
 
     /// Whether the file still has every byte that this covers.
-    pub fn matches_all(&self, file: &File) -> io::Result<bool> {
+    pub fn matches_all(&self, file: &Source) -> io::Result<bool> {
         Ok(self.matches_end(file)? && Self::EMPTY.extend(file, self.len)? == Some(*self))
     }
 
     /// The fingerprint of the first `len` bytes, or `None` if the file does not go on from this one.
-    pub fn extend(&self, file: &File, len: u64) -> io::Result<Option<Self>> {
+    pub fn extend(&self, file: &Source, len: u64) -> io::Result<Option<Self>> {
         let mut walk = Walk::new(*self, len);
         while !walk.is_done() {
             if walk.next(file)?.is_none() {
@@ -91,13 +91,12 @@ impl Walk {
     }
 
     /// What the next block has that is new, or `None` if the file is too short or has been rewritten.
-    pub fn next(&mut self, file: &File) -> io::Result<Option<Vec<u8>>> {
-        let mut block = vec![0; saturating_usize(BLOCK_BYTES.min(self.reached.len - self.offset))];
-        match file.read_exact_at(&mut block, self.offset) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-            read => read?,
+    pub fn next(&mut self, file: &Source) -> io::Result<Option<Vec<u8>>> {
+        let size = BLOCK_BYTES.min(self.reached.len - self.offset);
+        let mut block = file.read(self.offset, size)?;
+        if block.len() as u64 != size {
+            return Ok(None);
         }
-        super::pulse::note_answer();
         let chain = self.reached.at_end;
         let link = |bytes: &[u8]| leaving_no_plaintext(|| *blake3::keyed_hash(&chain, bytes).as_bytes());
         let known = self.from.len.saturating_sub(self.offset);

@@ -5,10 +5,12 @@
 //! has been still for a moment, again when it is finished, and then less and less often.
 
 use std::num::NonZero;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use super::files::{self, Stamp};
+use super::database::Snapshot;
+use super::files::Stamp;
 use super::piece::Piece;
+use super::source::Source;
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
 /// only the end is checked, but for once in each wait for it to be finished.
@@ -22,9 +24,16 @@ const ATTEMPTS: u32 = 3;
 
 pub struct Found {
     pub stamp: Stamp,
-    pub has_lines: bool,
+    /// Whether what is saved of it is rows.
+    pub has_rows: bool,
     /// Its cursor's number.
     pub number: Option<u64>,
+    /// What this scan may save of it, if it has a cursor.
+    pub to_save: ToSave,
+    /// The file, if it has left the folder.
+    pub departed: Option<Source>,
+    /// Whether the last scan found it in another's place, and put off saying what it is to that one.
+    pub was_put_off: bool,
     /// Since when it has had that stamp. A gateway's clock can jump by years, so only uptime counts.
     since: Instant,
     /// For how long that is, as of this scan.
@@ -46,6 +55,19 @@ pub struct Found {
     announced: Option<(u64, Instant)>,
 }
 
+#[derive(Clone)]
+pub enum ToSave {
+    /// Whatever is new in it.
+    Bytes,
+    /// It is a database.
+    Snapshot(Snapshot),
+    /// Its cursor is that of what it was before it changed. That must have its present name first.
+    OnlyItsName,
+    /// No bytes: it is a database's side file, which an earlier build saved.
+    Emptiness,
+    Nothing,
+}
+
 /// What is kept of a file while its cursor rests.
 #[derive(Clone, Copy)]
 pub struct Stillness {
@@ -54,13 +76,14 @@ pub struct Stillness {
     /// As in [`Found`], in nanoseconds.
     compared_at: Option<NonZero<u64>>,
     is_unchecked: bool,
+    has_rows: bool,
     /// Whether something is to be done with it once it is finished.
     awaits_finish: bool,
 }
 
 impl Stillness {
     /// The file as the last scan would have left it, if it has not changed.
-    pub fn recall(&self, name: &str, stamp: Stamp, now: Instant, finished_after: Duration) -> Option<Found> {
+    pub fn recall(&self, stamp: Stamp, now: Instant, finished_after: Duration) -> Option<Found> {
         let compared_at = self.compared_at.map(|ns| Duration::from_nanos(ns.get()));
         (self.stamp_digest == stamp.digest()).then(|| Found {
             since: self.since,
@@ -68,7 +91,8 @@ impl Stillness {
             compared_at,
             last_compared: compared_at.map(|after| self.since + after),
             unsaved_since: self.awaits_finish.then_some(self.since),
-            ..Found::new(name, stamp, None, now, finished_after)
+            has_rows: self.has_rows,
+            ..Found::new(stamp, None, now, finished_after)
         })
     }
 
@@ -84,7 +108,7 @@ impl Found {
         let compared_at = self.compared_at.map(|at| at.as_nanos().max(1));
         let compared_at = compared_at.and_then(|ns| NonZero::new(ns.try_into().ok()?));
         let (stamp_digest, since) = (self.stamp.digest(), self.since);
-        let stillness = Stillness { stamp_digest, since, compared_at, is_unchecked, awaits_finish };
+        let stillness = Stillness { stamp_digest, since, compared_at, is_unchecked, has_rows: self.has_rows, awaits_finish };
         // One that keeps changing with nothing saved must come to be overdue.
         let has_waited_longer = self.unsaved_since.is_some_and(|unsaved| unsaved < since);
         (self.holds_still() && !has_waited_longer && stillness.lasts(self)).then_some(stillness)
@@ -92,7 +116,6 @@ impl Found {
 
     /// A file as this scan finds it, given how the last one did.
     pub fn new(
-        name: &str,
         stamp: Stamp,
         before: Option<&Self>,
         now: Instant,
@@ -100,7 +123,7 @@ impl Found {
     ) -> Self {
         let unchanged = before.filter(|before| before.stamp == stamp);
         let (since, compared_at) = unchanged.map_or((now, None), |before| (before.since, before.compared_at));
-        let (has_lines, still_for) = (files::has_lines(name), now - since);
+        let still_for = now - since;
         let unsaved_since = before.and_then(|before| before.unsaved_since);
         let mut overdue_scans = before.map_or(0, |before| before.overdue_scans);
         if overdue_scans > 0 || unsaved_since.is_some_and(|since| now - since >= finished_after) {
@@ -108,8 +131,11 @@ impl Found {
         }
         Self {
             stamp,
-            has_lines,
+            has_rows: before.is_some_and(|before| before.has_rows),
             number: None,
+            to_save: ToSave::Nothing,
+            departed: None,
+            was_put_off: before.is_some_and(|before| before.was_put_off),
             since,
             still_for,
             compared_at,
@@ -159,31 +185,17 @@ impl Found {
         !self.still_for.is_zero()
     }
 
-    /// Whether the listing's length still says where a piece may end, in the file that now has this stamp. Only whole
-    /// lines, and what is overdue, may be taken from one that has grown since.
-    pub fn is_still(&self, stamp: Stamp, ends_a_row: bool) -> bool {
-        let may_grow = self.has_lines && ends_a_row || self.is_overdue() && !self.holds_still();
-        stamp == self.stamp || may_grow && stamp.inode == self.stamp.inode && stamp.len >= self.stamp.len
+    pub fn still_for(&self) -> Duration {
+        self.still_for
     }
 
     pub fn is_finished(&self) -> bool {
         self.holds_still() && self.still_for >= self.finished_after
     }
 
-    /// Whether it has been empty for too long to be in the midst of being written again.
-    pub fn is_left_empty(&self) -> bool {
-        self.stamp.len == 0 && self.still_for >= SETTLING
-    }
-
-    /// Whether it was last written this long ago. Its own time counts too, for a gateway may never be up for so long.
-    pub fn has_rested_for(&self, rest: Duration) -> bool {
-        let written = UNIX_EPOCH + Duration::from_nanos(self.stamp.written_ns().unwrap_or_default());
-        self.still_for >= rest || written.elapsed().is_ok_and(|age| age >= rest)
-    }
-
-    /// Whether it had been finished, as it was with that stamp, when it was next written.
-    pub fn ends_a_pause(&self, before: Stamp) -> bool {
-        self.stamp.written_after(before) >= self.finished_after
+    /// Whether it has been still for too long to be in the midst of being written again.
+    pub fn has_paused(&self) -> bool {
+        self.still_for >= SETTLING
     }
 
     /// Whether it has been still for so long that comparing it now settles the matter.
@@ -192,12 +204,10 @@ impl Found {
     }
 
     /// Whether it is worth reading whole, now that it may have changed.
-    ///
-    /// Many a format that is not lines rewrites its header as it grows, so that is never saved unchecked.
     pub fn is_worth_comparing(&self) -> bool {
         let is_stale = self.last_compared.is_none_or(|at| self.now - at >= self.finished_after);
         self.is_short()
-            || if self.has_lines {
+            || if self.has_rows {
                 self.is_finished() || is_stale
             } else {
                 self.holds_still() || self.is_overdue()

@@ -3,6 +3,7 @@
 use std::fs::File;
 
 use super::cursors::{SLOT_BYTES, Slot};
+use super::source::Source;
 use super::upgrade;
 
 /// Reads a file of the first release's cursors, and says how many there were.
@@ -17,7 +18,9 @@ pub fn cursor(cbor: &[u8], watched: &File) -> bool {
     rest.iter_mut().zip(cbor).for_each(|(byte, given)| *byte = *given);
     checksum.copy_from_slice(&blake3::hash(rest).as_bytes()[..8]);
     let Some(decoded @ Slot::Cursor(_, cursor)) = &Slot::decode(&slot) else { return false };
-    _ = cursor.saved.extend(watched, cursor.saved.len + 1);
+    let watched = Source::of(watched.try_clone().expect("a file can be opened"), None);
+    _ = cursor.is_start_of(&watched, true);
+    _ = cursor.landmarks.map(|it| it.compare(&watched, 1, true));
     assert!(decoded.encode().is_ok(), "a cursor has outgrown its slot");
     true
 }

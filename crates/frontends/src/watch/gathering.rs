@@ -13,7 +13,7 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Mark, Takeover};
+use blindmesh_seal::{Displaces, Mark};
 use minicbor::{Decode, Encode};
 
 use super::cursors::{Cursor, NameHash, Origin, hash_name};
@@ -46,9 +46,9 @@ pub struct Held {
     /// The name under which they were all saved.
     #[n(5)]
     pub name: NameHash,
-    /// What the first of them said of that.
-    #[n(6)]
-    pub takeover: Option<Takeover>,
+    /// What they said of that. An earlier build left none.
+    #[n(7)]
+    pub displaces: Option<Displaces>,
 }
 
 impl Cursor {
@@ -63,23 +63,19 @@ impl Cursor {
 
     /// Notes a piece that has been saved at `position`.
     pub fn note_saved(&mut self, piece: &Piece, position: u64, held: &Range<u64>) {
-        let &Piece { from, before, written_ns, takeover, .. } = piece;
+        let &Piece { from, before, written_ns, displaces, .. } = piece;
         let name = hash_name(&piece.name);
-        let first = Held { since: held.start, parts: 0, from, before, written_ns, name, takeover };
+        let displaces = Some(displaces);
+        let first = Held { since: held.start, parts: 0, from, before, written_ns, name, displaces };
         let so_far = self.held_among(held).unwrap_or(first);
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
-        (self.mark, self.opening) = (piece.after, piece.opening);
+        self.mark = piece.after;
         self.unsent_from =
             if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
-        if piece.adds_a_row() {
-            self.note_appended();
-        }
         self.is_announced = self.name == Some(name);
-        if self.is_announced && takeover.is_some() {
-            self.note_takeover_told(position);
-        }
+        self.is_arriving &= !self.is_announced;
         (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
     }
 }

@@ -29,8 +29,7 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
     let is_ahead = |cursor: &Cursor| {
         cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
     };
-    let has = |end: u64| possible.contains(&end) && end <= held.start;
-    if cursors.update_unsent(u64::MAX, is_ahead, |cursor| cursor.start_over_after(has)) > 0 {
+    if cursors.update_unsent(u64::MAX, is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
     let (now, before) = (Losses::of(outbox), cursors.losses());
@@ -48,17 +47,14 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
 /// seen to have lost nothing more.
 pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     let (now, before) = (Losses::of(outbox), cursors.losses());
-    if now.for_good() > before.for_good() {
+    if now.for_good() > before.for_good() || now.lost > before.lost {
         cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over);
-    } else if now.lost > before.lost {
-        cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over_for_now);
     }
     // The count falls when what could not be read can be again, and the next loss must still be noticed.
     if now != before {
         cursors.set_losses(now)?;
     }
     let note_replicated = |it: &mut Cursor| (it.unsent_until, it.earlier.may_be_unsent) = (None, false);
-    let is_safe = |it: &Cursor| now.unread == 0 || !it.has_unsent_deleted_rows();
-    cursors.update_unsent(outbox.released, is_safe, note_replicated);
+    cursors.update_unsent(outbox.released, |_| true, note_replicated);
     Ok(())
 }

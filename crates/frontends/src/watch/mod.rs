@@ -4,13 +4,16 @@
 //! reader stitches the parts together. Each part's marks tie it to the bytes before it, so after a crash
 //! a scan can at worst save some bytes again, which a reader reads once.
 //!
+//! Each file that the logger wrote is one file here, with one number, which follows it through renames: see
+//! `matching`. A file that takes a name says what it is to the one that had it: see `succession`.
+//!
 //! The folder is polled, since loggers write to cards and shares that send no notifications.
 
 mod cards;
-mod continuing;
+mod claimed;
 mod cursors;
-mod emptying;
-mod ending;
+mod database;
+mod doomed;
 mod files;
 mod fingerprint;
 mod found;
@@ -18,17 +21,19 @@ mod found;
 #[doc(hidden)]
 pub mod fuzz;
 mod gathering;
-mod joins;
+mod handles;
+mod landmarks;
 mod losses;
 mod matching;
 mod outlet;
 mod piece;
+mod policy;
 mod presence;
 mod pulse;
+mod records;
 mod round;
-mod swelling;
-mod taken;
-mod takeover;
+mod source;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod tracker;
@@ -38,7 +43,6 @@ mod upgrade;
 /// The model test's way in. The program never uses it.
 #[doc(hidden)]
 pub mod model {
-    pub use super::joins::Join;
     pub use super::piece::Piece;
     pub use super::round::{Outlet, gather, round};
     pub use super::tracker::{Surroundings, Tracker};
@@ -55,9 +59,10 @@ use blindmesh_platform::files::path_from_bytes;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+pub use self::claimed::{NameIsWatched, WatchedNames};
+pub use self::policy::{Pattern, Policy};
 use self::pulse::Pulse;
 use self::round::{gather, round};
-pub use self::taken::WatchedNames;
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
 
@@ -86,6 +91,16 @@ pub struct Options {
     pub finished_after: Duration,
     /// Whether to delete files once they are finished and saved.
     pub delete: bool,
+    /// What is declared of some files, by their names.
+    pub policy: Policy,
+}
+
+impl Options {
+    /// For a folder that is looked at only when asked, and in which no file is ever finished.
+    pub fn new(folder: PathBuf) -> Self {
+        let (never, policy) = (Duration::MAX, Policy::default());
+        Self { folder, interval: never, gather_for: Duration::ZERO, finished_after: never, delete: false, policy }
+    }
 }
 
 /// Why the folder cannot be watched, or one file could not be saved. None of these names a watched file.
@@ -129,7 +144,8 @@ fn is_known_to_overlap(folder: PathBuf, own: Vec<PathBuf>) -> bool {
 
 /// Opens the cursors for watching, or raises an alert.
 fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Tracker> {
-    let tracker = match open_tracker(node, options.clone(), at_start) {
+    let opened = open_tracker(node, options.clone(), at_start);
+    let tracker = match opened.and_then(|tracker| claimed::claim(&state_dir(node)).map(|()| tracker)) {
         Ok(tracker) => tracker,
         Err(error) => {
             let mut trouble = Trouble::default();
@@ -161,9 +177,7 @@ async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks
 /// It checks the cursors against the outbox while it still can, and gathers any rows that were left held.
 pub fn stand_in(node: &Node) {
     let Some(folder) = last_folder(node) else { return };
-    let never = Duration::MAX;
-    let options =
-        Options { folder, interval: never, gather_for: Duration::ZERO, finished_after: never, delete: false };
+    let options = Options::new(folder);
     let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
     let Ok(mut tracker) = open_tracker(node, options, at_start) else { return };
@@ -174,6 +188,15 @@ pub fn stand_in(node: &Node) {
             blocking(move || finish(&outlet, gather(&outlet, &mut tracker))).await;
         });
     }
+}
+
+/// For a node that is run with no folder to watch. Other files may then be saved under the names of the last one's.
+pub fn stand_down(node: &Node) {
+    if last_folder(node).is_some() {
+        // Without this those names are only refused still, and the refusal says what to do.
+        let _ = claimed::release(&state_dir(node));
+    }
+    stand_in(node);
 }
 
 fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Result<Tracker> {
@@ -239,7 +262,7 @@ fn make_rounds(node: &Node, mut tracker: Tracker, asked: &Receiver<()>) {
             match asked.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
                 Ok(()) => finish(node, gather(node, &mut tracker)),
                 Err(RecvTimeoutError::Timeout) => break,
-                Err(RecvTimeoutError::Disconnected) => return tracker.stop(),
+                Err(RecvTimeoutError::Disconnected) => return,
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Whether the watched folder is there. It may be on a card that comes and goes, even while the node is stopped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use blindmesh_node::replace_file;
 use blindmesh_platform::files::mount_of;
 
+use super::cards::Folder;
 use super::cursors::hash_name;
-use super::files::{is_mount_point, path_of};
+use super::files::is_mount_point;
 use super::trouble::Trouble;
 
 /// Beside the cursors: the path of the folder, once something has been seen mounted on it.
@@ -22,32 +23,14 @@ pub struct Presence {
     mounted_file: PathBuf,
     /// The node's own folders, which the watched one must keep clear of.
     own: Vec<PathBuf>,
-    /// What the folder, and each card in it, was on at the last look.
-    cards: BTreeMap<PathBuf, [u64; 3]>,
-}
-
-/// What the folder, and each card in it, was on as a look began.
-pub struct Glance(Vec<(PathBuf, Option<[u64; 3]>)>);
-
-impl Glance {
-    /// Whether a card has been changed since. The look may then have seen some of each.
-    pub fn is_outdated(&self) -> bool {
-        self.0.iter().any(|(path, card)| mount_of(path).ok() != *card)
-    }
-
-    /// Whether any of these files is now on a card that was not in the folder as the look began.
-    pub fn misses_a_card<'a>(&self, folder: &Path, names: impl Iterator<Item = &'a str>) -> bool {
-        let above = names.flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
-        let mut paths = BTreeSet::from_iter(above).into_iter().map(|name| path_of(folder, name));
-        paths.any(|path| {
-            self.0.iter().all(|(known, _)| *known != path) && is_mount_point(&path).unwrap_or(false)
-        })
-    }
+    /// What the folder, and each card in it, was on as the last look began, and as this one did.
+    cards_before: Vec<[u64; 3]>,
+    cards: Vec<[u64; 3]>,
 }
 
 impl Presence {
     pub fn new(state: &Path, own: Vec<PathBuf>) -> Self {
-        Self { mounted_file: state.join(MOUNTED_FILE), own, cards: BTreeMap::new() }
+        Self { mounted_file: state.join(MOUNTED_FILE), own, cards_before: Vec::new(), cards: Vec::new() }
     }
 
     /// Says why the folder is not to be read, if it is not.
@@ -76,20 +59,20 @@ impl Presence {
         Ok(())
     }
 
-    /// It does not touch the `silent` cards.
-    pub fn glance(&self, folder: &Path, silent: &[PathBuf]) -> Glance {
-        let inside = self.cards.keys().map(PathBuf::as_path).filter(|&path| path != folder);
-        let paths = inside.chain([folder]).filter(|path| !silent.iter().any(|card| path.starts_with(card)));
-        Glance(paths.map(|path| (path.to_owned(), mount_of(path).ok())).collect())
+    /// Notes which cards are there as a look begins.
+    pub fn begin_look(&mut self, folder: &Folder) {
+        let cards = folder.mount_points().filter_map(|place| place.run(mount_of).ok()).collect();
+        self.cards_before = std::mem::replace(&mut self.cards, cards);
     }
 
-    /// Whether any card has come or been changed since this was last asked. It does not touch the `silent` ones.
-    pub fn has_new_card(&mut self, folder: &Path, mounts: &[String], silent: &[PathBuf]) -> bool {
-        let paths = mounts.iter().map(|name| path_of(folder, name)).chain([folder.to_owned()]);
-        let paths = paths.filter(|path| !silent.contains(path));
-        let cards = paths.filter_map(|path| mount_of(&path).ok().map(|card| (path, card))).collect();
-        let before = std::mem::replace(&mut self.cards, cards);
-        self.cards.iter().any(|(path, card)| before.get(path) != Some(card))
+    /// Notes a look that did not find the folder.
+    pub fn lose_sight(&mut self) {
+        self.cards.clear();
+    }
+
+    /// Whether this file is on a card that the last look saw too.
+    pub fn is_in_sight(&self, folder: &Folder, name: &str) -> bool {
+        folder.place(name).run(mount_of).is_ok_and(|card| self.cards_before.contains(&card))
     }
 
     /// Says so if a card that has been seen inside the folder is not among these mounts. The rest can still be read.

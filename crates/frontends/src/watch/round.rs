@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
 
-use super::files;
 use super::piece::Piece;
 use super::tracker::Tracker;
 use super::trouble::Trouble;
@@ -59,7 +58,7 @@ async fn save(outlet: &impl Outlet, tracker: &mut Tracker, pieces: Vec<Piece>) -
         replace_held(outlet, tracker).await;
     }
     let saved = outlet.save(pieces, hold, tracker.trouble()).await;
-    if saved.iter().any(|(piece, _)| files::has_lines(&piece.name)) {
+    if saved.iter().any(|(piece, _)| piece.is_of_a_stream) {
         tracker.note_rows(outlet.now());
         if outlet.marks().held().is_empty() {
             outlet.hold_for(tracker.hold());

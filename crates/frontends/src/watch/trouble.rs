@@ -5,7 +5,7 @@ use std::io;
 
 use blindmesh_node::{Alerts, Fault};
 
-use super::{files, pulse};
+use super::{cards, files, pulse};
 
 /// How many files an alert names.
 const NAMED: usize = 3;
@@ -29,10 +29,16 @@ impl Trouble {
         }
     }
 
-    /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted.
+    /// Notes why one file is left for the next scan. It is no fault if it has been renamed or deleted. A card that
+    /// does not answer has an alert of its own.
     pub fn attempt<T: Default>(&mut self, subject: &str, outcome: io::Result<T>) -> T {
         pulse::note_answer();
-        outcome.or_else(files::unless_gone).map_err(|error| self.note(subject, error)).unwrap_or_default()
+        match outcome.or_else(files::unless_gone) {
+            Ok(value) => return value,
+            Err(error) if cards::is_silence(&error) => {}
+            Err(error) => self.note(subject, explained(&error)),
+        }
+        T::default()
     }
 
     /// Whether no fault has been noted.
@@ -52,4 +58,16 @@ impl Display for Trouble {
         f.write_str(&self.faults.join("; "))?;
         if self.count > NAMED { write!(f, "; and {} more", self.count - NAMED) } else { Ok(()) }
     }
+}
+
+/// The error, with what to do about it if the node is not allowed to read.
+pub fn explained(error: &io::Error) -> String {
+    if error.kind() != io::ErrorKind::PermissionDenied {
+        return error.to_string();
+    }
+    format!(
+        "{error}. The node's user must be able to read it, and to enter each folder above it. The Debian service runs \
+         as the user `blindmesh`, and sees nothing under /home or /root unless `systemctl edit blindmesh` gives it \
+         `ProtectHome=read-only`"
+    )
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use blindmesh_seal::Displaces;
 use minicbor::Decode;
 
 use super::cursors::{Cursor, Cursors, Losses, NameHash, Origin};
@@ -69,7 +70,8 @@ impl OldCursor {
             unsent_until,
             origin,
             mark: number,
-            ..Cursor::new(NameHash::from([0; 32]), stamp)
+            is_arriving: false,
+            ..Cursor::new(NameHash::from([0; 32]), stamp, Displaces::Log)
         }
     }
 }

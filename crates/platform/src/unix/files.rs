@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 pub use std::os::unix::fs::FileExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
@@ -39,11 +40,14 @@ impl Stat {
     }
 
     fn from_metadata(metadata: Metadata) -> Self {
+        let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         Self {
             id: FileId { device: metadata.dev(), inode: metadata.ino() },
             len: metadata.len(),
             changed: (metadata.ctime(), metadata.ctime_nsec()),
             written: (metadata.mtime(), metadata.mtime_nsec()),
+            born: born.map(|it| (it.as_secs().cast_signed(), it.subsec_nanos().into())),
+            links: metadata.nlink(),
         }
     }
 }

@@ -96,6 +96,8 @@ impl Stat {
             len: join(about.nFileSizeHigh, about.nFileSizeLow),
             changed: time(times.ChangeTime),
             written: time(times.LastWriteTime),
+            born: Some(time(times.CreationTime)),
+            links: about.nNumberOfLinks.into(),
         })
     }
 

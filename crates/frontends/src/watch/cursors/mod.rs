@@ -3,6 +3,7 @@
 //! A cursor moves only after its part is durable, and it does no harm to save bytes twice. Each cursor has a
 //! sector of one file, which is overwritten in place and wears a card little.
 
+mod cursor;
 pub mod resting;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -12,18 +13,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use blindmesh_platform::files::{FileExt, is_bad_inode, open_private, sync_dir};
-use blindmesh_seal::{Mark, Takeover};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
+pub use self::cursor::{Cursor, Earlier, LONG_BYTES, Offered, Origin, Unended};
 use self::resting::{Key, Resting, key_of};
-use crate::watch::continuing::{Earlier, Habit, Pauses};
-use crate::watch::emptying::Opening;
-use crate::watch::ending::Ending;
-use crate::watch::files::Stamp;
-use crate::watch::fingerprint::Fingerprint;
-use crate::watch::gathering::Held;
-use crate::watch::swelling::Swelling;
 
 const FILE: &str = "cursors";
 pub const SLOT_BYTES: usize = 512;
@@ -38,160 +32,12 @@ pub fn hash_name(name: &str) -> NameHash {
     blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
 }
 
-/// One file, for as long as it only grows.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Cursor {
-    /// Its name, until another file takes that.
-    #[n(0)]
-    pub name: Option<NameHash>,
-    /// Whether the latest thing saved under that name is this file, as far as it is saved.
-    #[n(1)]
-    pub is_announced: bool,
-    /// The file, as it was when it last matched.
-    #[n(2)]
-    pub stamp: Stamp,
-    /// What has been saved.
-    #[n(3)]
-    pub saved: Fingerprint,
-    /// Whether the file has yet to be compared with that, after it came to rest.
-    #[n(4)]
-    pub is_unchecked: bool,
-    /// The position after its last part, until that is known to be replicated.
-    #[n(5)]
-    pub unsent_until: Option<u64>,
-    #[n(6)]
-    pub origin: Origin,
-    #[n(7)]
-    pub held: Option<Held>,
-    /// The mark of what has been saved.
-    #[n(8)]
-    pub mark: Mark,
-    /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
-    #[n(9)]
-    pub unsent_from: u64,
-    /// Whether the watcher has deleted the file, or is about to. The next one of its name then goes on from it.
-    #[cbor(n(10), default)]
-    pub is_deleted: bool,
-    #[cbor(n(11), default)]
-    pub earlier: Earlier,
-    #[cbor(n(12), default)]
-    pub habit: Habit,
-    /// A hash of its start, once it is so long that nobody could guess that.
-    #[n(13)]
-    pub head: Option<u64>,
-    /// Whether it began under another name.
-    #[cbor(n(14), default)]
-    pub is_renamed: bool,
-    #[cbor(n(15), default)]
-    pub pauses: Pauses,
-    /// Whether the logger has been seen to write this file over the last of its name.
-    #[cbor(n(16), default)]
-    pub has_overwritten: bool,
-    /// What its rows look like, once it has a `head`.
-    #[n(17)]
-    pub row_shape: Option<u16>,
-    /// Unless its last part could not be synced, or it is not of rows.
-    #[n(18)]
-    pub opening: Option<Opening>,
-    /// Once it is deleted, if its rows have times.
-    #[n(19)]
-    pub ending: Option<Ending>,
-    /// Whether it is kept as deleted, though no file may continue it: something else took its own away, or that was binary.
-    #[cbor(n(20), default)]
-    pub is_taken_away: bool,
-    /// Set if it may have [taken its name](super::takeover) from deleted rows.
-    #[n(21)]
-    pub takeover: Option<Takeover>,
-    /// Once a part has said so: the position that must be replicated before its parts stop doing so.
-    #[n(22)]
-    pub takeover_at: Option<u64>,
-    /// Whether the logger has been seen to add to it, or to a file that it continues.
-    #[cbor(n(23), default)]
-    pub has_grown: bool,
-    /// That of the file which it replaced.
-    #[n(24)]
-    pub swelling_before: Option<Swelling>,
-    /// Whether it took its name from deleted rows with no takeover, since they passed for a file of state.
-    #[cbor(n(25), default)]
-    pub follows_state: bool,
-}
-
-/// How the start of a file was saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub enum Origin {
-    /// Like the rest.
-    #[n(0)]
-    Marked,
-    /// This many bytes are in parts of the first format.
-    #[n(1)]
-    Unmarked(#[n(0)] u64),
-    /// The first format saved it as gzip, under another name. Nothing can be added to that.
-    #[n(2)]
-    Gzipped,
-    /// Some of it may never reach an archive.
-    #[n(3)]
-    Lost,
-}
-
-impl Cursor {
-    pub fn new(name: NameHash, stamp: Stamp) -> Self {
-        let (name, saved, origin) = (Some(name), Fingerprint::EMPTY, Origin::Marked);
-        Self {
-            name,
-            is_announced: false,
-            stamp,
-            saved,
-            is_unchecked: true,
-            unsent_until: None,
-            origin,
-            held: None,
-            mark: 0,
-            unsent_from: 0,
-            is_deleted: false,
-            earlier: Earlier::default(),
-            habit: Habit::Unknown,
-            head: None,
-            is_renamed: false,
-            pauses: Pauses::Unknown,
-            has_overwritten: false,
-            row_shape: None,
-            opening: None,
-            ending: None,
-            is_taken_away: false,
-            takeover: None,
-            takeover_at: None,
-            has_grown: false,
-            swelling_before: None,
-            follows_state: false,
-        }
-    }
-
-    fn is_possible(&self) -> bool {
-        self.saved.is_possible()
-            && self.earlier.is_possible()
-            && self.held.is_none_or(|held| held.from.len <= self.saved.len)
-    }
-
-    /// Whether its file, as it was last seen, has bytes that are not saved, or is empty and not known to be.
-    pub fn has_unsaved(&self) -> bool {
-        self.saved.len < self.stamp.len || self.stamp.len == 0 && !self.is_announced
-    }
-
-    /// What its next part follows.
-    pub fn next_from(&self) -> (Fingerprint, Mark) {
-        if self.origin == Origin::Lost {
-            (Fingerprint::EMPTY, self.earlier.mark)
-        } else {
-            (self.saved, self.mark)
-        }
-    }
-}
-
 #[derive(Encode, Decode)]
 pub enum Slot {
     /// How many objects the outbox had lost when the cursors were last checked against it, and how many of those were only unread.
+    /// Last, whether files may still be found whose cursors were lost.
     #[n(0)]
-    Losses(#[n(0)] u64, #[n(1)] Option<u64>),
+    Losses(#[n(0)] u64, #[n(1)] Option<u64>, #[n(2)] Option<bool>),
     #[n(1)]
     Cursor(#[n(0)] u64, #[n(1)] Box<Cursor>),
 }
@@ -221,10 +67,12 @@ pub struct Cursors {
     needs_sync: bool,
     /// Whether some of the file could not be read or written, so that it is to be replaced.
     is_unsound: bool,
+    /// Whether a file with no cursor may have had one, as on a new card.
+    may_have_forgotten: bool,
 }
 
 impl Cursors {
-    /// A damaged slot costs only radio bytes: its file is saved again, as a new version. The cursors of `held` rows do not rest.
+    /// A damaged slot costs only radio bytes: its file is saved again, and a reader finds that it is the same. The cursors of `held` rows do not rest.
     pub fn load(dir: &Path, sync: Fsync, many: usize, held: &Range<u64>) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let (path, file) = open_newest(dir)?;
@@ -246,11 +94,15 @@ impl Cursors {
             dirty,
             needs_sync,
             is_unsound,
+            may_have_forgotten: false,
         };
         let mut is_unreadable = false;
         for slot in 0..slots {
             let read = read_slot(&cursors.file, slot);
             is_unreadable |= read.is_err();
+            if !matches!(read, Ok(Some(_))) && !is_blank(&cursors.file, slot) {
+                cursors.set_may_have_forgotten(true);
+            }
             cursors.take(slot, read.unwrap_or_default(), held);
         }
         cursors.is_unsound = is_unreadable;
@@ -259,8 +111,9 @@ impl Cursors {
 
     fn take(&mut self, slot: u64, contents: Option<Slot>, held: &Range<u64>) {
         match (slot, contents) {
-            (0, Some(Slot::Losses(lost, unread))) => {
-                self.losses = Losses { lost, unread: unread.unwrap_or(0) }
+            (0, Some(Slot::Losses(lost, unread, may_have_forgotten))) => {
+                self.losses = Losses { lost, unread: unread.unwrap_or(0) };
+                self.may_have_forgotten = may_have_forgotten.unwrap_or(false);
             }
             (0, _) => {}
             (_, Some(Slot::Cursor(number, cursor))) => {
@@ -326,6 +179,16 @@ impl Cursors {
         }
     }
 
+    pub fn may_have_forgotten(&self) -> bool {
+        self.may_have_forgotten
+    }
+
+    pub fn set_may_have_forgotten(&mut self, may: bool) {
+        if std::mem::replace(&mut self.may_have_forgotten, may) != may {
+            self.dirty.insert(0, None);
+        }
+    }
+
     pub fn losses(&self) -> Losses {
         self.losses
     }
@@ -385,8 +248,10 @@ impl Cursors {
 
     fn bytes_of(&self, slot: u64, number: Option<u64>) -> io::Result<[u8; SLOT_BYTES]> {
         match number.and_then(|number| Some((number, self.get(number)?))) {
-            Some((number, cursor)) => Slot::Cursor(number, cursor.clone().into()).encode(),
-            None if slot == 0 => Slot::Losses(self.losses.lost, Some(self.losses.unread)).encode(),
+            Some((number, cursor)) => Slot::Cursor(number, cursor.for_the_disk().into()).encode(),
+            None if slot == 0 => {
+                Slot::Losses(self.losses.lost, Some(self.losses.unread), Some(self.may_have_forgotten)).encode()
+            }
             None => Ok([0; SLOT_BYTES]),
         }
     }
@@ -419,15 +284,21 @@ fn path_of(dir: &Path, number: u8) -> PathBuf {
     if number == 1 { dir.join(FILE) } else { dir.join(format!("{FILE}.{number}")) }
 }
 
-/// The names in the cursors in `dir`, which a watcher may be using.
+/// The names of the files that are there, by the cursors in `dir`, which a watcher may be using.
 pub fn names_in(dir: &Path) -> HashSet<Key> {
     let Ok(file) = File::open(path_of(dir, newest_in(dir).unwrap_or(1))) else { return HashSet::new() };
     let slots = file.metadata().map_or(0, |it| it.len()) / SLOT_BYTES as u64;
     let name_in = |slot| match read_slot(&file, slot) {
-        Ok(Some(Slot::Cursor(_, cursor))) => cursor.name.map(key_of),
+        Ok(Some(Slot::Cursor(_, cursor))) if !cursor.is_gone => cursor.name.map(key_of),
         _ => None,
     };
     (1..slots).filter_map(name_in).collect()
+}
+
+/// Whether it is free, and not damaged or missing.
+fn is_blank(file: &File, slot: u64) -> bool {
+    let mut bytes = [0; SLOT_BYTES];
+    file.read_exact_at(&mut bytes, slot * SLOT_BYTES as u64).is_ok() && bytes == [0; SLOT_BYTES]
 }
 
 fn read_slot(file: &File, slot: u64) -> io::Result<Option<Slot>> {
@@ -451,6 +322,9 @@ impl Slot {
         let (checksum, cbor) = bytes.split_at(CHECKSUM_BYTES);
         let slot =
             blake3::hash(cbor).as_bytes().starts_with(checksum).then(|| minicbor::decode(cbor).ok())?;
-        slot.filter(|slot| !matches!(slot, Self::Cursor(_, cursor) if !cursor.is_possible()))
+        match slot? {
+            Self::Cursor(number, cursor) => Some(Self::Cursor(number, cursor.checked()?.into())),
+            losses => Some(losses),
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::num::NonZero;
 use blindmesh_platform::files::FileExt;
 
 use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
+use crate::watch::files::Stamp;
 use crate::watch::found::Stillness;
 
 /// The start of a name's hash. Of two names that share one, only one rests.
@@ -29,8 +30,6 @@ pub struct Rest {
     pub stillness: Option<Stillness>,
     /// Whether the listing that is under way has found its file.
     pub is_listed: bool,
-    /// Whether the last one had not.
-    pub is_missing: bool,
 }
 
 pub fn key_of(name: NameHash) -> Key {
@@ -49,6 +48,11 @@ impl Resting {
     pub(super) fn key_of(&self, number: u64) -> Option<Key> {
         let mut all = self.has(number).then(|| self.all.iter())?;
         all.find(|(_, rest)| rest.number == number).map(|(&key, _)| key)
+    }
+
+    /// Whether the file of one of them may have this inode.
+    pub fn may_have(&self, stamp: Stamp) -> bool {
+        self.all.values().any(|rest| rest.inode == stamp.short_inode())
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {
@@ -70,11 +74,11 @@ impl Cursors {
         let Some((slot, cursor)) = self.all.get(&number) else { return false };
         let is_written = !self.dirty.contains_key(slot) && !self.is_unsound;
         let key = cursor.name.map(key_of).filter(|key| is_written && !self.resting.all.contains_key(key));
-        let (Some(key), Ok(slot), false) = (key, u32::try_from(*slot), cursor.is_deleted) else {
+        let (Some(key), Ok(slot), false) = (key, u32::try_from(*slot), cursor.is_gone) else {
             return false;
         };
         let (unsent_until, inode) = (cursor.unsent_until.and_then(NonZero::new), cursor.stamp.short_inode());
-        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false, is_missing: false };
+        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false };
         self.resting.all.insert(key, rest);
         self.resting.numbers.insert(number);
         self.all.remove(&number);
@@ -94,6 +98,7 @@ impl Cursors {
         }
         self.free_slots.insert(slot);
         self.dirty.insert(slot, None);
+        self.set_may_have_forgotten(true);
         None
     }
 
@@ -109,7 +114,7 @@ impl Cursors {
         let unsent =
             self.resting.all.iter().filter(|(_, it)| it.unsent_until.is_some_and(|end| end.get() <= ends_by));
         for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
-            let Rest { stillness, is_missing, .. } = self.resting.all[&key];
+            let Rest { stillness, .. } = self.resting.all[&key];
             let Some(number) = self.wake(key) else { continue };
             if self.get(number).is_some_and(is_wanted) {
                 count += 1;
@@ -118,7 +123,6 @@ impl Cursors {
             }
             let is_announced = self.get(number).is_some_and(|it| it.is_announced);
             self.rest(number, stillness.filter(|_| is_announced));
-            self.resting.get_mut(key).into_iter().for_each(|rest| rest.is_missing = is_missing);
         }
         count
     }

@@ -1,17 +1,18 @@
 //! Deleting the files that are finished and saved.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_platform::files::Lease;
+use blindmesh_platform::files::{Lease, open_without_following};
 
 use super::{CURSORS, Tracker};
-use crate::watch::cursors::Cursor;
-use crate::watch::ending::Ending;
-use crate::watch::files::{self, Stamp};
-use crate::watch::losses;
+use crate::watch::cards::Place;
+use crate::watch::database::WAL;
+use crate::watch::files::Stamp;
+use crate::watch::source::Source;
+use crate::watch::{doomed, losses};
 
 impl Tracker {
     pub(in crate::watch) fn is_deletion_due(&self) -> bool {
@@ -22,9 +23,10 @@ impl Tracker {
     pub(in crate::watch) fn closed_and_done_with(&mut self) -> Vec<String> {
         let mut names: Vec<_> = self.found.keys().filter(|name| self.is_done_with(name)).cloned().collect();
         names.retain(|name| {
-            let lease = lease(&self.path_of(name));
+            let lease = self.lease(name);
             self.trouble.attempt(name, lease).is_some()
         });
+        self.keep_open();
         names
     }
 
@@ -48,67 +50,66 @@ impl Tracker {
     pub(in crate::watch) fn delete_finished(&mut self, names: &[String], outbox: OutboxMarks) {
         let checked = losses::check(&mut self.cursors, outbox);
         self.trouble.attempt(CURSORS, checked);
-        let names: Vec<_> = names.iter().filter(|name| self.is_done_with(name)).collect();
-        let numbers: Vec<_> = names.iter().filter_map(|&name| self.found.get(name)?.number).collect();
-        // This is durable first, so that no power cut can part a file from the next of its name. A scan that finds
-        // the file still there takes it back.
-        for (name, &number) in names.iter().zip(&numbers) {
-            let file = files::open(&self.path_of(name)).ok();
-            self.cursors.update(number, |cursor| {
-                cursor.is_deleted = true;
-                // No row could show that the next file was to replace a binary one, so that is never joined to it.
-                cursor.is_taken_away = file
-                    .as_ref()
-                    .is_some_and(|it| files::has_binary_end(name, it, cursor.saved.len).unwrap_or(false));
-                file.iter().for_each(|file| cursor.note_if_database(file));
-                let rows = file.filter(|_| files::has_lines(name));
-                cursor.ending = rows.and_then(|file| Ending::of(&file, cursor.saved.len));
-            });
-        }
-        self.cursors.sync_soon();
-        let is_noted = self.commit();
-        for (name, number) in names.into_iter().zip(numbers) {
-            let deleted = if is_noted { self.delete(name, number) } else { Ok(false) };
-            if !self.trouble.attempt(name, deleted) {
-                self.cursors.update(number, |cursor| cursor.is_deleted = false);
-            } else if self.cursors.get(number).is_some_and(|it| it.is_log(name) || it.may_have_swollen()) {
-                self.cursors.update(number, Cursor::forget_short_contents);
-            } else {
-                self.cursors.remove(number);
+        // A cursor is marked only once its file has gone. After a crash in between, the next scan finds it missing.
+        for name in names {
+            let Some(number) = self.found.get(name).and_then(|it| it.number).filter(|_| self.is_done_with(name))
+            else {
+                continue;
+            };
+            let deleted = self.delete(name, number);
+            if self.trouble.attempt(name, deleted) {
+                self.found.remove(name);
+                self.cursors.update(number, |cursor| cursor.is_gone = true);
             }
         }
+        self.keep_open();
         self.cursors.sync_soon();
         self.commit();
     }
 
     fn is_done_with(&self, name: &str) -> bool {
-        let Some(found) = self.found.get(name).filter(|found| found.is_finished()) else { return false };
-        self.is_saved(found) && self.cursor_of(found).is_some_and(|(_, it)| found.has_rested_for(it.stay()))
+        let Some(found) = self.found.get(name) else { return false };
+        found.is_finished() && self.is_saved(found) && found.departed.is_none()
     }
 
     /// Deletes a file if nothing has it open, and every byte of it has been saved. Says whether it did.
     fn delete(&mut self, name: &str, number: u64) -> io::Result<bool> {
-        let path = self.path_of(name);
-        let (Some(cursor), Some(lease)) = (self.cursors.get(number), lease(&path)?) else { return Ok(false) };
-        if !cursor.saved.matches_all(lease.file())? {
+        let (Some(lease), Some(cursor)) = (self.lease(name)?, self.cursors.get(number)) else { return Ok(false) };
+        let (place, stamp) = (self.folder.place(name), cursor.stamp);
+        // A database's last commits may be only in its log, which must go with it.
+        if self.wals.contains(name) {
+            return Err(io::Error::other(format!(
+                "it is saved, but is not deleted while {name}{WAL} is there. SQLite removes that when the database \
+                 is next opened and closed"
+            )));
+        }
+        if !cursor.saved.matches_all(&Source::of(File::try_clone(lease.file())?, place.card.clone()))? {
             // Its stamp may not show the change, so the next scan is made to look.
             self.found.remove(name);
             self.cursors.update(number, |cursor| cursor.is_unchecked = true);
             return Ok(false);
         }
-        if Stamp::at(&path)? != cursor.stamp || !lease.is_unbroken() {
-            return Ok(false);
+        place.run(move |path| {
+            Ok(Stamp::at(path)? == stamp && lease.is_unbroken() && doomed::delete_unless_wanted(path, &lease)?)
+        })
+    }
+
+    /// `None` if something has the file open. The watcher's own handle would count, so that is closed.
+    fn lease(&mut self, name: &str) -> io::Result<Option<Lease>> {
+        if let Some(number) = self.found.get(name).and_then(|found| found.number) {
+            self.handles.close(number);
         }
-        files::delete_unless_wanted(&path, &lease)
+        take_lease(&self.folder.place(name))
     }
 }
 
-/// `None` if something has the file open.
-fn lease(path: &Path) -> io::Result<Option<Lease>> {
-    Lease::take(files::open(path)?).map_err(|error| {
-        io::Error::other(format!(
-            "it is saved, but is not deleted, since nothing shows whether a program has it open. That takes a local \
-             disk, and a node that owns the file or has CAP_LEASE ({error})"
-        ))
+fn take_lease(place: &Place) -> io::Result<Option<Lease>> {
+    place.run(|path| {
+        Lease::take(open_without_following(path)?).map_err(|error| {
+            io::Error::other(format!(
+                "it is saved, but is not deleted, since nothing shows whether a program has it open. That takes a \
+                 local disk, and a node that owns the file or has CAP_LEASE ({error})"
+            ))
+        })
     })
 }

@@ -2,19 +2,19 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
-use std::path::PathBuf;
 use std::time::Instant;
 
 use super::{Tracker, is_saved};
 use crate::watch::cursors::resting::{Key, key_of};
 use crate::watch::cursors::{Cursor, hash_name};
+use crate::watch::database::WAL;
 use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
 
 /// One listing, as it goes.
-struct Intake {
+struct Intake<'a> {
     now: Instant,
-    before: BTreeMap<String, Found>,
+    before: &'a mut BTreeMap<String, Found>,
     /// Of the cursors that are awake. Their files must be attended to, or would be taken to have gone.
     names: HashSet<Key>,
     inodes: HashSet<u64>,
@@ -37,27 +37,23 @@ impl Tracker {
         });
     }
 
-    /// Lists the folder into `found`, and wakes the cursors that are needed.
-    pub(super) fn take_in(
-        &mut self,
-        mut before: BTreeMap<String, Found>,
-        silent: &[PathBuf],
-        now: Instant,
-    ) -> Listed {
-        before.append(&mut self.shelved);
-        let names = self.cursors.iter().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
-        let inodes = self.cursors.iter().map(|(_, cursor)| cursor.stamp.inode).collect();
+    /// Lists the folder into `found`, and wakes the cursors that are needed. It leaves in `before` the files that have gone.
+    pub(super) fn take_in(&mut self, before: &mut BTreeMap<String, Found>, now: Instant) -> Listed {
+        let present = || self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone || cursor.name.is_none());
+        let names = present().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
+        let inodes = present().map(|(_, cursor)| cursor.stamp.inode).collect();
         let mut intake = Intake { now, before, names, inodes, room: self.room() };
-        let (folder, mut trouble) = (self.options.folder.clone(), std::mem::take(&mut self.trouble));
+        let (folder, mut trouble) = (self.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
-        let listed = files::list(&folder, silent, &mut trouble, &mut |name, stamp| {
-            self.consider(&mut intake, name, stamp)
+        let mut listed = files::list(&folder, &mut trouble, &mut |name, stamp| {
+            // Its log may be listed after it, so this goes by the last listing to say that it has one.
+            let wal = self.wals.contains(name).then(|| folder.place(&format!("{name}{WAL}")).run(Stamp::at));
+            self.consider(&mut intake, name, wal.and_then(Result::ok).map_or(stamp, |wal| stamp.with_wal(wal)))
         });
         self.trouble = trouble;
-        intake.before.retain(|name, _| silent.iter().any(|card| self.path_of(name).starts_with(card)));
-        self.shelved = intake.before;
+        self.wals = std::mem::take(&mut listed.wals).into_iter().collect();
         self.left_unsaved.clear();
-        self.wake_missing(self.has_deferred || !silent.is_empty(), listed.has_failed, now);
+        self.wake_missing(self.has_deferred || listed.has_failed);
         listed
     }
 
@@ -79,9 +75,8 @@ impl Tracker {
         if let Some(rest) = self.cursors.resting.get_mut(key) {
             // Another file may have its name and be left for later, while its own is taken up under a new one.
             (rest.is_listed, is_unseen) = (rest.inode == stamp.short_inode(), rest.stillness.is_none());
-            before = before.or_else(|| rest.stillness?.recall(name, stamp, now, finished_after));
+            before = before.or_else(|| rest.stillness?.recall(stamp, now, finished_after));
             if !is_awake && rest.stillness.zip(before.as_ref()).is_some_and(|(it, found)| it.lasts(found)) {
-                rest.is_missing = false;
                 return;
             }
         }
@@ -90,9 +85,9 @@ impl Tracker {
             let Some(room) = intake.room.checked_sub(1) else { return };
             intake.room = room;
         }
-        let woken = self.wake(key, now).and_then(|number| self.cursors.get(number));
-        let mut found = Found::new(name, stamp, before.as_ref(), now, finished_after);
-        // A gateway that is never up for long would otherwise wait for ever for such a file to hold still, or to be finished.
+        let woken = self.cursors.wake(key).and_then(|number| self.cursors.get(number));
+        let mut found = Found::new(stamp, before.as_ref(), now, finished_after);
+        // A gateway that is never up for long would otherwise wait for ever for such a file to hold still.
         if is_unseen && woken.is_none_or(Cursor::has_unsaved) {
             found.make_overdue();
         }
@@ -100,33 +95,19 @@ impl Tracker {
     }
 
     /// Wakes the cursors whose names have gone: those that a file of this scan may have, and others as there is room.
-    fn wake_missing(&mut self, is_partial: bool, has_failed: bool, now: Instant) {
+    fn wake_missing(&mut self, is_partial: bool) {
         let inodes: HashSet<_> = self.found.values().map(|found| found.stamp.short_inode()).collect();
-        let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_deleted).count();
+        let present = self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone).count();
         let lost = present.saturating_sub(self.found.len());
         // A file that is left for the next scan may yet want any of them.
-        let mut room = if is_partial || has_failed { 0 } else { self.cursors.many.saturating_sub(lost) };
+        let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         for (key, rest) in self.cursors.resting.iter_mut() {
-            if std::mem::take(&mut rest.is_listed) {
-                continue;
-            }
-            if room > 0 || inodes.contains(&rest.inode) {
+            if !std::mem::take(&mut rest.is_listed) && (room > 0 || inodes.contains(&rest.inode)) {
                 room = room.saturating_sub(1);
                 wanted.push(key);
-            } else if !std::mem::replace(&mut rest.is_missing, true) && !has_failed {
-                self.matcher.note_gone(key);
             }
         }
-        wanted.into_iter().for_each(|key| _ = self.wake(key, now));
-    }
-
-    fn wake(&mut self, key: Key, now: Instant) -> Option<u64> {
-        let was_missing = self.cursors.resting.get_mut(key)?.is_missing;
-        let number = self.cursors.wake(key)?;
-        if was_missing {
-            self.matcher.note_long_lost(number, now);
-        }
-        Some(number)
+        wanted.into_iter().for_each(|key| _ = self.cursors.wake(key));
     }
 }

@@ -1,5 +1,6 @@
 //! The steps of a round: deciding what to save, noting what was saved, and deleting what is done with.
 
+mod cutting;
 mod deletion;
 mod intake;
 
@@ -11,25 +12,21 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_platform::files::wait_for_writes;
-use blindmesh_seal::{Entropy, OsEntropy};
+use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
-use super::cards::Cards;
+use self::cutting::WallClock;
+use super::cards::Folder;
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
-use super::emptying::{self, Opening};
-use super::files::{self, Listed, Stamp};
-use super::found::Found;
-use super::matching::{Matcher, Scan, random};
-use super::piece::Piece;
+use super::files::Listed;
+use super::found::{Found, ToSave};
+use super::handles::Handles;
+use super::matching::{Allowance, Matcher, Scan};
+use super::piece::{Bytes, Piece};
 use super::presence::Presence;
-use super::trouble::Trouble;
-use super::{Options, gathering, losses, taken, upgrade};
+use super::trouble::{Trouble, explained};
+use super::{Options, gathering, losses, upgrade};
 
-/// The most of a file of lines that one part takes.
-const MAX_PART_BYTES: u64 = 16 << 20;
-/// The most files that one scan saves parts of.
-const MAX_PIECES: usize = 16_384;
 const MANY_CURSORS: usize = 1024;
 /// What an alert calls the cursors.
 pub(super) const CURSORS: &str = "the record of what is saved";
@@ -63,9 +60,13 @@ pub struct Tracker {
     state: PathBuf,
     cursors: Cursors,
     presence: Presence,
-    cards: Cards,
-    /// The files of silent cards, as they were last found.
-    shelved: BTreeMap<String, Found>,
+    folder: Folder,
+    handles: Handles,
+    /// The databases that had a write-ahead log at the last look.
+    wals: HashSet<String>,
+    allowance: Allowance,
+    clock: WallClock,
+    left_alone: usize,
     matcher: Matcher,
     entropy: Box<dyn Entropy>,
     found: BTreeMap<String, Found>,
@@ -73,6 +74,8 @@ pub struct Tracker {
     held_names: HashMap<NameHash, String>,
     /// Until the first look: the files that the last process saw, and did not save all of.
     left_unsaved: HashSet<Key>,
+    /// The files of which the last scan found pieces.
+    offered: Vec<u64>,
     has_backlog: bool,
     /// Whether the last look left files for the next.
     has_deferred: bool,
@@ -81,7 +84,6 @@ pub struct Tracker {
     /// Whether the last look found a file in the place of another.
     has_displaced: bool,
     rows_saved_at: Option<Instant>,
-    is_noted_running: bool,
     trouble: Trouble,
 }
 
@@ -100,25 +102,28 @@ impl Tracker {
         losses::check_at_start(&mut cursors, outbox)?;
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
-        let matcher = Matcher::new(options.delete, emptying::was_stopped(state));
         Ok(Self {
+            folder: Folder::new(options.folder.clone()),
             options,
             state: state.to_owned(),
             cursors,
             presence,
-            cards: Cards::default(),
-            shelved: BTreeMap::new(),
-            matcher,
+            handles: Handles::default(),
+            wals: HashSet::new(),
+            allowance: Allowance::default(),
+            clock: WallClock::default(),
+            left_alone: 0,
+            matcher: Matcher::default(),
             entropy,
             found,
             held_names: HashMap::new(),
             left_unsaved,
+            offered: Vec::new(),
             has_backlog,
             has_deferred: false,
             unsaved_pieces: 0,
             has_displaced,
             rows_saved_at: None,
-            is_noted_running: false,
             trouble,
         })
     }
@@ -127,27 +132,11 @@ impl Tracker {
     pub(super) fn scan(&mut self, now: Instant, outbox: OutboxMarks) -> Vec<Piece> {
         let checked = losses::check(&mut self.cursors, outbox);
         self.trouble.attempt(CURSORS, checked);
-        let heeded = taken::heed(&self.state, &mut self.cursors);
-        self.trouble.attempt(CURSORS, heeded);
         self.let_rest(&outbox.held());
         self.look(now);
-        let pieces = self.new_pieces(outbox.released);
+        let pieces = self.new_pieces(now);
         self.unsaved_pieces = pieces.len();
-        if !self.commit() {
-            return Vec::new();
-        }
-        if !self.is_noted_running {
-            self.is_noted_running = emptying::note_running(&self.state).is_ok();
-        }
-        pieces
-    }
-
-    /// Records that the watcher was stopped, and did not lose its power.
-    pub(super) fn stop(&self) {
-        if !self.matcher.may_have_missed_a_cut() {
-            // Without this, a clean stop is only taken for a power cut.
-            let _ = emptying::note_stopped(&self.state);
-        }
+        if self.commit() { pieces } else { Vec::new() }
     }
 
     /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
@@ -157,8 +146,8 @@ impl Tracker {
         !self.has_displaced
             && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
-            && pieces.iter().all(|piece| files::has_lines(&piece.name))
-            // A write that adds no row would be gathered into the rows before it, and pass for a copy of those.
+            // A part that only gives a file its name must not be gathered into the rows before or after it.
+            && pieces.iter().all(|piece| piece.is_of_a_stream && (piece.size() > 0 || piece.from.len == 0))
             && !with_cursors.clone().any(|(piece, it)| piece.size() == 0 && it.held_among(&held).is_some())
             && gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), &held)
             && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
@@ -171,6 +160,13 @@ impl Tracker {
             if let Some(found) = self.found.get_mut(&piece.name) {
                 found.note_saved(piece);
             }
+        }
+        for number in std::mem::take(&mut self.offered) {
+            self.cursors.update(number, |cursor| cursor.offered = None);
+        }
+        for found in self.found.values_mut() {
+            // A snapshot takes room on the card.
+            found.to_save = ToSave::Nothing;
         }
         if self.trouble.is_empty() && !self.has_backlog {
             for (name, _) in self.found.iter().filter(|(_, found)| found.is_elusive()) {
@@ -206,7 +202,7 @@ impl Tracker {
         for (name, number, cursor) in self.listed() {
             let Some(rows) = cursor.held_among(held) else { continue };
             pieces.push(Piece {
-                path: self.path_of(name),
+                bytes: self.bytes_of(name, number),
                 name: self.held_names.get(&rows.name)?.clone(),
                 number,
                 origin: cursor.origin,
@@ -217,9 +213,8 @@ impl Tracker {
                 after: cursor.mark,
                 written_ns: rows.written_ns,
                 more_follows: false,
-                ends_a_row: false,
-                opening: cursor.opening,
-                takeover: rows.takeover,
+                is_of_a_stream: true,
+                displaces: rows.displaces.unwrap_or(Displaces::Log),
             });
         }
         (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
@@ -287,119 +282,58 @@ impl Tracker {
 
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
-        let (folder, before) = (&self.options.folder.clone(), std::mem::take(&mut self.found));
-        let presence = self.presence.check(folder, &mut self.trouble);
-        self.trouble.gone = presence.err().map(|error| format!("{}: {error}", folder.display()));
+        let (root, mut before) = (&self.options.folder.clone(), std::mem::take(&mut self.found));
+        let complaint = |error: io::Error| format!("{}: {}", root.display(), explained(&error));
+        self.trouble.gone = self.presence.check(root, &mut self.trouble).err().map(complaint);
         if self.trouble.gone.is_some() {
-            self.matcher.lose_sight();
+            self.presence.lose_sight();
+            self.handles = Handles::default();
             self.has_deferred = false;
             return;
         }
-        self.cards.try_all(folder);
-        let silent = self.cards.silent();
-        let glance = self.presence.glance(folder, &silent);
-        let Listed { mounts, has_failed } = self.take_in(before, &silent, now);
-        let cards = self.presence.check_below(folder, &mounts, &mut self.trouble);
-        self.trouble.gone = cards.err().map(|error| format!("{}: {error}", folder.display()));
-        self.trouble.gone = self.trouble.gone.take().or_else(|| self.cards.complaint());
-        let is_out_of_sight = self.trouble.gone.is_some() || !silent.is_empty();
-        if self.presence.has_new_card(folder, &mounts, &silent) || is_out_of_sight {
-            self.matcher.lose_sight();
+        self.folder.find_cards();
+        self.presence.begin_look(&self.folder);
+        let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&mut before, now);
+        let cards = self.presence.check_below(root, &mounts, &mut self.trouble);
+        self.trouble.gone = self.folder.complaint().or(cards.err().filter(|_| !has_failed).map(complaint));
+        if left_alone > self.left_alone * 2 {
+            tracing::info!(count = left_alone, "the watched folder has hidden or unfinished files, which are not saved");
+            self.left_alone = left_alone;
         }
+        self.allowance.refill(now, self.options.finished_after);
         let mut scan = Scan {
-            folder,
-            glance: &glance,
+            folder: &self.folder,
+            options: &self.options,
+            scratch: &self.state,
+            presence: &self.presence,
+            wals: &self.wals,
             cursors: &mut self.cursors,
+            handles: &mut self.handles,
             trouble: &mut self.trouble,
             entropy: &mut *self.entropy,
             now,
+            has_allowance: self.allowance.is_left(),
             is_partial: self.has_deferred,
-            may_lack_files: has_failed || !silent.is_empty(),
+            may_lack_files: has_failed,
             has_displaced: false,
+            snapshots: 0,
         };
-        self.matcher.assign(&mut scan, &mut self.found);
+        self.matcher.assign(&mut scan, &mut self.found, &before);
         self.has_displaced = scan.has_displaced;
-        if is_out_of_sight || glance.is_outdated() {
-            self.matcher.lose_sight();
-        }
+        self.keep_open();
         self.note_held_names();
         for found in self.found.values_mut().filter(|found| is_saved(&self.cursors, found)) {
             found.note_progress();
         }
     }
 
-    pub(super) fn new_pieces(&mut self, released: u64) -> Vec<Piece> {
-        let mut pieces = Vec::new();
-        self.has_backlog = false;
-        let mut all = std::mem::take(&mut self.found);
-        for (name, found) in &mut all {
-            let piece = self.new_piece(name, found, released);
-            found.awaits_ending = found.has_lines && matches!(piece, Ok(None));
-            let Some(mut piece) = self.trouble.attempt(name, piece) else { continue };
-            if let Some(cursor) = self.cursors.get(piece.number).filter(|cursor| cursor.saved != piece.to) {
-                piece.after = cursor.new_mark(random(&mut *self.entropy), piece.adds_a_row());
-            }
-            self.has_backlog |= found.stamp.len.saturating_sub(piece.from.len) > MAX_PART_BYTES;
-            pieces.push(piece);
-            if pieces.len() == MAX_PIECES {
-                self.has_backlog = true;
-                break;
-            }
-        }
-        self.found = all;
-        pieces
+    fn keep_open(&mut self) {
+        self.handles.keep_open(&self.folder, &self.found);
     }
 
-    /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
-    fn new_piece(&self, name: &str, found: &Found, released: u64) -> io::Result<Option<Piece>> {
-        let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
-            return Ok(None);
-        };
-        let (path, (from, before)) = (self.path_of(name), cursor.next_from());
-        let file = files::open(&path)?;
-        // What is saved of a file that has grown since is a version only if it is whole lines.
-        let is_saved_part_whole = found.stamp.len == from.len || found.has_lines;
-        let name_alone = (!cursor.is_announced && from.len > 0 && is_saved_part_whole).then_some(from.len);
-        let Some(end) = end_of_piece(name, found, &file, from.len)?.or(name_alone) else { return Ok(None) };
-        if end == from.len && !found.may_announce() {
-            return Ok(None);
-        }
-        // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
-        // are worth saving even if it fails.
-        let opening = if end > from.len {
-            file.sync_data().ok().filter(|()| found.has_lines).and_then(|()| Opening::of(&file, end))
-        } else {
-            cursor.opening
-        };
-        let ends_a_row =
-            end > from.len && (!found.has_lines || files::end_of_lines(&file, end - 1, end)?.is_some());
-        let (name, origin, earlier) = (name.to_owned(), cursor.origin, cursor.earlier);
-        let more_follows = end < found.stamp.len && found.stamp.len - from.len > MAX_PART_BYTES;
-        let (after, written_ns) = (cursor.mark, found.stamp.written_ns());
-        let to = from.extend(&file, end)?;
-        // The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
-        if end == from.len {
-            wait_for_writes(&file);
-        }
-        if !found.is_still(Stamp::of(&file)?, ends_a_row) {
-            return Ok(None);
-        }
-        Ok(to.map(|to| Piece {
-            path,
-            name,
-            number,
-            origin,
-            earlier,
-            from,
-            to,
-            before,
-            after,
-            written_ns,
-            more_follows,
-            ends_a_row,
-            opening,
-            takeover: cursor.takeover_due(released),
-        }))
+    /// Where the bytes of a file are. Its handle has them even if it is moved before they are read.
+    fn bytes_of(&self, name: &str, number: u64) -> Bytes {
+        self.handles.get(number).map_or_else(|| Bytes::At(self.folder.place(name)), |it| Bytes::In(it.clone()))
     }
 
     /// The name, number and cursor of each file that was listed.
@@ -416,10 +350,6 @@ impl Tracker {
         is_saved(&self.cursors, found)
     }
 
-    fn path_of(&self, name: &str) -> PathBuf {
-        files::path_of(&self.options.folder, name)
-    }
-
     fn commit(&mut self) -> bool {
         self.cursors.commit().map_err(|error| self.trouble.note(CURSORS, error)).is_ok()
     }
@@ -427,22 +357,5 @@ impl Tracker {
 
 fn is_saved(cursors: &Cursors, found: &Found) -> bool {
     let cursor = found.number.and_then(|number| cursors.get(number));
-    cursor.is_some_and(|cursor| cursor.is_announced && cursor.saved.len >= found.stamp.len)
-}
-
-/// Lines are taken as soon as they are whole; anything else, once a scan finds it unchanged, or it is overdue.
-fn end_of_piece(name: &str, found: &Found, file: &File, start: u64) -> io::Result<Option<u64>> {
-    if !found.has_lines {
-        return Ok((found.holds_still() || found.is_overdue()).then_some(found.stamp.len));
-    }
-    let end = found.stamp.len.min(start + MAX_PART_BYTES);
-    if found.is_finished() && end == found.stamp.len || found.is_left_empty() {
-        return Ok(Some(end));
-    }
-    // One that is still growing is taken as it comes, in case it is rows after all.
-    if (start == 0 || found.holds_still()) && files::is_binary(name, file, found.stamp.len)? {
-        return Ok((found.holds_still() || found.is_overdue()).then_some(end));
-    }
-    Ok(files::end_of_lines(file, start, end)?
-        .or((end < found.stamp.len || found.is_overdue()).then_some(end)))
+    cursor.is_some_and(|it| it.is_announced && it.stamp == found.stamp && !it.has_unsaved())
 }

@@ -1,0 +1,258 @@
+//! What is remembered of one file. The numbers that its fields skip were those of earlier builds.
+
+use std::io;
+
+use blindmesh_seal::{Displaces, Mark};
+use minicbor::{Decode, Encode};
+
+use super::NameHash;
+use crate::watch::files::Stamp;
+use crate::watch::fingerprint::Fingerprint;
+use crate::watch::gathering::Held;
+use crate::watch::landmarks::{Landmarks, Rows, Stretch};
+use crate::watch::source::Source;
+
+/// A thief could check guesses at fewer bytes than this, and other files may have the same by chance.
+pub const LONG_BYTES: u64 = 4096;
+
+/// What an earlier build's `habit` was of a file that it had seen to grow.
+const APPENDS: u8 = 1;
+
+/// One file, for as long as it only grows.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Cursor {
+    /// Its name, until another file takes that.
+    #[n(0)]
+    pub name: Option<NameHash>,
+    /// Whether the latest thing saved under that name is this file, as far as it is saved.
+    #[n(1)]
+    pub is_announced: bool,
+    /// The file, as it was when it last matched.
+    #[n(2)]
+    pub stamp: Stamp,
+    /// What has been saved.
+    #[n(3)]
+    pub saved: Fingerprint,
+    /// Whether the file has yet to be compared with that, after it came to rest.
+    #[n(4)]
+    pub is_unchecked: bool,
+    /// The position after its last part, until that is known to be replicated.
+    #[n(5)]
+    pub unsent_until: Option<u64>,
+    #[n(6)]
+    pub origin: Origin,
+    #[n(7)]
+    pub held: Option<Held>,
+    /// The mark of what has been saved.
+    #[n(8)]
+    pub mark: Mark,
+    /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
+    #[n(9)]
+    pub unsent_from: u64,
+    /// Whether the file has left the folder, or another has its name.
+    #[cbor(n(10), default)]
+    pub is_gone: bool,
+    #[cbor(n(11), default)]
+    pub earlier: Earlier,
+    /// Only an earlier build wrote this.
+    #[n(12)]
+    pub habit: Option<u8>,
+    /// Whether it was given its name as a log is, and not in order to overwrite another file.
+    #[cbor(n(14), default)]
+    pub is_rotated: bool,
+    /// Whether the logger has been seen to add to it, or to the file of which it is a new version.
+    #[cbor(n(23), default)]
+    pub has_grown: bool,
+    /// What it is to the file that had its name before. An earlier build left none.
+    #[n(26)]
+    pub displaces: Option<Displaces>,
+    /// Whether no part of it has been saved under its present name.
+    #[cbor(n(27), default)]
+    pub is_arriving: bool,
+    /// Whether the file that had its name before had grown, and stays listed.
+    #[cbor(n(28), default)]
+    pub follows_a_log: bool,
+    /// Those of what has been saved or offered.
+    #[n(29)]
+    pub landmarks: Option<Landmarks>,
+    /// Set while a part is being saved. After a crash, nothing says whether it was.
+    #[n(30)]
+    pub offered: Option<Offered>,
+    #[n(31)]
+    pub unended: Option<Unended>,
+    /// Whether its logger has been seen to overwrite a last line that had no ending. So none will come.
+    #[cbor(n(32), default)]
+    pub ends_open: bool,
+    /// If it is a database: the length of the snapshot that last matched.
+    #[n(33)]
+    pub snapshot_len: Option<u64>,
+}
+
+/// How the start of a file was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Origin {
+    /// Like the rest.
+    #[n(0)]
+    Marked,
+    /// This many bytes are in parts of the first format.
+    #[n(1)]
+    Unmarked(#[n(0)] u64),
+    /// The first format saved it as gzip, under another name. Nothing can be added to that.
+    #[n(2)]
+    Gzipped,
+    /// Some of it may never reach an archive.
+    #[n(3)]
+    Lost,
+}
+
+/// The deleted files that an earlier build joined this one to. A reader finds their bytes before its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Earlier {
+    #[n(0)]
+    pub len: u64,
+    #[n(1)]
+    pub mark: Mark,
+    /// Whether they end in a part of the first format.
+    #[n(2)]
+    is_unmarked: bool,
+    /// Whether some of them may still be only in the outbox.
+    #[n(3)]
+    pub may_be_unsent: bool,
+}
+
+/// A file up to the end of a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Offered {
+    #[n(0)]
+    pub len: u64,
+    #[n(1)]
+    digest: u64,
+}
+
+/// The last bytes of a file, while they wait to be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Unended {
+    #[n(0)]
+    pub tail: Stretch,
+    /// Since when, in seconds by the gateway's clock.
+    #[n(1)]
+    pub since_s: u32,
+}
+
+impl Earlier {
+    /// Whether parts of the first format end at this offset of a file that follows these.
+    pub fn is_unmarked_up_to(&self, offset: u64, origin: Origin) -> bool {
+        if offset == 0 { self.is_unmarked } else { origin == Origin::Unmarked(offset) }
+    }
+}
+
+impl Offered {
+    pub fn of(file: Fingerprint) -> Self {
+        Self { len: file.len, digest: file.digest(&[0; 32]) }
+    }
+}
+
+impl Cursor {
+    pub fn new(name: NameHash, stamp: Stamp, displaces: Displaces) -> Self {
+        Self {
+            name: Some(name),
+            is_announced: false,
+            stamp,
+            saved: Fingerprint::EMPTY,
+            is_unchecked: true,
+            unsent_until: None,
+            origin: Origin::Marked,
+            held: None,
+            mark: 0,
+            unsent_from: 0,
+            is_gone: false,
+            earlier: Earlier::default(),
+            habit: None,
+            is_rotated: false,
+            has_grown: false,
+            displaces: Some(displaces),
+            is_arriving: true,
+            follows_a_log: false,
+            landmarks: None,
+            offered: None,
+            unended: None,
+            ends_open: false,
+            snapshot_len: None,
+        }
+    }
+
+    /// One that was read from a disk, unless its numbers are impossible.
+    pub(super) fn checked(mut self) -> Option<Self> {
+        self.has_grown |= self.habit.take() == Some(APPENDS);
+        if self.displaces.is_none() && !self.is_announced {
+            // An earlier build had yet to say what it displaces, in a way that has gone.
+            (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
+        }
+        let is_possible = self.saved.is_possible()
+            && self.earlier.len < 1 << 61
+            && self.offered.is_none_or(|it| it.len < 1 << 62)
+            && self.held.is_none_or(|held| held.from.len <= self.saved.len);
+        is_possible.then_some(self)
+    }
+
+    /// Once its file has gone, the disk keeps nothing against which a thief could check a guess at a few bytes.
+    pub(super) fn for_the_disk(&self) -> Self {
+        if !self.is_gone {
+            return self.clone();
+        }
+        let saved = if self.saved.len < LONG_BYTES { self.saved.blanked() } else { self.saved };
+        Self { saved, held: None, landmarks: None, offered: None, unended: None, ..self.clone() }
+    }
+
+    /// A file that an earlier build saved has displaced whatever it was going to.
+    pub fn displaces(&self) -> Displaces {
+        self.displaces.unwrap_or(Displaces::Log)
+    }
+
+    pub fn rows(&self) -> Option<Rows> {
+        self.landmarks?.rows()
+    }
+
+    /// How much of its file may have been saved.
+    pub fn known_len(&self) -> u64 {
+        self.offered.map_or(0, |it| it.len).max(self.saved.len)
+    }
+
+    /// Whether a file begins with all that may have been saved. Unless `is_whole`, only the end of that is checked.
+    pub fn is_start_of(&self, file: &Source, is_whole: bool) -> io::Result<bool> {
+        let has_saved = if is_whole { self.saved.matches_all(file)? } else { self.saved.matches_end(file)? };
+        match self.offered.filter(|it| has_saved && it.len > self.saved.len) {
+            Some(offered) => Ok(self.saved.extend(file, offered.len)?.map(Offered::of) == Some(offered)),
+            None => Ok(has_saved),
+        }
+    }
+
+    /// Whether any more parts can follow those that it has.
+    pub fn can_go_on(&self) -> bool {
+        let has_lost_its_start = self.origin == Origin::Lost && self.earlier.may_be_unsent;
+        self.origin != Origin::Gzipped && !has_lost_its_start
+    }
+
+    /// Whether its file, as it was last seen, has bytes that are not saved, or is empty and not known to be.
+    pub fn has_unsaved(&self) -> bool {
+        let len = self.snapshot_len.unwrap_or(self.stamp.len);
+        self.saved.len < len || len == 0 && !self.is_announced
+    }
+
+    /// What its next part follows.
+    pub fn next_from(&self) -> (Fingerprint, Mark) {
+        if self.origin == Origin::Lost {
+            (Fingerprint::EMPTY, self.earlier.mark)
+        } else {
+            (self.saved, self.mark)
+        }
+    }
+
+    /// Has the whole file saved again. What was saved still serves to recognise it.
+    ///
+    /// The file before it under its name may be lost too, and its word would then fall on a still earlier one.
+    pub fn start_over(&mut self) {
+        (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
+        (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
+    }
+}

@@ -1,0 +1,256 @@
+//! A snapshot of a live SQLite database: its own pages, as they were at one commit.
+//!
+//! SQLite itself would take locks, which can make the logger's write fail, and would make files beside the database.
+//! So the pages are copied with no lock, and the copy is thrown away unless the logger is then seen to have left
+//! them alone. The formats are those of <https://sqlite.org/fileformat2.html>.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use blindmesh_platform::files::is_locked_to_write;
+use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
+
+use super::cards::Folder;
+use super::files::{Stamp, unless_gone};
+use super::source::{Copy, Source};
+
+const MAGIC: &[u8] = b"SQLite format 3\0";
+/// A rollback journal begins with this from before the first page is overwritten until the commit is over.
+const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
+const HEADER_BYTES: u64 = 100;
+const WAL_HEADER_BYTES: u64 = 32;
+const FRAME_HEADER_BYTES: u64 = 24;
+/// A writer locks the first of these for its whole transaction, and the second while it overwrites pages.
+const RESERVED_BYTE: u64 = 0x4000_0001;
+const SHARED_BYTE: u64 = 0x4000_0002;
+/// A multiple of every size of page.
+const BLOCK_BYTES: u64 = 64 << 10;
+const ATTEMPTS: usize = 3;
+
+pub const WAL: &str = "-wal";
+const JOURNAL: &str = "-journal";
+/// SQLite keeps files beside a database, whose names are its own with these added. None is saved.
+pub const SIDE_FILES: [&str; 3] = [WAL, JOURNAL, "-shm"];
+
+#[derive(Clone)]
+pub struct Snapshot {
+    pub source: Source,
+    pub len: u64,
+}
+
+pub struct Database<'a> {
+    pub folder: &'a Folder,
+    pub name: &'a str,
+    pub file: &'a Source,
+    /// Whether it has not changed for so long that a lock on it is no sign of a commit.
+    pub is_long_still: bool,
+}
+
+/// The write-ahead log, up to some frame.
+struct Wal {
+    file: Source,
+    header: Vec<u8>,
+    page_bytes: u64,
+    /// Where the next frame begins, and the checksum so far.
+    next: u64,
+    checksum: [u32; 2],
+}
+
+struct Frame {
+    page: u32,
+    /// Where the page's bytes are.
+    offset: u64,
+    /// How many pages the database has, if this frame ends a commit.
+    pages_after: u32,
+}
+
+/// What the log has that is committed.
+#[derive(Default)]
+struct Committed {
+    offsets: BTreeMap<u32, u64>,
+    pages: Option<u32>,
+}
+
+pub fn is_database(file: &Source) -> io::Result<bool> {
+    Ok(file.read(0, MAGIC.len() as u64)? == MAGIC)
+}
+
+/// The name of the database, if this is one of its side files. A database is empty until its first commit.
+pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
+    let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;
+    let start = Source::open(&folder.place(owner)).and_then(|file| file.read(0, MAGIC.len() as u64));
+    start.is_ok_and(|start| MAGIC.starts_with(&start)).then_some(owner)
+}
+
+impl Database<'_> {
+    /// `None` if the logger was in the way each time. The copy is kept in `scratch`.
+    pub fn snapshot(&self, scratch: &Path) -> io::Result<Option<Snapshot>> {
+        (0..ATTEMPTS).find_map(|_| self.try_snapshot(scratch).transpose()).transpose()
+    }
+
+    fn try_snapshot(&self, scratch: &Path) -> io::Result<Option<Snapshot>> {
+        let (stamp, header) = (Stamp::of(self.file)?, self.file.read(0, HEADER_BYTES)?);
+        match self.wal(&header)? {
+            Some(wal) => self.with_wal(wal, scratch),
+            None => self.alone(stamp, &header, scratch),
+        }
+    }
+
+    /// A commit overwrites pages in place, so none may overlap the copying.
+    fn alone(&self, stamp: Stamp, header: &[u8], scratch: &Path) -> io::Result<Option<Snapshot>> {
+        if self.is_in_mid_commit(header)? {
+            return Ok(None);
+        }
+        let (mut copy, mut hashes) = (Copy::begin(scratch)?, [[0; 32]; 2]);
+        // A file's times can be too coarse to show a commit, so it is read twice.
+        for (pass, hash) in hashes.iter_mut().enumerate() {
+            for offset in (0..stamp.len).step_by(saturating_usize(BLOCK_BYTES)) {
+                let block = self.file.read(offset, BLOCK_BYTES)?;
+                *hash = leaving_no_plaintext(|| *blake3::keyed_hash(hash, &block).as_bytes());
+                if pass == 0 {
+                    copy.add(block)?;
+                }
+            }
+        }
+        let is_untouched = hashes[0] == hashes[1]
+            && !self.is_in_mid_commit(header)?
+            && self.wal(header)?.is_none()
+            && self.file.read(0, HEADER_BYTES)? == header
+            && Stamp::of(self.file)? == stamp;
+        Ok(is_untouched.then(|| Snapshot { source: copy.finish(), len: stamp.len }))
+    }
+
+    fn is_in_mid_commit(&self, header: &[u8]) -> io::Result<bool> {
+        if uses_a_wal(header) {
+            return Ok(false);
+        }
+        let is_locked = |byte| self.file.with(move |file| Ok(is_locked_to_write(file, byte)));
+        let journal = self.side_file(JOURNAL)?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
+        let is_overwriting = is_locked(SHARED_BYTE)?;
+        Ok(match journal {
+            // A writer that has only reserved the file has not touched it. One that has died may have.
+            Some(start) if start == JOURNAL_MAGIC => is_overwriting || !is_locked(RESERVED_BYTE)?,
+            Some(_) => false,
+            // It keeps no journal on the disk. With `locking_mode=exclusive` it keeps the lock between commits too.
+            None => is_overwriting && !self.is_long_still,
+        })
+    }
+
+    /// Commits only add to the log. So the copy is spoilt only if a checkpoint brings a later one into the file, or if
+    /// the log is begun again.
+    fn with_wal(&self, mut wal: Wal, scratch: &Path) -> io::Result<Option<Snapshot>> {
+        let file_len = Stamp::of(self.file)?.len;
+        let Committed { offsets, pages } = wal.committed()?;
+        let (page_bytes, mut copy) = (wal.page_bytes, Copy::begin(scratch)?);
+        let len = pages.map_or(file_len, |pages| u64::from(pages) * page_bytes);
+        // A log is the logger's to write, and could claim any number of pages.
+        if len > Stamp::of(self.file)?.len + wal.next + BLOCK_BYTES {
+            return Ok(None);
+        }
+        for start in (0..len).step_by(saturating_usize(BLOCK_BYTES)) {
+            let size = BLOCK_BYTES.min(len - start);
+            let mut block = self.file.read(start, size)?;
+            block.resize(saturating_usize(size), 0);
+            let pages = block.chunks_mut(saturating_usize(page_bytes));
+            for (page, number) in pages.zip(start / page_bytes + 1..) {
+                let Some(&offset) = u32::try_from(number).ok().and_then(|it| offsets.get(&it)) else { continue };
+                let newer = wal.file.read(offset, page_bytes)?;
+                if newer.len() != page.len() {
+                    return Ok(None);
+                }
+                page.copy_from_slice(&newer);
+            }
+            copy.add(block)?;
+        }
+        while let Some(later) = wal.next_frame()? {
+            let start = u64::from(later.page - 1) * page_bytes;
+            let was_read_from_the_file = start < len && !offsets.contains_key(&later.page);
+            if was_read_from_the_file
+                && self.file.read(start, page_bytes)? == wal.file.read(later.offset, page_bytes)?
+            {
+                return Ok(None);
+            }
+        }
+        let is_shrunk = Stamp::of(self.file)?.len < file_len.min(len);
+        let header = self.side_file(WAL)?.map(|it| it.read(0, WAL_HEADER_BYTES)).transpose()?;
+        let is_sound = !is_shrunk && header == Some(wal.header);
+        Ok(is_sound.then(|| Snapshot { source: copy.finish(), len }))
+    }
+
+    fn wal(&self, header: &[u8]) -> io::Result<Option<Wal>> {
+        if !uses_a_wal(header) {
+            return Ok(None);
+        }
+        self.side_file(WAL)?.map_or(Ok(None), Wal::open)
+    }
+
+    fn side_file(&self, ending: &str) -> io::Result<Option<Source>> {
+        Source::open(&self.folder.place(&format!("{}{ending}", self.name))).map(Some).or_else(unless_gone)
+    }
+}
+
+fn uses_a_wal(header: &[u8]) -> bool {
+    header.get(19) == Some(&2)
+}
+
+impl Wal {
+    /// `None` unless it has a sound header. SQLite then ignores it too.
+    fn open(file: Source) -> io::Result<Option<Self>> {
+        let header = file.read(0, WAL_HEADER_BYTES)?;
+        if header.len() as u64 != WAL_HEADER_BYTES {
+            return Ok(None);
+        }
+        let page_bytes = u64::from(word(&header, 8));
+        let checksum = sum(&header, [0, 0], &header[..24]);
+        let is_sound = word(&header, 0) | 1 == 0x377f_0683
+            && page_bytes.is_power_of_two()
+            && (512..=BLOCK_BYTES).contains(&page_bytes)
+            && checksum == [word(&header, 24), word(&header, 28)];
+        Ok(is_sound.then_some(Self { file, header, page_bytes, next: WAL_HEADER_BYTES, checksum }))
+    }
+
+    /// Reads on to the last commit, and stops just after that.
+    fn committed(&mut self) -> io::Result<Committed> {
+        let (mut committed, mut frames) = (Committed::default(), BTreeMap::new());
+        let mut at_commit = (self.next, self.checksum);
+        while let Some(frame) = self.next_frame()? {
+            frames.insert(frame.page, frame.offset);
+            if frame.pages_after > 0 {
+                committed.offsets.extend(std::mem::take(&mut frames));
+                (committed.pages, at_commit) = (Some(frame.pages_after), (self.next, self.checksum));
+            }
+        }
+        (self.next, self.checksum) = at_commit;
+        Ok(committed)
+    }
+
+    fn next_frame(&mut self) -> io::Result<Option<Frame>> {
+        let size = FRAME_HEADER_BYTES + self.page_bytes;
+        let bytes = self.file.read(self.next, size)?;
+        if bytes.len() as u64 != size || bytes[8..16] != self.header[16..24] || word(&bytes, 0) == 0 {
+            return Ok(None);
+        }
+        let checksum = sum(&self.header, sum(&self.header, self.checksum, &bytes[..8]), &bytes[24..]);
+        if checksum != [word(&bytes, 16), word(&bytes, 20)] {
+            return Ok(None);
+        }
+        let offset = self.next + FRAME_HEADER_BYTES;
+        (self.next, self.checksum) = (self.next + size, checksum);
+        Ok(Some(Frame { page: word(&bytes, 0), offset, pages_after: word(&bytes, 4) }))
+    }
+}
+
+fn word(bytes: &[u8], at: usize) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| bytes[at + index]))
+}
+
+/// SQLite's checksum. The last bit of the log's first word gives the order of bytes.
+fn sum(header: &[u8], [mut first, mut second]: [u32; 2], bytes: &[u8]) -> [u32; 2] {
+    let read = if header[3] & 1 == 1 { u32::from_be_bytes } else { u32::from_le_bytes };
+    for [one, other] in bytes.as_chunks::<4>().0.as_chunks::<2>().0 {
+        first = first.wrapping_add(read(*one)).wrapping_add(second);
+        second = second.wrapping_add(read(*other)).wrapping_add(first);
+    }
+    [first, second]
+}

@@ -1,0 +1,81 @@
+//! Keeping files open, so that one which is moved away or deleted can still be read to its end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::cards::Folder;
+use super::files::{Stamp, is_mount_point};
+use super::found::Found;
+use super::source::Source;
+
+/// So many files are kept open: those that were written last.
+const MAX_OPEN: usize = 128;
+/// A card cannot be unmounted while a file on it is open. So on a card, a file is closed once it has been still for
+/// this long.
+const ON_A_CARD: Duration = Duration::from_secs(60);
+
+/// By the numbers of their files.
+#[derive(Default)]
+pub struct Handles(BTreeMap<u64, Handle>);
+
+pub struct Handle {
+    pub file: Source,
+    /// The last that it had in the folder.
+    pub name: String,
+    stamp: Stamp,
+}
+
+impl Handles {
+    pub fn get(&self, number: u64) -> Option<&Source> {
+        self.0.get(&number).map(|handle| &handle.file)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &Handle)> {
+        self.0.iter().map(|(&number, handle)| (number, handle))
+    }
+
+    pub fn close(&mut self, number: u64) {
+        self.0.remove(&number);
+    }
+
+    /// Opens the files that a look has found, as far as there is room.
+    pub fn keep_open(&mut self, folder: &Folder, found: &BTreeMap<String, Found>) {
+        let is_all_a_card = is_mount_point(&folder.root).unwrap_or(false);
+        let mut latest_first = Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
+        latest_first.sort_by_key(|(.., it)| std::cmp::Reverse(it.stamp.changed()));
+        for (name, number, found) in latest_first {
+            let is_on_a_card = || is_all_a_card || folder.place(name).card.is_some();
+            if found.departed.is_none() && found.still_for() >= ON_A_CARD && is_on_a_card() {
+                self.close(number);
+            } else {
+                self.keep(folder, name, number, found);
+            }
+        }
+    }
+
+    fn keep(&mut self, folder: &Folder, name: &str, number: u64, found: &Found) {
+        let stamp = found.stamp;
+        let kept = self.0.remove(&number).filter(|it| it.stamp.is_of_the_same_file(stamp));
+        let name = match &kept {
+            // One that has departed may be saved under a name that it never had.
+            Some(kept) if found.departed.is_some() => kept.name.clone(),
+            _ => name.to_owned(),
+        };
+        let open = || {
+            let file = self.make_room(stamp).then(|| Source::open(&folder.place(&name)))?.ok()?;
+            Stamp::of(&file).is_ok_and(|it| it.is_of_the_same_file(stamp)).then_some(file)
+        };
+        if let Some(file) = kept.map(|it| it.file).or_else(|| found.departed.clone()).or_else(open) {
+            self.0.insert(number, Handle { file, name, stamp });
+        }
+    }
+
+    /// Says whether there is room for a file with this stamp.
+    fn make_room(&mut self, stamp: Stamp) -> bool {
+        if self.0.len() < MAX_OPEN {
+            return true;
+        }
+        let oldest = self.0.iter().map(|(&number, handle)| (handle.stamp.changed(), number)).min();
+        oldest.is_some_and(|(changed, number)| changed < stamp.changed() && self.0.remove(&number).is_some())
+    }
+}

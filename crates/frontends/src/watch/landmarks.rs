@@ -1,0 +1,202 @@
+//! A few hashes of a file's first and last records. By the time that another file has taken its name, its bytes are
+//! gone, and only these can show whether the new one has its records.
+
+use std::io;
+
+use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
+use minicbor::{Decode, Encode};
+
+use super::records::{SAMPLE_BYTES, is_line_end, is_row, lines};
+use super::source::Source;
+
+/// The last rows are looked for in so much of the file's end.
+const TAIL_BYTES: u64 = 32 << 10;
+/// So much of a binary file stands for its last record.
+const RECORD_BYTES: u64 = 1024;
+/// Two rows that have this much between them have a time, or many readings.
+const TELLING_BYTES: usize = 24;
+const BLOCK_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Landmarks {
+    #[n(0)]
+    Rows(#[n(0)] Rows),
+    /// Of anything else.
+    #[n(1)]
+    Bytes {
+        #[n(0)]
+        opening: Stretch,
+        #[n(1)]
+        last: Stretch,
+    },
+    #[n(2)]
+    Database,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Rows {
+    /// The file up to the end of its first row, since a header is the same in each file.
+    #[n(0)]
+    opening: Stretch,
+    /// Whether it begins with a line that is surely a row, after any header.
+    #[n(1)]
+    pub has_a_row: bool,
+    /// The last row, and the two lines before it. Zero stands for one that it lacks.
+    #[n(2)]
+    last: [u32; 3],
+    /// The first field of the last row, if the one before has another. It is then a time, or the like.
+    #[n(3)]
+    lead: Option<u32>,
+    /// Whether the last two are so short that any long file of readings might have them.
+    #[n(4)]
+    are_short: bool,
+}
+
+/// Some of a file's bytes, which end at `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Stretch {
+    #[n(0)]
+    pub end: u64,
+    #[n(1)]
+    len: u16,
+    #[n(2)]
+    hash: u32,
+}
+
+/// What a new file has of an old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Likeness {
+    /// Its last records. So the old one has lost nothing that was new.
+    HasItsEnd,
+    /// Its first record or its last line, and not its end.
+    HasSome,
+    Nothing,
+}
+
+impl Stretch {
+    /// Up to `len` bytes.
+    pub fn of(file: &Source, end: u64, len: u64) -> io::Result<Self> {
+        let len = u16::try_from(len.min(end)).unwrap_or(u16::MAX);
+        let bytes = file.read(end - u64::from(len), len.into())?;
+        Ok(Self { end, len, hash: leaving_no_plaintext(|| hash(&bytes)) })
+    }
+
+    pub fn is_in(self, file: &Source) -> io::Result<bool> {
+        Ok(self.len > 0 && Self::of(file, self.end, self.len.into())? == self)
+    }
+}
+
+impl Landmarks {
+    pub fn of_rows(file: &Source, end: u64) -> io::Result<Self> {
+        let start = file.read(0, end.min(SAMPLE_BYTES))?;
+        let with_ends = || start.split_inclusive(is_line_end);
+        let first_row = with_ends().position(is_row);
+        let len: usize = with_ends().take(first_row.map_or(3, |row| row + 1)).map(<[u8]>::len).sum();
+        let from = end.saturating_sub(TAIL_BYTES);
+        let tail = file.read(from, end - from)?;
+        let mut whole_lines = lines(&tail);
+        if from > 0 {
+            whole_lines.next();
+        }
+        // A log may end with a header, or with what its logger says each time that it stops.
+        let has_rows = lines(&tail).any(is_row);
+        let mut backwards = whole_lines.rev().skip_while(|line| has_rows && !is_row(line));
+        let last: [_; 3] = std::array::from_fn(|_| backwards.next());
+        let [lead, lead_before, _] = leaving_no_plaintext(|| last.map(|line| line.map(lead_of)));
+        Ok(Self::Rows(Rows {
+            opening: Stretch::of(file, len as u64, len as u64)?,
+            has_a_row: first_row.is_some(),
+            last: leaving_no_plaintext(|| last.map(|line| line.map_or(0, hash_line))),
+            lead: lead.filter(|_| lead != lead_before),
+            are_short: last[..2].iter().flatten().map(|line| line.len()).sum::<usize>() < TELLING_BYTES,
+        }))
+    }
+
+    /// `used` leaves out any zeros at the end.
+    pub fn of_bytes(file: &Source, used: u64) -> io::Result<Self> {
+        let half = used / 2;
+        let opening = Stretch::of(file, half.min(SAMPLE_BYTES), SAMPLE_BYTES)?;
+        Ok(Self::Bytes { opening, last: Stretch::of(file, used, half.min(RECORD_BYTES))? })
+    }
+
+    pub fn opening(self) -> Option<Stretch> {
+        match self {
+            Self::Rows(Rows { opening, .. }) | Self::Bytes { opening, .. } => Some(opening),
+            Self::Database => None,
+        }
+    }
+
+    pub fn rows(self) -> Option<Rows> {
+        if let Self::Rows(rows) = self { Some(rows) } else { None }
+    }
+
+    /// `is_in_sight` says that the new file has had no time to gain many rows of its own.
+    pub fn compare(self, new: &Source, len: u64, is_in_sight: bool) -> io::Result<Likeness> {
+        let at_the_end = match self {
+            Self::Rows(rows) => match rows.find_last_in(new, len)? {
+                Likeness::HasItsEnd if rows.may_recur(is_in_sight) => Likeness::HasSome,
+                likeness => likeness,
+            },
+            Self::Bytes { last, .. } if last.is_in(new)? => Likeness::HasItsEnd,
+            Self::Bytes { .. } | Self::Database => Likeness::Nothing,
+        };
+        let begins_alike = self.opening().map_or(Ok(false), |it| it.is_in(new))?;
+        Ok(if at_the_end == Likeness::Nothing && begins_alike { Likeness::HasSome } else { at_the_end })
+    }
+}
+
+impl Rows {
+    pub fn are_several(self) -> bool {
+        self.last[2] != 0
+    }
+
+    /// Whether its last two could be in another log by chance.
+    fn may_recur(self, is_in_sight: bool) -> bool {
+        self.last[0] == self.last[1] || self.are_short && !is_in_sight
+    }
+
+    /// They may be anywhere, since a rolling window has dropped rows before them, and a correction may be of any length.
+    fn find_last_in(self, new: &Source, len: u64) -> io::Result<Likeness> {
+        let [last, second, third] = self.last;
+        let (mut likeness, mut before, mut unended) = (Likeness::Nothing, [0; 2], Vec::new());
+        for offset in (0..len).step_by(saturating_usize(BLOCK_BYTES)) {
+            let mut block = std::mem::take(&mut unended);
+            block.extend(new.read(offset, BLOCK_BYTES.min(len - offset))?);
+            if offset + BLOCK_BYTES < len {
+                let ended = block.iter().rposition(is_line_end).map_or(0, |at| at + 1);
+                unended = block.split_off(ended);
+                unended.truncate(saturating_usize(TAIL_BYTES));
+            }
+            let has_its_end = |line: &[u8]| {
+                let hash = hash_line(line);
+                let is_repeated = hash == last && before[0] == second;
+                let is_corrected = third != 0 && before == [second, third] && self.lead == Some(lead_of(line));
+                if hash == last {
+                    likeness = Likeness::HasSome;
+                }
+                before = [hash, before[0]];
+                is_repeated || is_corrected
+            };
+            if leaving_no_plaintext(|| lines(&block).any(has_its_end)) {
+                return Ok(Likeness::HasItsEnd);
+            }
+        }
+        Ok(likeness)
+    }
+}
+
+fn lead_of(line: &[u8]) -> u32 {
+    hash_line(line.split(|byte| b",;\t".contains(byte)).next().unwrap_or_default())
+}
+
+/// Lines are split at single bytes, so those of a wide encoding have zeros at either end.
+fn hash_line(line: &[u8]) -> u32 {
+    let is_filled = |&byte: &u8| byte != 0;
+    let start = line.iter().position(is_filled).unwrap_or(0);
+    hash(&line[start..line.iter().rposition(is_filled).map_or(0, |last| last + 1)])
+}
+
+fn hash(bytes: &[u8]) -> u32 {
+    let hash = blake3::hash(bytes);
+    u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}

@@ -1,0 +1,154 @@
+//! Whether a file is still the one that its cursor has saved some of.
+
+use std::fs::File;
+use std::io;
+use std::time::{Duration, Instant};
+
+use super::Scan;
+use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
+use crate::watch::database::{Database, Snapshot, is_database};
+use crate::watch::files::Stamp;
+use crate::watch::found::{Found, ToSave};
+use crate::watch::landmarks::Landmarks;
+use crate::watch::records::{Shape, is_named_for_rows};
+use crate::watch::source::Source;
+
+/// The most snapshots that one scan takes, since each is an open file until it is saved.
+const MAX_SNAPSHOTS: usize = 32;
+/// The allowance is this at first, and at most.
+const MOST_ALLOWANCE: f64 = (16 << 20) as f64;
+/// It gains this much in the time that it takes a file to be finished.
+const REFILL: f64 = (4 << 20) as f64;
+
+/// How much may be sent of files that never rest, and must be sent whole at each change. Without a limit, a busy
+/// database would cross the radio at every look.
+#[derive(Default)]
+pub struct Allowance {
+    spent_bytes: f64,
+    refilled_at: Option<Instant>,
+}
+
+impl Allowance {
+    pub fn refill(&mut self, now: Instant, finished_after: Duration) {
+        let passed = self.refilled_at.replace(now).map_or(Duration::ZERO, |then| now - then);
+        // `max` gives zero too if no time has passed and none is needed.
+        self.spent_bytes = (self.spent_bytes - REFILL * passed.div_duration_f64(finished_after)).max(0.0);
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.spent_bytes < MOST_ALLOWANCE
+    }
+
+    pub fn spend(&mut self, bytes: u64) {
+        self.spent_bytes += bytes as f64;
+    }
+}
+
+impl Scan<'_> {
+    /// Says true, and leaves `found` nothing to save, if it is too soon to tell.
+    pub(super) fn still_fits(&mut self, number: u64, name: &str, found: &mut Found) -> io::Result<bool> {
+        let (Some(cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else { return Ok(false) };
+        let is_as_gzipped = cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
+        // A short file that is made again may have the same bytes, and yet be another.
+        let is_made_again =
+            cursor.is_gone && cursor.saved.len < LONG_BYTES && !stamp.is_surely_of_the_same_file(cursor.stamp);
+        if is_made_again || !cursor.can_go_on() && !is_as_gzipped {
+            return Ok(false);
+        }
+        found.has_rows = cursor.rows().is_some();
+        let needs_a_snapshot = cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
+        if cursor.stamp == stamp && !cursor.is_gone && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
+            found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
+            return Ok(true);
+        }
+        let mut file = self.open(name, found)?;
+        let (mut to_save, mut snapshot_len) = (ToSave::Bytes, None);
+        if is_database(&file)? {
+            let Some(snapshot) = self.snapshot(name, &file, found)? else { return Ok(true) };
+            (file, snapshot_len) = (snapshot.source.clone(), Some(snapshot.len));
+            found.to_save = ToSave::Snapshot(snapshot);
+            to_save = found.to_save.clone();
+        } else if self.leaves_rows_behind(number, &cursor, &file)? {
+            return Ok(false);
+        } else if !found.has_rows && found.holds_still() {
+            // A store through a memory map moves the file's stamp only if its page was clean. If this fails,
+            // a later comparison still finds the change.
+            let _ = file.with(File::sync_data);
+        }
+        let has_grown = stamp.inode == cursor.stamp.inode && stamp.len > cursor.stamp.len;
+        let is_whole = !has_grown || cursor.is_gone || snapshot_len.is_some() || found.is_worth_comparing();
+        // Many a format rewrites its header as it grows.
+        let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| !is_whole && it.end > 0);
+        if !(opening.map_or(Ok(true), |it| it.is_in(&file))? && cursor.is_start_of(&file, is_whole)?) {
+            // What was saved has moved here, and must say so before anything takes its place.
+            let is_on_its_way = cursor.is_arriving && cursor.is_rotated && cursor.origin != Origin::Lost;
+            if is_on_its_way && !cursor.is_gone {
+                found.to_save = ToSave::OnlyItsName;
+            }
+            return Ok(is_on_its_way && !cursor.is_gone);
+        }
+        if is_whole {
+            found.note_compared();
+        }
+        let landmarks = match cursor.landmarks {
+            None if cursor.saved.len > 0 => Some(landmarks_of(&cursor, name, &file, snapshot_len.is_some())?),
+            landmarks => landmarks,
+        };
+        // A write that adds nothing must still be the latest under its name, which another disk may have used.
+        let is_rewritten = stamp.was_written_since(cursor.stamp) && !has_grown && snapshot_len.is_none();
+        let has_shrunk = stamp.len < cursor.stamp.len && snapshot_len.is_none();
+        self.cursors.update(number, |cursor| {
+            cursor.is_announced &= !(is_rewritten || has_shrunk || cursor.is_gone);
+            (cursor.is_gone, cursor.landmarks, cursor.snapshot_len) = (false, landmarks, snapshot_len);
+            (cursor.stamp, cursor.is_unchecked) = (stamp, !(is_whole && found.is_settled()));
+        });
+        found.to_save = to_save;
+        Ok(true)
+    }
+
+    /// `None` if there is to be none at this scan.
+    fn snapshot(&mut self, name: &str, file: &Source, found: &Found) -> io::Result<Option<Snapshot>> {
+        if let ToSave::Snapshot(taken) = &found.to_save {
+            return Ok(Some(taken.clone()));
+        }
+        let is_at_rest = found.holds_still() && !self.wals.contains(name);
+        if self.snapshots == MAX_SNAPSHOTS || !(is_at_rest || self.has_allowance || found.is_overdue()) {
+            return Ok(None);
+        }
+        self.snapshots += 1;
+        let database = Database { folder: self.folder, name, file, is_long_still: found.is_finished() };
+        let snapshot = database.snapshot(self.scratch)?;
+        if snapshot.is_none() && found.is_overdue() {
+            return Err(io::Error::other(
+                "the database has been in the midst of a commit at each look. If its logger has stopped, open it \
+                 once with SQLite. If that never pauses, have it use `journal_mode=wal`",
+            ));
+        }
+        Ok(snapshot)
+    }
+
+    /// Whether the cursor's own file is another than this one, and has gained bytes that this one lacks. Both may begin
+    /// with all that was saved, if that was only a header.
+    pub(super) fn leaves_rows_behind(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+        let Some((own, Ok(stat))) = self.handles.get(number).map(|own| (own, own.stat())) else { return Ok(false) };
+        let is_overwritten = stat.links == 0 && !cursor.is_log();
+        if is_overwritten || stat.len <= cursor.saved.len || stat.id == file.stat()?.id {
+            return Ok(false);
+        }
+        if !Stamp::from_stat(stat).is_of_the_same_file(cursor.stamp) {
+            return Ok(false);
+        }
+        let all = cursor.saved.extend(own, stat.len).unwrap_or_default();
+        Ok(all.is_some() && all != cursor.saved.extend(file, stat.len)?)
+    }
+}
+
+/// Those of what an earlier build saved, or of a file that has come back.
+fn landmarks_of(cursor: &Cursor, name: &str, file: &Source, is_database: bool) -> io::Result<Landmarks> {
+    let shape = Shape::of(file, cursor.saved.len)?;
+    match shape.is_text() && (cursor.has_grown || is_named_for_rows(name) || shape.looks_like_rows()) {
+        _ if is_database => Ok(Landmarks::Database),
+        true => Landmarks::of_rows(file, shape.used),
+        false => Landmarks::of_bytes(file, shape.used),
+    }
+}

@@ -1,0 +1,128 @@
+//! Files that have left the folder: saving their last rows, and then forgetting them.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use blindmesh_seal::{Displaces, aside_name};
+
+use super::{Matcher, Scan, owners};
+use crate::watch::cursors::{Cursor, Cursors, hash_name};
+use crate::watch::database::SIDE_FILES;
+use crate::watch::files::Stamp;
+use crate::watch::found::{Found, ToSave};
+
+/// For so long after a file has gone, a copy of it may still turn up.
+const COPYING: Duration = Duration::from_secs(600);
+/// How many files that have gone are remembered, in case one comes back.
+const MAX_GONE: usize = 4096;
+
+impl Matcher {
+    /// Those that are still open and have changed, each under the name to save it by. That is its last, unless another
+    /// file has taken that. It is then the one that readers list it under.
+    pub(super) fn departed(
+        &self,
+        scan: &Scan,
+        found: &BTreeMap<String, Found>,
+        before: &BTreeMap<String, Found>,
+    ) -> BTreeMap<String, Found> {
+        let mut departed = BTreeMap::new();
+        for (number, handle) in scan.handles.iter().filter(|(number, _)| self.unclaimed.contains(number)) {
+            let (Some(cursor), Ok(stamp)) = (scan.cursors.get(number), Stamp::of(&handle.file)) else { continue };
+            let has_changed = stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp);
+            let is_still_here = found.values().any(|it| it.stamp.is_of_the_same_file(stamp));
+            if is_still_here || !(has_changed || cursor.has_unsaved() || !cursor.is_announced) {
+                continue;
+            }
+            let has_its_name = cursor.name == Some(hash_name(&handle.name));
+            let name = if has_its_name { handle.name.clone() } else { aside_name(&handle.name, number) };
+            if !found.contains_key(&name) {
+                let mut file = Found::new(stamp, before.get(&name), scan.now, scan.options.finished_after);
+                file.departed = Some(handle.file.clone());
+                departed.insert(name, file);
+            }
+        }
+        departed
+    }
+
+    /// An earlier build saved a database's side files, and SQLite would lay an old one over a newer snapshot. So each
+    /// gets a last version with nothing in it.
+    pub(super) fn empty_side_files(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
+        let is_database = |it: &Found| it.number.and_then(|it| scan.cursors.get(it)?.snapshot_len).is_some();
+        let databases = found.iter().filter(|(_, it)| is_database(it));
+        let sides = databases.flat_map(|(name, it)| SIDE_FILES.map(|ending| (format!("{name}{ending}"), it.stamp)));
+        let sides = Vec::from_iter(sides.filter(|(name, _)| !found.contains_key(name)));
+        let owners = if sides.is_empty() { return } else { owners(scan.cursors) };
+        for (name, mut stamp) in sides {
+            let Some(&(mut number)) = owners.get(&hash_name(&name)) else { continue };
+            stamp.len = 0;
+            if scan.cursors.get(number).is_some_and(|it| it.saved.len > 0) {
+                scan.cursors.remove(number);
+                number = scan.begin(Cursor::new(hash_name(&name), stamp, Displaces::Version));
+            }
+            if scan.cursors.get(number).is_some_and(|it| !it.is_announced) {
+                let mut file = Found::new(stamp, None, scan.now, scan.options.finished_after);
+                self.claim(Some(number), &mut file);
+                file.to_save = ToSave::Emptiness;
+                found.insert(name, file);
+            }
+        }
+    }
+
+    /// Notes which files have gone, and forgets those that are past hope.
+    pub(super) fn retire(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
+        let waiting: HashSet<_> = found.iter().filter(|(_, it)| it.number.is_none()).map(|(it, _)| hash_name(it)).collect();
+        let before = std::mem::take(&mut self.missing);
+        for number in std::mem::take(&mut self.unclaimed) {
+            let Some(cursor) = scan.cursors.get(number) else { continue };
+            let since = match (before.get(&number), cursor.name) {
+                (Some(&since), _) => since,
+                (None, Some(_)) if cursor.is_gone || scan.may_lack_files => continue,
+                // One look shows nothing. A logger may delete a file and make it again, and a listing may miss one
+                // that is being moved.
+                (None, name) => {
+                    scan.cursors.update(number, |cursor| cursor.is_gone = name.is_none());
+                    self.missing.insert(number, scan.now);
+                    continue;
+                }
+            };
+            if cursor.name.is_some_and(|name| scan.may_lack_files || waiting.contains(&name)) {
+                self.missing.insert(number, since);
+                continue;
+            }
+            let (is_nameless, is_recent) = (cursor.name.is_none(), scan.now - since <= COPYING);
+            let may_be_written = scan.may_still_be_written(number, cursor.is_log() && is_recent);
+            scan.cursors.update(number, |cursor| cursor.is_gone = true);
+            if !may_be_written {
+                scan.handles.close(number);
+            }
+            if is_recent || may_be_written {
+                self.missing.insert(number, since);
+            } else if is_nameless {
+                scan.cursors.remove(number);
+            }
+        }
+        let forgotten = Vec::from_iter(scan.handles.iter().map(|(it, _)| it).filter(|&it| !scan.cursors.has(it)));
+        forgotten.into_iter().for_each(|number| scan.handles.close(number));
+        forget_the_oldest(scan.cursors);
+        if !scan.is_partial && !scan.may_lack_files && scan.trouble.gone.is_none() && !found.is_empty() {
+            scan.cursors.set_may_have_forgotten(false);
+        }
+    }
+}
+
+impl Scan<'_> {
+    /// A logger goes on writing to a file that it has open, wherever that is moved. The kernel may not say whether it has.
+    fn may_still_be_written(&self, number: u64, is_likely: bool) -> bool {
+        let (Some(file), Some(cursor)) = (self.handles.get(number), self.cursors.get(number)) else { return false };
+        // Its last write may have come since this look read it.
+        file.has_a_writer().unwrap_or(is_likely) || is_likely && file.stat().is_ok_and(|it| it.len > cursor.stamp.len)
+    }
+}
+
+fn forget_the_oldest(cursors: &mut Cursors) {
+    let gone = cursors.iter().filter(|(_, cursor)| cursor.is_gone);
+    let Some(excess) = gone.clone().count().checked_sub(MAX_GONE + 1) else { return };
+    let mut ranked = Vec::from_iter(gone.map(|(number, it)| (it.name.is_some(), it.stamp.changed(), number)));
+    ranked.sort_unstable();
+    ranked[..=excess].iter().for_each(|&(.., number)| cursors.remove(number));
+}

@@ -1,0 +1,144 @@
+//! Finding where a file has gone: under a new name, or into a copy.
+
+use std::cmp::Reverse;
+use std::io;
+
+use blindmesh_seal::Displaces;
+
+use super::{Matcher, Scan, Stranger};
+use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
+use crate::watch::found::Found;
+use crate::watch::landmarks::{Landmarks, Likeness};
+use crate::watch::source::Source;
+
+/// How many files one is compared with.
+const MAX_CANDIDATES: usize = 16;
+/// A file that has a row, and this many bytes, is like no other by chance.
+const DISTINCT_BYTES: u64 = 32;
+
+/// A cursor whose file has been found under another name.
+#[derive(Clone, Copy)]
+pub struct Move {
+    pub number: u64,
+    /// Whether the file was rewritten as well. The cursor moves all the same, and the next scan displaces it.
+    pub has_changed: bool,
+}
+
+impl Cursor {
+    /// Whether a file that begins with its bytes must be a copy of it.
+    fn is_distinct(&self) -> bool {
+        let has_a_row = self.rows().is_some_and(|rows| rows.has_a_row);
+        let len = self.known_len();
+        len >= LONG_BYTES || has_a_row && len >= DISTINCT_BYTES || self.has_grown || self.is_rotated && len > 0
+    }
+}
+
+impl Matcher {
+    /// Claims the cursor of the file that this one was, if there is one.
+    pub(super) fn find_move(&mut self, scan: &Scan, stranger: &Stranger) -> io::Result<Option<Move>> {
+        let candidates = self.candidates(scan, stranger);
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        let file = scan.open(stranger.name, stranger.found)?;
+        for (number, cursor) in candidates {
+            let has_changed = !scan.is_in(number, cursor, &file)?;
+            if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
+                self.unclaimed.remove(&number);
+                return Ok(Some(Move { number, has_changed }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The cursors with no file that may be this one's: that of the same inode first, then the latest to be lost.
+    fn candidates<'a>(&self, scan: &'a Scan, stranger: &Stranger) -> Vec<(u64, &'a Cursor)> {
+        let (stamp, former) = (stranger.found.stamp, stranger.former.as_ref().map(|(number, _)| *number));
+        let is_candidate = |number: u64, cursor: &Cursor| {
+            if stamp.is_of_the_same_file(cursor.stamp) {
+                return cursor.known_len() > 0 || scan.is_surely_at(number, cursor, stranger.found);
+            }
+            let is_copied_with_its_time = cursor.stamp.written_ns() == stamp.written_ns();
+            // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
+            let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
+            let may_be_a_copy = has_just_gone && (cursor.is_distinct() || former.is_none() && !cursor.is_gone && cursor.is_log());
+            (1..=stamp.len).contains(&cursor.known_len()) && (may_be_a_copy || is_copied_with_its_time && has_just_gone)
+        };
+        let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
+        let mut candidates = Vec::from_iter(
+            lost.filter(|&(number, cursor)| Some(number) != former && cursor.can_go_on() && is_candidate(number, cursor)),
+        );
+        candidates.sort_by_key(|&(number, cursor)| {
+            let since = self.missing.get(&number).copied().unwrap_or(scan.now);
+            Reverse((stamp.is_of_the_same_file(cursor.stamp), since))
+        });
+        candidates.truncate(MAX_CANDIDATES);
+        candidates
+    }
+
+    /// A look may come between the copying of a file and its truncation or deletion. The copy then has a cursor of its
+    /// own, and the two would both be listed. So the cursor of the original takes the copy's place.
+    pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
+        let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
+        for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
+            let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.can_go_on()) else { continue };
+            let Some(at) = scan.copy_of(number, cursor, kept) else { continue };
+            let (name, found) = &mut kept[at];
+            let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else { continue };
+            let displaces = match copy.displaces() {
+                _ if !copy.is_arriving => Displaces::Version,
+                said if copy.known_len() == 0 => said,
+                _ => Displaces::Unknown,
+            };
+            scan.cursors.remove(own);
+            scan.handles.close(own);
+            scan.has_displaced = true;
+            scan.rename(Move { number, has_changed: false }, name, found, displaces);
+            scan.cursors.update(number, |cursor| cursor.is_rotated = true);
+            self.claim(Some(number), found);
+            let checked = scan.still_fits(number, name, found);
+            scan.trouble.attempt(name, checked);
+        }
+    }
+}
+
+impl Scan<'_> {
+    /// Whether a file has all that the cursor's own had.
+    fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+        let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| it.end > 0);
+        Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
+            && cursor.is_start_of(file, true)?
+            && !self.leaves_rows_behind(number, cursor, file)?)
+    }
+
+    /// An inode cannot be given to another file while it is open.
+    fn is_surely_at(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
+        let is_open = self.handles.get(number).is_some() && found.stamp.is_of_the_same_file(cursor.stamp);
+        is_open || found.stamp.is_surely_of_the_same_file(cursor.stamp)
+    }
+
+    /// Whether this is the cursor's own file, changed in place before it was moved, as when a recording is closed.
+    fn has_become(&self, number: u64, cursor: &Cursor, stranger: &Stranger, file: &Source) -> io::Result<bool> {
+        if cursor.is_gone || cursor.origin == Origin::Lost || !self.is_surely_at(number, cursor, stranger.found) {
+            return Ok(false);
+        }
+        let verdict = self.judge(number, cursor, stranger.name, file, false)?;
+        Ok(verdict.displaces != Displaces::Log || verdict.likeness != Likeness::Nothing)
+    }
+
+    /// Which of these files has all of one that has just gone.
+    fn copy_of(&self, number: u64, cursor: &Cursor, kept: &[(&str, &mut Found)]) -> Option<usize> {
+        let opening = |cursor: &Cursor| cursor.landmarks.and_then(Landmarks::opening);
+        let may_be_copy = |found: &Found| {
+            let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return false };
+            let is_begun = copy.saved.len < cursor.known_len().min(LONG_BYTES * 2);
+            found.stamp.len >= cursor.known_len() && copy.earlier.len == 0 && (is_begun || opening(copy) == opening(cursor))
+        };
+        let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| cursor.is_distinct() && may_be_copy(kept[at].1)));
+        copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
+        copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
+            let file = self.open(kept[at].0, kept[at].1);
+            file.and_then(|file| self.is_in(number, cursor, &file)).unwrap_or(false)
+        })
+    }
+}

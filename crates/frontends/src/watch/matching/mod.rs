@@ -1,0 +1,278 @@
+//! Giving each of the folder's files its cursor.
+//!
+//! A file is known by its bytes. Inodes only give a hint: they are reused, a FAT card invents new ones
+//! at every mount, and rotation by copying and truncating moves the bytes to another.
+//!
+//! A look asks three things in turn. Is this still the file that had its name (`checking`)? Is it one that has gone
+//! from elsewhere (`following`)? If not it is new, and gets a cursor here. The files that have left the folder, and
+//! are still open, then go through the same steps (`departures`).
+
+mod checking;
+mod departures;
+mod following;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
+use std::path::Path;
+use std::time::Instant;
+
+use blindmesh_seal::{Displaces, Entropy};
+
+pub use self::checking::Allowance;
+use self::following::Move;
+use super::Options;
+use super::cards::Folder;
+use super::cursors::{Cursor, Cursors, NameHash, hash_name};
+use super::files::Stamp;
+use super::found::{Found, ToSave};
+use super::handles::Handles;
+use super::landmarks::{Landmarks, Likeness};
+use super::policy::Kind;
+use super::presence::Presence;
+use super::source::Source;
+use super::succession::{Successor, Verdict, judge};
+use super::trouble::Trouble;
+
+#[derive(Default)]
+pub struct Matcher {
+    /// The cursors that the last look found no file for, and since when.
+    missing: BTreeMap<u64, Instant>,
+    /// Those that this look has found none for, so far.
+    unclaimed: BTreeSet<u64>,
+}
+
+/// What one scan works on.
+pub struct Scan<'a> {
+    pub folder: &'a Folder,
+    pub options: &'a Options,
+    /// Where snapshots are kept.
+    pub scratch: &'a Path,
+    pub presence: &'a Presence,
+    /// The databases that have a write-ahead log.
+    pub wals: &'a HashSet<String>,
+    pub cursors: &'a mut Cursors,
+    pub handles: &'a mut Handles,
+    pub trouble: &'a mut Trouble,
+    pub entropy: &'a mut dyn Entropy,
+    pub now: Instant,
+    pub has_allowance: bool,
+    /// Whether some files were left for the next scan.
+    pub is_partial: bool,
+    /// Whether a card is silent, or a folder could not be read. Any file that is missing may be there.
+    pub may_lack_files: bool,
+    /// Set if a file has taken the name of another.
+    pub has_displaced: bool,
+    /// How many have been taken.
+    pub snapshots: usize,
+}
+
+/// A file that is not the one which had its name at the last look.
+struct Stranger<'a> {
+    name: &'a str,
+    found: &'a mut Found,
+    /// That one, as this look found it.
+    former: Option<(u64, Box<Cursor>)>,
+}
+
+impl Matcher {
+    /// Adds to `found` the files that have left the folder with something to save. `before` is as the last look had them.
+    pub fn assign(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>, before: &BTreeMap<String, Found>) {
+        self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
+        self.pair(scan, found);
+        let mut departed = self.departed(scan, found, before);
+        self.pair(scan, &mut departed);
+        found.append(&mut departed);
+        self.empty_side_files(scan, found);
+        self.retire(scan, found);
+    }
+
+    fn pair(&mut self, scan: &mut Scan, files: &mut BTreeMap<String, Found>) {
+        if files.is_empty() {
+            return;
+        }
+        let (owners, mut kept, mut strangers) = (owners(scan.cursors), Vec::new(), Vec::new());
+        for (name, found) in files {
+            let owner = owners.get(&hash_name(name)).copied();
+            let is_strange = match owner {
+                Some(number) => scan.still_fits(number, name, found).map(|fits| !fits),
+                None => Ok(true),
+            };
+            if scan.trouble.attempt(name, is_strange) {
+                let former = owner.and_then(|number| Some((number, scan.cursors.get(number)?.clone().into())));
+                strangers.push(Stranger { name, found, former });
+            } else {
+                self.claim(owner, found);
+                kept.push((name.as_str(), found));
+            }
+        }
+        // Of two links to one file, the one that had a cursor is to have the next.
+        strangers.sort_by_key(|it| it.former.is_none());
+        // A file that has moved is displaced by nothing, so all moves are found before any name is taken.
+        let moves = Vec::from_iter(strangers.iter_mut().map(|it| self.find_move(scan, it)));
+        self.follow_into_copies(scan, &mut kept);
+        let mut inodes = HashSet::from_iter(kept.iter().map(|(_, found)| found.stamp.inode));
+        for (mut stranger, moved) in strangers.into_iter().zip(moves) {
+            let placed = moved.and_then(|moved| self.place(scan, &mut stranger, moved, &inodes));
+            scan.trouble.attempt(stranger.name, placed);
+            inodes.extend(stranger.found.number.map(|_| stranger.found.stamp.inode));
+        }
+    }
+
+    fn claim(&mut self, number: Option<u64>, found: &mut Found) {
+        found.number = number;
+        found.was_put_off = false;
+        number.inspect(|number| _ = self.unclaimed.remove(number));
+    }
+
+    /// Gives a stranger its name, and the cursor that has `moved` or else a new one. `inodes` have cursors already.
+    fn place(
+        &mut self,
+        scan: &mut Scan,
+        stranger: &mut Stranger,
+        moved: Option<Move>,
+        inodes: &HashSet<u64>,
+    ) -> io::Result<()> {
+        let (name, stamp) = (stranger.name, stranger.found.stamp);
+        let file = scan.open(name, stranger.found)?;
+        let is_known = || inodes.contains(&stamp.inode) || scan.cursors.resting.may_have(stamp);
+        if moved.is_none() && file.stat()?.links > 1 && is_known() {
+            stranger.found.note_progress();
+            return Ok(());
+        }
+        let mover = moved.and_then(|it| scan.cursors.get(it.number));
+        let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
+        let verdict = match displaced {
+            Some((number, old)) => scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?,
+            None => Verdict { displaces: scan.of_a_free_name(name, stranger), likeness: Likeness::Nothing },
+        };
+        if moved.is_none() && displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict)) {
+            stranger.found.was_put_off = true;
+            return Ok(());
+        }
+        if let Some(&(number, _)) = displaced {
+            self.displace(scan, number, verdict.displaces);
+        }
+        let number = match moved {
+            Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
+            None => {
+                let cursor = next_after(stranger, &file, verdict)?;
+                scan.begin(cursor)
+            }
+        };
+        self.claim(Some(number), stranger.found);
+        if moved.is_none_or(|it| !it.has_changed) {
+            scan.still_fits(number, name, stranger.found)?;
+        }
+        Ok(())
+    }
+
+    fn displace(&mut self, scan: &mut Scan, number: u64, displaces: Displaces) {
+        scan.has_displaced = true;
+        if displaces == Displaces::Version {
+            scan.handles.close(number);
+        }
+        // It may yet turn up as a copy, or among the files that were left for the next scan.
+        if displaces != Displaces::Version || scan.is_partial {
+            scan.cursors.update(number, |cursor| cursor.name = None);
+        } else {
+            scan.cursors.remove(number);
+            self.unclaimed.remove(&number);
+        }
+    }
+}
+
+impl Scan<'_> {
+    fn open(&self, name: &str, found: &Found) -> io::Result<Source> {
+        found.departed.clone().map_or_else(|| Source::open(&self.folder.place(name)), Ok)
+    }
+
+    fn judge(&self, number: u64, old: &Cursor, name: &str, file: &Source, is_log: bool) -> io::Result<Verdict> {
+        let (new, handle) = (file.stat()?, self.handles.get(number).and_then(|it| it.stat().ok()));
+        let successor = Successor {
+            file,
+            stamp: Stamp::from_stat(new),
+            declared: self.options.policy.kind_of(name),
+            is_log,
+            has_moved_the_old: handle.is_some_and(|old| old.links > 0 && old.id != new.id),
+            is_in_sight: self.presence.is_in_sight(self.folder, name),
+        };
+        judge(old, &successor)
+    }
+
+    /// What a file says that takes a name which no other has.
+    fn of_a_free_name(&self, name: &str, stranger: &Stranger) -> Displaces {
+        match &stranger.former {
+            _ if self.options.policy.kind_of(name) == Some(Kind::Overwritten) => Displaces::Version,
+            // It moved on before it had said what it displaces.
+            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => Displaces::Unknown,
+            None if self.cursors.may_have_forgotten() => Displaces::Unknown,
+            _ => Displaces::Log,
+        }
+    }
+
+    /// Returns the file's number.
+    fn begin(&mut self, cursor: Cursor) -> u64 {
+        let number = loop {
+            let number = random(self.entropy);
+            if !self.cursors.has(number) {
+                break number;
+            }
+        };
+        self.cursors.insert(number, cursor);
+        // Were its number forgotten in a power cut, the file would be listed twice.
+        self.cursors.sync_soon();
+        number
+    }
+
+    fn rename(&mut self, moved: Move, name: &str, found: &mut Found, displaces: Displaces) -> u64 {
+        self.cursors.update(moved.number, |cursor| {
+            cursor.is_rotated |= displaces != Displaces::Version;
+            (cursor.name, cursor.displaces) = (Some(hash_name(name)), Some(displaces));
+            (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) = (true, false, false, true);
+        });
+        self.cursors.sync_soon();
+        found.to_save = ToSave::OnlyItsName;
+        moved.number
+    }
+}
+
+/// Whether the file may be in the midst of being written again, so that what it lacks now shows nothing.
+fn is_too_soon(old: &Cursor, new: &Found, verdict: Verdict) -> bool {
+    let is_written_in_place = !old.is_gone && new.stamp.is_of_the_same_file(old.stamp);
+    if old.is_gone || verdict.displaces == Displaces::Version || new.has_paused() || new.is_overdue() {
+        false
+    } else if new.stamp.len == 0 {
+        true
+    } else {
+        (is_written_in_place || verdict.likeness == Likeness::HasSome) && !new.was_put_off
+    }
+}
+
+/// The cursor of a new file, with what the last one of its name shows of its logger.
+fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Result<Cursor> {
+    let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, verdict.displaces);
+    let Some((_, former)) = &stranger.former else { return Ok(cursor) };
+    if verdict.displaces != Displaces::Version {
+        cursor.follows_a_log = former.has_grown;
+        return Ok(cursor);
+    }
+    cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
+    // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
+    let has_more = match former.landmarks {
+        Some(Landmarks::Bytes { last, .. }) => file.read(last.end, 64)?.iter().any(|&byte| byte != 0),
+        _ => false,
+    };
+    cursor.has_grown = verdict.likeness == Likeness::HasItsEnd && (former.has_grown || has_more);
+    Ok(cursor)
+}
+
+fn owners(cursors: &Cursors) -> HashMap<NameHash, u64> {
+    cursors.iter().filter_map(|(number, cursor)| Some((cursor.name?, number))).collect()
+}
+
+/// A number for a file, or a mark.
+pub fn random(entropy: &mut dyn Entropy) -> u64 {
+    let mut bytes = [0; 8];
+    entropy.fill(&mut bytes);
+    u64::from_le_bytes(bytes)
+}

@@ -1,0 +1,196 @@
+//! Where a file's whole records end.
+//!
+//! The records of a file of text are its lines. Those of any other file cannot be told, so it is never cut: each write
+//! of the logger's is taken to be whole.
+
+use std::io;
+
+use blindmesh_seal::saturating_usize;
+
+use super::source::Source;
+
+/// The endings of files that a logger adds lines to. Text under any other name has rows if it looks so, or grows.
+const ROW_ENDINGS: [&str; 7] = ["csv", "tsv", "dat", "txt", "log", "jsonl", "ndjson"];
+/// A search from the end goes back by this much at a time.
+const SEARCH_BYTES: u64 = 64 << 10;
+/// So much of each end of a file is looked at, to tell whether it is text.
+pub const SAMPLE_BYTES: u64 = 4096;
+/// Less than this may be a row or two, of which half is framing.
+const LEAST_SAMPLE_BYTES: usize = 64;
+
+/// What a file's bytes show.
+pub struct Shape {
+    /// Its length without the zeros at its end, which a logger may have set aside to fill in.
+    pub used: u64,
+    /// `None` if it is binary.
+    encoding: Option<Encoding>,
+    /// Its first characters, or bytes.
+    start: Vec<u8>,
+}
+
+/// How wide the units of a text are, and where in one an ASCII character has its byte.
+#[derive(Clone, Copy, PartialEq)]
+struct Encoding {
+    width: usize,
+    low: usize,
+}
+
+/// ASCII, UTF-8, and every code page.
+const BYTES: Encoding = Encoding { width: 1, low: 0 };
+/// UTF-32 and UTF-16, each in both orders.
+const WIDE: [Encoding; 4] = [
+    Encoding { width: 4, low: 0 },
+    Encoding { width: 4, low: 3 },
+    Encoding { width: 2, low: 0 },
+    Encoding { width: 2, low: 1 },
+];
+
+impl Shape {
+    /// That of the first `len` bytes.
+    pub fn of(file: &Source, len: u64) -> io::Result<Self> {
+        let used = search_back(file, BYTES, 0, len, |unit| unit != [0])?.unwrap_or(0);
+        let head = file.read(0, len.min(SAMPLE_BYTES).min(used.next_multiple_of(4)))?;
+        let encoding = WIDE.into_iter().find(|it| it.is_that_of(&head)).unwrap_or(BYTES);
+        let used = used.next_multiple_of(encoding.width as u64).min(len);
+        let from = used.saturating_sub(SAMPLE_BYTES).next_multiple_of(4);
+        let start = encoding.narrow(&head[..head.len().min(saturating_usize(used))]);
+        let tail = encoding.narrow(&file.read(from, used - from)?);
+        let last = &tail[tail.len().saturating_sub(LEAST_SAMPLE_BYTES)..];
+        // Campbell's binary tables have a header of text, which may be most of the file.
+        let is_text = !start.starts_with(b"\"TOB") && ![&start, &tail, last].into_iter().any(is_binary);
+        Ok(Self { used, encoding: is_text.then_some(encoding), start })
+    }
+
+    pub fn is_text(&self) -> bool {
+        self.encoding.is_some()
+    }
+
+    pub fn has_a_line(&self) -> bool {
+        self.start.iter().any(is_line_end)
+    }
+
+    /// Whether it begins with lines, of which at least half are rows.
+    pub fn looks_like_rows(&self) -> bool {
+        let is_document = lines(&self.start).next().is_some_and(|it| opens_a_document(it) && !is_row(it));
+        let rows = lines(&self.start).filter(|line| is_row(line)).count();
+        self.has_a_line() && !is_document && rows * 2 >= lines(&self.start).count()
+    }
+
+    /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.
+    pub fn end_of_lines(&self, file: &Source, start: u64, end: u64) -> io::Result<Option<u64>> {
+        let encoding = self.encoding.unwrap_or(BYTES);
+        let start = start - start % encoding.width as u64;
+        search_back(file, encoding, start, end.min(self.used), |unit| is_line_end(&encoding.character(unit)))
+    }
+
+    /// Whether what follows its last line is the end of a document, such as `}` or `</log>`, and so no part of a row.
+    pub fn is_closed_from(&self, file: &Source, start: u64) -> io::Result<bool> {
+        let rest = file.read(start, self.used.saturating_sub(start).min(SAMPLE_BYTES))?;
+        let rest = self.encoding.unwrap_or(BYTES).narrow(&rest);
+        let rest = rest.trim_ascii();
+        let is_a_tag = rest.starts_with(b"</") && rest.ends_with(b">");
+        let is_brackets = !rest.is_empty() && rest.iter().all(|byte| b"]}".contains(byte));
+        Ok(opens_a_document(&self.start) && (is_a_tag || is_brackets))
+    }
+}
+
+impl Encoding {
+    /// A mark of the order of bytes says so. Without one, nearly all characters must be plain, and some must end lines.
+    fn is_that_of(self, head: &[u8]) -> bool {
+        let mut mark = vec![0; self.width];
+        mark[self.low] = 0xff;
+        mark[if self.low == 0 { 1 } else { self.low - 1 }] = 0xfe;
+        let characters = self.narrow(head);
+        let plain = characters.iter().filter(|it| it.is_ascii_graphic() || it.is_ascii_whitespace()).count();
+        if head.starts_with(&mark) {
+            plain * 4 + 1 >= characters.len()
+        } else {
+            characters.iter().any(is_line_end) && plain > 1 && plain * 10 >= characters.len() * 9
+        }
+    }
+
+    /// A byte for each whole unit.
+    fn narrow(self, bytes: &[u8]) -> Vec<u8> {
+        bytes.chunks_exact(self.width).map(|unit| self.character(unit)).collect()
+    }
+
+    /// Any character beyond one byte gives the same one, which is not ASCII.
+    fn character(self, unit: &[u8]) -> u8 {
+        let is_narrow = unit.iter().enumerate().all(|(at, &byte)| at == self.low || byte == 0);
+        if is_narrow { unit[self.low] } else { 0xff }
+    }
+}
+
+/// The end of the last unit between `start` and `end` that is wanted.
+fn search_back(
+    file: &Source,
+    Encoding { width, .. }: Encoding,
+    start: u64,
+    end: u64,
+    is_wanted: impl Fn(&[u8]) -> bool,
+) -> io::Result<Option<u64>> {
+    // It is nearly always the very last, so the first read is short.
+    let (mut end, mut step) = (end - end % width as u64, SAMPLE_BYTES);
+    while start < end {
+        let from = start.max(end.saturating_sub(step));
+        if let Some(at) = file.read(from, end - from)?.chunks_exact(width).rposition(&is_wanted) {
+            return Ok(Some(from + ((at + 1) * width) as u64));
+        }
+        (end, step) = (from, SEARCH_BYTES);
+    }
+    Ok(None)
+}
+
+/// Whether the name is that of a file of rows, such as `level.csv` or, once rotated, `level.csv.1`.
+pub fn is_named_for_rows(name: &str) -> bool {
+    let unrotated = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_".contains(c));
+    let ending = unrotated.rsplit_once('.').map_or("", |(_, ending)| ending);
+    ROW_ENDINGS.iter().any(|known| ending.eq_ignore_ascii_case(known))
+}
+
+pub fn is_line_end(byte: &u8) -> bool {
+    b"\n\r".contains(byte)
+}
+
+/// Those that have anything in them, without their ends.
+pub fn lines(bytes: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    bytes.split(is_line_end).filter(|line| line.iter().any(|&byte| byte != 0))
+}
+
+/// Whether a line is surely no header: it begins with a number, or is a sentence of NMEA or an object of JSON.
+pub fn is_row(line: &[u8]) -> bool {
+    let mut marks = line.iter().filter(|byte| byte.is_ascii_graphic());
+    match (marks.next(), marks.next_back()) {
+        (Some(b'#'), _) => false,
+        (Some(b'$'), _) | (Some(b'{'), Some(b'}')) => true,
+        _ => line.iter().find(|it| it.is_ascii_alphanumeric()).is_some_and(u8::is_ascii_digit),
+    }
+}
+
+fn opens_a_document(start: &[u8]) -> bool {
+    start.iter().find(|byte| byte.is_ascii_graphic()).is_some_and(|first| b"{[<".contains(first))
+}
+
+/// Rows may be framed by control characters, and a power cut may leave a stretch of zeros among them.
+fn is_binary(sample: &[u8]) -> bool {
+    let filled = sample.iter().filter(|&&byte| byte != 0).count();
+    let stretches_of_zeros = sample.windows(2).filter(|pair| pair[0] == 0 && pair[1] != 0).count();
+    let is_no_text =
+        sample.contains(&0) || sample.iter().filter(|byte| !byte.is_ascii()).count() * 4 > sample.len();
+    let controls = sample.iter().filter(|byte| matches!(byte, 1..=8 | 14..=26 | 28..=31)).count();
+    // In small samples of two bytes, every other one is a control character.
+    let is_small_samples = controls * 20 > sample.len() * 9 || has_a_break_in_each_pair(sample);
+    is_no_text && controls * 32 > filled
+        || stretches_of_zeros > (sample.len() / 32).max(2)
+        || sample.len() >= LEAST_SAMPLE_BYTES && is_small_samples
+}
+
+/// In some samples every other byte is a tab, the end of a line or the like. In rows the rest would then be digits.
+fn has_a_break_in_each_pair(bytes: &[u8]) -> bool {
+    let pairs = bytes.as_chunks::<2>().0;
+    [(0, 1), (1, 0)].into_iter().any(|(high, low)| {
+        let breaks = pairs.iter().filter(|pair| matches!(pair[high], 1..=31)).count();
+        let others = pairs.iter().filter(|pair| !matches!(pair[low], 9..=13 | b'0'..=b'9')).count();
+        breaks * 10 > pairs.len() * 9 && others * 4 > pairs.len()
+    })
+}

@@ -1,0 +1,101 @@
+//! What a file that takes a name is to the one that had it. This is the only place that decides.
+//!
+//! A file is a *log* if the gateway has seen it grow or be rotated, if it has 4 kB of rows, or if it followed a log.
+//! A log stays listed, unless the new file has its last records, as a rolling window or a corrected copy has. Any other
+//! file was overwritten, and becomes an earlier version. But a file that was moved, deleted or left empty was not
+//! overwritten, and stays. Where the two files may share records, the gateway says that it does not know, and a reader
+//! compares them.
+
+use std::io;
+
+use blindmesh_seal::Displaces;
+
+use super::cursors::{Cursor, LONG_BYTES};
+use super::database::is_database;
+use super::files::Stamp;
+use super::landmarks::{Landmarks, Likeness, Rows};
+use super::policy::Kind;
+use super::source::Source;
+
+/// The file that takes the name, and what was seen of the change.
+pub struct Successor<'a> {
+    pub file: &'a Source,
+    pub stamp: Stamp,
+    /// What the settings say of the name.
+    pub declared: Option<Kind>,
+    /// Whether it is a log already, from another name.
+    pub is_log: bool,
+    /// Whether the old file still exists, under some other name.
+    pub has_moved_the_old: bool,
+    /// Whether the last look saw the old file, and on the same card.
+    pub is_in_sight: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub displaces: Displaces,
+    pub likeness: Likeness,
+}
+
+impl Cursor {
+    pub fn is_log(&self) -> bool {
+        let has_many_rows = self.saved.len >= LONG_BYTES && self.rows().is_some_and(Rows::are_several);
+        self.has_grown || self.is_rotated || self.follows_a_log || has_many_rows
+    }
+}
+
+pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
+    let likeness = old.landmarks.map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, new.is_in_sight))?;
+    let displaces = match new.declared {
+        Some(Kind::Overwritten) => return Ok(Verdict { displaces: Displaces::Version, likeness }),
+        _ if old.is_gone => Displaces::Unknown,
+        _ => by_what_was_seen(old, new, likeness)?,
+    };
+    // An earlier build may have joined deleted files to this one. No logger can have meant to overwrite those.
+    let must_stay = new.declared == Some(Kind::Log) || old.earlier.len > 0;
+    let displaces = match displaces {
+        Displaces::Version if must_stay => staying(likeness),
+        // A crash hid how much of it was saved, so it may be just the start of the new one.
+        Displaces::Log if old.offered.is_some() => Displaces::Unknown,
+        displaces => displaces,
+    };
+    Ok(Verdict { displaces: after(old, displaces), likeness })
+}
+
+fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Result<Displaces> {
+    let is_shorter = new.stamp.len < old.saved.len;
+    if likeness == Likeness::HasItsEnd {
+        return Ok(Displaces::Version);
+    }
+    if new.has_moved_the_old || new.stamp.len == 0 {
+        return Ok(staying(likeness));
+    }
+    if matches!(old.landmarks, Some(Landmarks::Database) | None) && is_database(new.file)? {
+        // A commit can change any page, so there are no last records to look for.
+        let goes_on = new.stamp.is_of_the_same_file(old.stamp) || !is_shorter;
+        return Ok(if goes_on { Displaces::Version } else { Displaces::Unknown });
+    }
+    // A log of rows that has lost its last ones was cut back, even if it has grown again.
+    let may_be_cut_back = old.rows().is_some() && (old.has_grown || !new.is_in_sight);
+    if likeness == Likeness::HasSome && !is_shorter && !may_be_cut_back {
+        return Ok(Displaces::Version);
+    }
+    // Another card has other pictures under the same names.
+    let may_be_another_cards =
+        !new.is_in_sight && old.saved.len >= LONG_BYTES && old.displaces() != Displaces::Version;
+    Ok(match old.landmarks {
+        _ if !(old.is_log() || new.is_log || may_be_another_cards) => Displaces::Version,
+        Some(_) => staying(likeness),
+        None => Displaces::Unknown,
+    })
+}
+
+fn staying(likeness: Likeness) -> Displaces {
+    if likeness == Likeness::Nothing { Displaces::Log } else { Displaces::Unknown }
+}
+
+/// A label speaks of the last file that was saved under its name. If none of the old file's parts may have had that
+/// name, the word must be true of the file before it too.
+fn after(old: &Cursor, displaces: Displaces) -> Displaces {
+    if !old.is_arriving || old.displaces() == displaces { displaces } else { Displaces::Unknown }
+}

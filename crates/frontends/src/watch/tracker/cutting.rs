@@ -1,0 +1,294 @@
+//! Choosing how much of each file to save now, so that every read is a state that the file had, in whole records.
+
+use std::fs::File;
+use std::io;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use blindmesh_platform::files::wait_for_writes;
+
+use super::Tracker;
+use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
+use crate::watch::files::Stamp;
+use crate::watch::fingerprint::Fingerprint;
+use crate::watch::found::{Found, ToSave};
+use crate::watch::landmarks::{Landmarks, Stretch};
+use crate::watch::matching::random;
+use crate::watch::piece::{Bytes, Piece};
+use crate::watch::policy::Kind;
+use crate::watch::records::{SAMPLE_BYTES, Shape, is_named_for_rows};
+use crate::watch::source::Source;
+
+/// The most of a file of rows that one part takes.
+const MAX_PART_BYTES: u64 = 16 << 20;
+/// The most files that one scan saves parts of.
+const MAX_PIECES: usize = 16_384;
+
+/// The time of day. It is read once, so it can jump only between two runs.
+#[derive(Default)]
+pub struct WallClock(Option<(Instant, Duration)>);
+
+/// A file as it is about to be cut.
+struct Uncut<'a> {
+    name: &'a str,
+    found: &'a Found,
+    cursor: &'a Cursor,
+    file: &'a Source,
+    shape: Shape,
+    /// How much of it is saved.
+    start: u64,
+    /// What became of the bytes that the last scan left.
+    tail: Tail,
+    declared: Option<Kind>,
+    /// Whether those have waited for as long as it takes a file to be finished, over any number of runs.
+    has_waited: bool,
+    has_allowance: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Tail {
+    None,
+    Unchanged,
+    Grown,
+    Overwritten,
+}
+
+/// Where a piece is to end.
+struct Cut {
+    end: Option<u64>,
+    is_rows: bool,
+    /// Whether the bytes before that stay as they are while the logger writes.
+    only_grows: bool,
+}
+
+impl WallClock {
+    fn seconds(&mut self, now: Instant) -> u32 {
+        let (then, since_1970) = *self.0.get_or_insert_with(|| (now, UNIX_EPOCH.elapsed().unwrap_or_default()));
+        (since_1970 + (now - then)).as_secs().try_into().unwrap_or(u32::MAX)
+    }
+}
+
+impl Tracker {
+    pub(in crate::watch) fn new_pieces(&mut self, now: Instant) -> Vec<Piece> {
+        let (mut pieces, now_s) = (Vec::new(), self.clock.seconds(now));
+        self.has_backlog = false;
+        let mut all = std::mem::take(&mut self.found);
+        for (name, found) in &mut all {
+            let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else { continue };
+            let cursor = cursor.clone();
+            // A move is a part of its own, so that retracting a row does not take it back.
+            let has_moved = cursor.is_arriving && cursor.saved.len > 0 && cursor.origin != Origin::Lost;
+            let needs_a_name = !cursor.is_announced && cursor.origin != Origin::Lost;
+            let name_alone = self.piece(name, number, &cursor, found, cursor.saved);
+            let more = match found.to_save.clone() {
+                ToSave::Nothing => continue,
+                ToSave::OnlyItsName | ToSave::Emptiness => {
+                    pieces.push(name_alone);
+                    continue;
+                }
+                ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
+                ToSave::Snapshot(it) => self.whole_snapshot(name, number, &cursor, found, it.source, it.len),
+            };
+            found.awaits_ending = found.has_rows && matches!(more, Ok(None));
+            let more = self.trouble.attempt(name, more);
+            let is_rewritten = needs_a_name && cursor.saved.len > 0 && more.is_none() && found.may_announce();
+            if has_moved || is_rewritten && self.is_unchanged(name, number, found) {
+                pieces.push(name_alone);
+            }
+            pieces.extend(more);
+            if pieces.len() >= MAX_PIECES {
+                self.has_backlog = true;
+                break;
+            }
+        }
+        self.found = all;
+        pieces
+    }
+
+    /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
+    fn is_unchanged(&self, name: &str, number: u64, found: &Found) -> bool {
+        let stamp = self.bytes_of(name, number).open().and_then(|file| {
+            file.with(|file| Ok(wait_for_writes(file)))?;
+            Stamp::of(&file)
+        });
+        stamp.is_ok_and(|stamp| stamp.len == found.stamp.len)
+    }
+
+    fn whole_snapshot(
+        &mut self,
+        name: &str,
+        number: u64,
+        cursor: &Cursor,
+        found: &Found,
+        snapshot: Source,
+        len: u64,
+    ) -> io::Result<Option<Piece>> {
+        let from = cursor.next_from().0;
+        let Some(to) = from.extend(&snapshot, len)?.filter(|to| to.len > from.len) else { return Ok(None) };
+        if !found.holds_still() || self.wals.contains(name) {
+            self.allowance.spend(len);
+        }
+        let piece = Piece { bytes: Bytes::In(snapshot), ..self.piece(name, number, cursor, found, to) };
+        Ok(Some(self.offer(piece, Landmarks::Database)))
+    }
+
+    /// The piece that has its next bytes, if any can be saved yet.
+    fn cut(&mut self, name: &str, number: u64, cursor: &Cursor, found: &mut Found, now_s: u32) -> io::Result<Option<Piece>> {
+        let (from, len) = (cursor.next_from().0, found.stamp.len);
+        if from.len >= len && from.len > 0 {
+            return Ok(None);
+        }
+        let file = self.bytes_of(name, number).open()?;
+        let waited_s = cursor.unended.map_or(0, |it| now_s.saturating_sub(it.since_s));
+        let uncut = Uncut {
+            name,
+            found,
+            cursor,
+            file: &file,
+            shape: Shape::of(&file, len)?,
+            start: from.len,
+            tail: Tail::of(cursor, &file, len)?,
+            declared: self.options.policy.kind_of(name),
+            // Both ends of that were rounded down.
+            has_waited: Duration::from_secs(waited_s.saturating_sub(1).into()) >= self.options.finished_after.max(Duration::from_secs(1)),
+            has_allowance: self.allowance.is_left(),
+        };
+        let (Cut { end, is_rows, only_grows }, Uncut { shape, tail, .. }) = (uncut.cut()?, &uncut);
+        let is_all_one_line = !shape.has_a_line();
+        let since_s = match cursor.unended {
+            Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => it.since_s.min(now_s),
+            _ => now_s,
+        };
+        let left = len - end.unwrap_or(from.len);
+        let unended = (left > 0).then(|| Stretch::of(&file, len, left.min(SAMPLE_BYTES))).transpose()?;
+        let (used, ends_open) = (shape.used, is_rows && *tail == Tail::Overwritten && shape.used == len);
+        self.cursors.update(number, |cursor| {
+            cursor.unended = unended.map(|tail| Unended { tail, since_s });
+            cursor.ends_open |= ends_open;
+        });
+        found.has_rows = is_rows;
+        let Some(end) = end else { return Ok(None) };
+        // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
+        // are worth saving even if it fails.
+        let _ = file.with(File::sync_data);
+        let to = from.extend(&file, end)?;
+        let landmarks = if is_rows { Landmarks::of_rows(&file, end.min(used)) } else { Landmarks::of_bytes(&file, used) }?;
+        let now = Stamp::of(&file)?;
+        let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
+        let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
+        if !only_grows && !found.holds_still() {
+            self.allowance.spend(end - from.len);
+        }
+        let more_follows = end < len && len - from.len > MAX_PART_BYTES;
+        self.has_backlog |= more_follows;
+        let is_of_a_stream = is_rows || from.len > 0;
+        let piece = Piece { more_follows, is_of_a_stream, ..self.piece(name, number, cursor, found, to) };
+        Ok(Some(self.offer(piece, landmarks)))
+    }
+
+    /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
+    fn piece(&self, name: &str, number: u64, cursor: &Cursor, found: &Found, to: Fingerprint) -> Piece {
+        let (from, before) = cursor.next_from();
+        Piece {
+            name: name.to_owned(),
+            bytes: self.bytes_of(name, number),
+            number,
+            origin: cursor.origin,
+            earlier: cursor.earlier,
+            from,
+            to,
+            before,
+            after: cursor.mark,
+            written_ns: found.stamp.written_ns(),
+            more_follows: false,
+            is_of_a_stream: false,
+            displaces: cursor.displaces(),
+        }
+    }
+
+    /// Notes a piece before it is saved. After a crash, a file that lacks it is then known to be another.
+    fn offer(&mut self, mut piece: Piece, landmarks: Landmarks) -> Piece {
+        let mut is_first_of_its_kind = false;
+        self.cursors.update(piece.number, |cursor| {
+            if piece.to != cursor.saved {
+                piece.after = random(&mut *self.entropy);
+            }
+            // Once a log has a row of its own, a power cut that takes this note back changes no verdict.
+            is_first_of_its_kind = !cursor.has_grown || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
+            let adds_to_it = cursor.saved.len > 0 && piece.to.len > cursor.saved.len;
+            cursor.has_grown |= adds_to_it;
+            (cursor.offered, cursor.landmarks) = (Some(Offered::of(piece.to)), Some(landmarks));
+        });
+        if is_first_of_its_kind {
+            self.cursors.sync_soon();
+        }
+        self.offered.push(piece.number);
+        piece
+    }
+}
+
+impl Tail {
+    fn of(cursor: &Cursor, file: &Source, len: u64) -> io::Result<Self> {
+        Ok(match cursor.unended {
+            None => Self::None,
+            Some(it) if !it.tail.is_in(file)? => Self::Overwritten,
+            Some(it) if it.tail.end < len => Self::Grown,
+            Some(_) => Self::Unchanged,
+        })
+    }
+}
+
+impl Uncut<'_> {
+    fn cut(&self) -> io::Result<Cut> {
+        let (found, len) = (self.found, self.found.stamp.len);
+        let is_growing = self.start > 0 || self.tail == Tail::Grown;
+        let has_lines = self.shape.has_a_line() && (is_growing || self.declared == Some(Kind::Log));
+        let is_rows = self.shape.is_text() && (is_named_for_rows(self.name) || has_lines || self.shape.looks_like_rows());
+        let end = if len == 0 {
+            // It may be in the midst of being written again.
+            let is_empty = found.has_paused() || found.is_finished() || found.is_overdue() || !is_rows && found.holds_still();
+            is_empty.then_some(0)
+        } else if is_rows {
+            self.end_of_rows()?
+        } else {
+            let grows_by_rewriting = self.cursor.has_grown && self.has_allowance;
+            (found.holds_still() || is_growing || grows_by_rewriting || found.is_overdue()).then_some(len)
+        };
+        let ends_a_line = is_rows && end.is_some_and(|end| self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end)));
+        Ok(Cut { end, is_rows, only_grows: ends_a_line || is_growing })
+    }
+
+    fn end_of_rows(&self) -> io::Result<Option<u64>> {
+        let (len, most) = (self.found.stamp.len, self.start + MAX_PART_BYTES);
+        let whole = self.shape.end_of_lines(self.file, self.start, len.min(most))?.filter(|&end| end > self.start);
+        Ok(match whole {
+            Some(end) if end == len || len > most => Some(end),
+            _ if self.has_no_more_to_come(whole.unwrap_or(self.start))? => Some(len.min(most)),
+            // No line is so long.
+            None if self.shape.used > most => Some(most),
+            whole => whole,
+        })
+    }
+
+    /// Whether what follows the last line that has ended, at `start`, is whole as it is.
+    fn has_no_more_to_come(&self, start: u64) -> io::Result<bool> {
+        let (found, cursor) = (self.found, self.cursor);
+        let is_overwritten = cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == found.stamp.len;
+        if self.declared == Some(Kind::Overwritten) || is_overwritten && !cursor.has_grown && !cursor.follows_a_log {
+            return Ok(found.holds_still() || found.is_overdue());
+        }
+        if found.holds_still() && self.shape.is_closed_from(self.file, start)? {
+            return Ok(true);
+        }
+        // Records that end in some other way would otherwise never be saved.
+        if self.has_waited && self.tail == Tail::Grown && !self.shape.has_a_line() {
+            return Ok(true);
+        }
+        // A slow logger may take hours to fill the buffer that has the rest of the line.
+        let is_finished = found.is_finished() || self.has_waited && self.tail == Tail::Unchanged;
+        Ok(match found.departed {
+            _ if is_finished => self.file.has_a_writer() != Some(true),
+            Some(_) if found.holds_still() => self.file.has_a_writer() == Some(false),
+            _ => false,
+        })
+    }
+}
