@@ -70,7 +70,7 @@ impl Piece {
         let follows_unmarked = self.earlier.is_unmarked_up_to(self.from.len, self.origin);
         let marks = Some(Marks { before: self.before, after: self.after, follows_unmarked });
         let (more_follows, displaces) = (self.more_follows, Some(self.displaces));
-        let part = Part { file: self.number, offset, marks, more_follows, takeover: None, displaces };
+        let part = Part { file: self.number, offset, marks, more_follows, displaces, ..Part::default() };
         // The mark stands in for the bytes that an earlier build joined it to.
         let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key) ^ self.earlier.mark));
         Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }
