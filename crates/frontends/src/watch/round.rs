@@ -43,6 +43,8 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     let saved = if pieces.is_empty() { Vec::new() } else { save(outlet, tracker, pieces).await };
     let held = outlet.marks().held();
     outlet.step(|| tracker.settle(&saved, held)).await;
+    // These keep their files open, and an open file is not deleted.
+    drop(saved);
     if tracker.is_deletion_due() {
         delete_finished(outlet, tracker).await;
     }

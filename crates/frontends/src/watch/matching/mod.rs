@@ -29,6 +29,7 @@ use super::handles::Handles;
 use super::landmarks::{Landmarks, Likeness};
 use super::policy::Kind;
 use super::presence::Presence;
+use super::records::Shape;
 use super::source::Source;
 use super::succession::{Successor, Verdict, judge};
 use super::trouble::Trouble;
@@ -76,7 +77,12 @@ struct Stranger<'a> {
 
 impl Matcher {
     /// Adds to `found` the files that have left the folder with something to save. `before` is as the last look had them.
-    pub fn assign(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>, before: &BTreeMap<String, Found>) {
+    pub fn assign(
+        &mut self,
+        scan: &mut Scan,
+        found: &mut BTreeMap<String, Found>,
+        before: &BTreeMap<String, Found>,
+    ) {
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
         let mut departed = self.departed(scan, found, before);
@@ -98,7 +104,8 @@ impl Matcher {
                 None => Ok(true),
             };
             if scan.trouble.attempt(name, is_strange) {
-                let former = owner.and_then(|number| Some((number, scan.cursors.get(number)?.clone().into())));
+                let former =
+                    owner.and_then(|number| Some((number, scan.cursors.get(number)?.clone().into())));
                 strangers.push(Stranger { name, found, former });
             } else {
                 self.claim(owner, found);
@@ -142,10 +149,13 @@ impl Matcher {
         let mover = moved.and_then(|it| scan.cursors.get(it.number));
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
-            Some((number, old)) => scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?,
+            Some((number, old)) => {
+                scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?
+            }
             None => Verdict { displaces: scan.of_a_free_name(name, stranger), likeness: Likeness::Nothing },
         };
-        if moved.is_none() && displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict)) {
+        let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
+        if moved.is_none() && is_unsettled && scan.presence.is_in_sight(scan.folder, name) {
             stranger.found.was_put_off = true;
             return Ok(());
         }
@@ -186,8 +196,19 @@ impl Scan<'_> {
         found.departed.clone().map_or_else(|| Source::open(&self.folder.place(name)), Ok)
     }
 
-    fn judge(&self, number: u64, old: &Cursor, name: &str, file: &Source, is_log: bool) -> io::Result<Verdict> {
+    fn judge(
+        &self,
+        number: u64,
+        old: &Cursor,
+        name: &str,
+        file: &Source,
+        is_log: bool,
+    ) -> io::Result<Verdict> {
         let (new, handle) = (file.stat()?, self.handles.get(number).and_then(|it| it.stat().ok()));
+        let mut old = old.clone();
+        if let (Some(own), Some(stat)) = (self.handles.get(number), handle.filter(|it| it.id != new.id)) {
+            old.catch_up_with(own, stat.len)?;
+        }
         let successor = Successor {
             file,
             stamp: Stamp::from_stat(new),
@@ -196,7 +217,7 @@ impl Scan<'_> {
             has_moved_the_old: handle.is_some_and(|old| old.links > 0 && old.id != new.id),
             is_in_sight: self.presence.is_in_sight(self.folder, name),
         };
-        judge(old, &successor)
+        judge(&old, &successor)
     }
 
     /// What a file says that takes a name which no other has.
@@ -204,7 +225,9 @@ impl Scan<'_> {
         match &stranger.former {
             _ if self.options.policy.kind_of(name) == Some(Kind::Overwritten) => Displaces::Version,
             // It moved on before it had said what it displaces.
-            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => Displaces::Unknown,
+            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => {
+                Displaces::Unknown
+            }
             None if self.cursors.may_have_forgotten() => Displaces::Unknown,
             _ => Displaces::Log,
         }
@@ -228,11 +251,22 @@ impl Scan<'_> {
         self.cursors.update(moved.number, |cursor| {
             cursor.is_rotated |= displaces != Displaces::Version;
             (cursor.name, cursor.displaces) = (Some(hash_name(name)), Some(displaces));
-            (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) = (true, false, false, true);
+            (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) =
+                (true, false, false, true);
         });
         self.cursors.sync_soon();
         found.to_save = ToSave::OnlyItsName;
         moved.number
+    }
+}
+
+impl Cursor {
+    /// Takes in the rows that its file has gained since the last look, so that they count in a verdict.
+    fn catch_up_with(&mut self, file: &Source, len: u64) -> io::Result<()> {
+        if self.rows().is_some() && self.saved.matches_end(file)? && let Some(end) = Shape::of(file, len)?.end_of_lines(file, self.saved.len, len)? {
+            (self.landmarks, self.has_grown) = (Some(Landmarks::of_rows(file, end)?), true);
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,92 @@
+//! Folders with more files than a gateway keeps in memory.
+
+use super::*;
+
+/// A logger with so many files that most of their cursors rest.
+fn crowded(change: impl FnOnce(&mut Options)) -> Logger {
+    let mut logger = Logger::with(change);
+    (0..CROWD).for_each(|number| logger.append(&format!("{number}.csv"), &format!("{number}\n")));
+    logger.catch_up();
+    assert_eq!(logger.saved.len(), CROWD);
+    logger
+}
+
+const CROWD: usize = 4000;
+
+impl Logger {
+    /// Enough rounds to come to every file of a crowd twice. Returns how many bytes they saved.
+    fn catch_up(&mut self) -> usize {
+        let round = |_| {
+            let saved = self.round();
+            assert!(self.tracker.awake() <= CROWD * 2 / 3, "too many cursors are in memory");
+            saved
+        };
+        (0..30).map(round).sum()
+    }
+}
+
+#[test]
+fn files_whose_cursors_rest_are_followed_through_growth_renames_restarts_and_rot() {
+    let mut logger = crowded(|_| ());
+    (0..CROWD).for_each(|number| logger.rename(&format!("{number}.csv"), &format!("old-{number}.csv")));
+    assert_eq!(logger.catch_up(), 0);
+    logger.append("old-7.csv", "more\nunended");
+    assert_eq!((logger.round(), logger.catch_up()), (5, 0));
+    logger.now += HOUR;
+    assert_eq!(logger.catch_up(), "unended".len());
+
+    logger.outbox.released = logger.outbox.end - 1;
+    logger.round();
+    logger.outbox.lost = 1;
+    assert_eq!(logger.catch_up(), "7\nmore\n".len());
+    logger.now += HOUR;
+    assert_eq!(logger.catch_up(), "unended".len());
+
+    (0..CROWD).step_by(100).for_each(|number| logger.append(&format!("old-{number}.csv"), "x\n"));
+    logger.restart();
+    assert_eq!(logger.catch_up(), CROWD / 100 * 2);
+    assert_eq!([logger.read("old-3900.csv"), logger.read("old-1.csv")], ["3900\nx\n", "1\n"]);
+}
+
+#[test]
+fn files_whose_cursors_rest_are_deleted_once_they_are_finished() {
+    let mut logger = crowded(|options| options.delete = true);
+    logger.now += HOUR;
+    (0..20).for_each(|_| _ = logger.round());
+    assert_eq!(fs::read_dir(logger.path("")).unwrap().count(), 0);
+}
+
+#[test]
+fn resting_cursors_move_to_a_new_file_with_the_others() {
+    let mut logger = crowded(|_| ());
+    let sync = Box::new(|_: &File| Err(io::Error::from_raw_os_error(BAD_SECTOR)));
+    let (state, surroundings) =
+        (logger.dir.path().join("state"), Surroundings { sync, ..Surroundings::default() });
+    logger.tracker = Tracker::open(&state, logger.options.clone(), logger.outbox, surroundings).unwrap();
+    logger.append("new.csv", "1\n");
+    assert_eq!(logger.catch_up(), 2);
+}
+
+#[test]
+fn a_crowd_of_logs_that_are_rotated_at_once_is_not_sent_again() {
+    let mut logger = crowded(|_| ());
+    for number in 0..CROWD {
+        logger.rename(&format!("{number}.csv"), &format!("{number}.csv.1"));
+        logger.append(&format!("{number}.csv"), "x\n");
+    }
+    assert_eq!((0..40).map(|_| logger.round()).sum::<usize>(), CROWD * 2);
+    assert_eq!([logger.read("7.csv.1"), logger.read("7.csv")], ["7\n", "x\n"]);
+    let files = BTreeMap::from_iter(logger.saved.iter().map(|(name, part, _)| (part.file, name)));
+    assert_eq!((files.len(), files.values().filter(|name| name.ends_with(".1")).count()), (CROWD * 2, CROWD));
+}
+
+#[test]
+fn a_crowd_of_logs_that_their_logger_deletes_in_view_and_begins_again_all_stay_listed() {
+    let mut logger = crowded(|_| ());
+    let names = Vec::from_iter((0..CROWD).map(|number| format!("{number}.csv")));
+    names.iter().for_each(|name| logger.remove(name));
+    logger.catch_up();
+    names.iter().for_each(|name| logger.append(name, "x\n"));
+    assert_eq!(logger.catch_up(), CROWD * 2);
+    assert!(logger.saved.iter().all(|(_, part, _)| part.displaces != Some(Displaces::Version)));
+}

@@ -1,0 +1,196 @@
+//! A live SQLite database, whose logger is another process.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use super::*;
+
+/// Runs each line as SQL, and prints what it gives. It never waits for a lock.
+const SHELL: &str = "import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], timeout=0, isolation_level=None)
+for line in sys.stdin:
+    print([row for statement in line.split(';') for row in db.execute(statement)], flush=True)";
+
+/// The sum of the levels is zero after each commit.
+const SCHEMA: &str = "create table r(t, level, note); create index by_level on r(level); \
+    with recursive n(t) as (select 1 union all select t + 1 from n where t < 2000) \
+    insert into r select t, 0, hex(randomblob(40)) from n";
+const COMMIT: &str = "begin; update r set level = level + 1 where rowid = 1 + (select count(*) from r) % 2000; \
+    insert into r values (0, -1, hex(randomblob(400))); commit";
+
+struct Sqlite(Child, BufReader<ChildStdout>);
+
+impl Sqlite {
+    fn open(path: PathBuf) -> Self {
+        let mut command = Command::new("python3");
+        command.args(["-c", SHELL]).arg(path).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        Self(child, output)
+    }
+
+    fn run(&mut self, sql: &str) -> String {
+        writeln!(self.0.stdin.as_ref().unwrap(), "{sql}").unwrap();
+        let mut answer = String::new();
+        assert!(self.1.read_line(&mut answer).unwrap() > 0, "SQLite failed at {sql}");
+        answer.trim().to_owned()
+    }
+}
+
+impl Drop for Sqlite {
+    fn drop(&mut self) {
+        self.0.wait().unwrap();
+    }
+}
+
+impl Logger {
+    fn database(&self, mode: &str) -> Sqlite {
+        let mut sqlite = Sqlite::open(self.path("a.db"));
+        sqlite.run(&format!("pragma synchronous=off; {mode}; {SCHEMA}"));
+        sqlite
+    }
+
+    /// How many commits this copy has, once it is seen to be sound.
+    fn commits_in(&self, bytes: &[u8]) -> usize {
+        let path = self.dir.path().join("copy.db");
+        fs::write(&path, bytes).unwrap();
+        let answer =
+            Sqlite::open(path).run("pragma integrity_check; select sum(level), count(*) - 2000 from r");
+        let count = answer.strip_prefix("[('ok',), (0, ").and_then(|it| it.strip_suffix(")]"));
+        count.unwrap_or_else(|| panic!("{answer}")).parse().unwrap()
+    }
+
+    fn commits(&self, name: &str) -> usize {
+        self.commits_in(&self.read_bytes(name))
+    }
+}
+
+const MODES: [&str; 8] = [
+    "pragma journal_mode=wal; pragma wal_autocheckpoint=40",
+    "pragma page_size=512; pragma locking_mode=exclusive; pragma journal_mode=wal",
+    "pragma journal_mode=delete",
+    "pragma journal_mode=truncate",
+    "pragma journal_mode=persist",
+    "pragma locking_mode=exclusive",
+    "pragma journal_mode=memory",
+    "pragma journal_mode=off",
+];
+
+#[test]
+fn a_database_reads_as_its_last_commit_in_every_mode_and_no_side_file_is_saved() {
+    for mode in MODES {
+        let mut logger = Logger::new();
+        let mut sqlite = logger.database(mode);
+        for commits in 1..=3 {
+            sqlite.run(COMMIT);
+            logger.log("a.csv", &["1\n", "2\n"]);
+            assert_eq!(logger.commits("a.db"), commits, "{mode}");
+            if commits == 2 {
+                logger.restart();
+            }
+        }
+        // So small a cache has pages written long before their commit.
+        sqlite.run("pragma cache_size=2; begin; update r set level = level + 7");
+        logger.rest();
+        assert_eq!(logger.commits("a.db"), 3, "{mode}");
+        sqlite.run("update r set level = level - 7; commit");
+        sqlite.run(COMMIT);
+        drop(sqlite);
+        logger.rest();
+        assert_eq!(logger.commits("a.db"), 4, "{mode}");
+        assert_eq!(Vec::from_iter(logger.listed().into_iter().map(|(name, _)| name)), ["a.csv", "a.db"]);
+    }
+}
+
+#[test]
+fn every_snapshot_of_a_database_that_is_written_meanwhile_is_sound_and_no_write_fails() {
+    for mode in
+        [MODES[0], "pragma journal_mode=wal; pragma wal_autocheckpoint=1", MODES[2], MODES[5], MODES[7]]
+    {
+        let mut logger = Logger::new();
+        let mut sqlite = logger.database(mode);
+        std::thread::scope(|scope| {
+            let writing = scope.spawn(|| {
+                for turn in 0..400 {
+                    sqlite.run(COMMIT);
+                    std::thread::sleep(Duration::from_micros(turn % 20 * 300));
+                }
+            });
+            while !writing.is_finished() {
+                logger.now += HOUR / 10;
+                logger.alert();
+            }
+        });
+        logger.rest();
+        let versions = logger.saved.iter().step_by(logger.saved.len().div_ceil(25));
+        let commits = Vec::from_iter(versions.map(|it| logger.commits_in(&logger.bytes_up_to(it))));
+        assert!(commits.is_sorted() && logger.commits("a.db") == 400, "{mode}: {commits:?}");
+    }
+}
+
+#[test]
+fn a_commit_that_a_dead_logger_left_half_done_is_not_saved_and_is_an_alert() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database(MODES[2]);
+    logger.rest();
+    sqlite.run("pragma cache_size=2; begin; update r set level = level + 7");
+    sqlite.0.kill().unwrap();
+    drop(sqlite);
+    logger.rest();
+    logger.now += HOUR;
+    assert!(logger.alert().contains("a.db: the database has been in the midst of a commit"));
+    assert_eq!((logger.saved.len(), logger.commits("a.db")), (1, 0));
+}
+
+#[test]
+fn a_busy_database_is_sent_only_as_often_as_the_allowance_lasts() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database(MODES[0]);
+    let mut commit = |_| {
+        sqlite.run(COMMIT);
+        logger.round()
+    };
+    let sent: usize = (0..200).map(&mut commit).sum();
+    assert!((16 << 20..17 << 20).contains(&sent), "{sent}");
+    logger.now += HOUR;
+    logger.round();
+    assert_eq!(logger.commits("a.db"), 200);
+}
+
+#[test]
+fn a_database_that_is_closed_and_moved_or_deleted_stays_listed_once_beside_the_next() {
+    for to in [Some("old.db"), Some("../away.db"), None] {
+        let mut logger = Logger::with(|options| options.delete = to.is_none());
+        let mut sqlite = logger.database(MODES[0]);
+        logger.rest();
+        sqlite.run(COMMIT);
+        drop(sqlite);
+        match to {
+            Some(to) => logger.rename("a.db", to),
+            None => logger.pause_until_deleted("a.db"),
+        }
+        drop(logger.database(MODES[0]));
+        logger.rest();
+        let mut names = Vec::from_iter(logger.listed().into_iter().map(|(name, _)| name));
+        names.sort();
+        assert_eq!(
+            names,
+            if to == Some("old.db") { ["a.db", "old.db"] } else { ["a.db", "a.db~"] },
+            "{to:?}"
+        );
+        let newest = logger.last_under("a.db").1.file;
+        let old = logger.saved.iter().rfind(|it| it.1.file != newest).unwrap();
+        assert_eq!([logger.commits_in(&logger.bytes_up_to(old)), logger.commits("a.db")], [1, 0], "{to:?}");
+    }
+}
+
+#[test]
+fn a_write_ahead_log_that_was_saved_as_a_file_is_emptied_once_its_database_is_saved() {
+    let mut logger = Logger::new();
+    logger.log("a.db-wal", &["as an earlier build saved it", ""]);
+    logger.remove("a.db-wal");
+    let _sqlite = logger.database(MODES[0]);
+    logger.rest();
+    assert_eq!((logger.read("a.db-wal").as_str(), logger.word_of("a.db-wal")), ("", Displaces::Version));
+    assert_eq!(logger.saved.iter().filter(|it| it.0 == "a.db-wal").count(), 2);
+}

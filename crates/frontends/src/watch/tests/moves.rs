@@ -1,0 +1,249 @@
+//! A file keeps its number wherever it goes, and its last rows are saved.
+
+use super::*;
+
+#[test]
+fn a_chain_of_rotations_saves_nothing_twice_and_loses_no_last_line() {
+    let mut logger = Logger::new();
+    let (old, new) = (rows("old", 1000), rows("new", 1000));
+    logger.append("a.csv", &old);
+    logger.round();
+    logger.append("a.csv", "last\n");
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", &new);
+    assert_eq!(logger.round(), "last\n".len() + new.len());
+
+    logger.rename("a.csv.1", "a.csv.2");
+    logger.rename("a.csv", "a.csv.1");
+    logger.append("a.csv", "fresh\n");
+    logger.restart();
+    assert_eq!(logger.round(), "fresh\n".len());
+    assert_eq!(
+        ["a.csv", "a.csv.1", "a.csv.2"].map(|name| logger.read(name)),
+        ["fresh\n", &new, &(old + "last\n")]
+    );
+}
+
+#[test]
+fn rotation_by_copying_and_truncating_is_followed_even_if_the_file_has_regrown() {
+    let mut logger = Logger::new();
+    let (old, new) = (rows("old", 1000), rows("new", 2000));
+    logger.append("a.csv", &old);
+    logger.round();
+    fs::copy(logger.path("a.csv"), logger.path("a.csv-20270104")).unwrap();
+    fs::write(logger.path("a.csv"), &new).unwrap();
+
+    assert_eq!(logger.round(), new.len());
+    assert_eq!([logger.read("a.csv"), logger.read("a.csv-20270104")], [new, old]);
+}
+
+#[test]
+fn an_older_file_moved_onto_a_name_becomes_its_latest_version() {
+    let mut logger = Logger::new();
+    for name in ["older.csv", "a.csv"] {
+        logger.append(name, &rows(name, 1000));
+        logger.round();
+    }
+    logger.rename("a.csv", "b.csv");
+    logger.round();
+    logger.rename("older.csv", "a.csv");
+    logger.round();
+    assert_eq!(logger.read("a.csv"), rows("older.csv", 1000));
+}
+
+#[test]
+fn a_card_that_is_taken_out_and_put_back_is_not_saved_again() {
+    let mut logger = Logger::new();
+    logger.append("a.csv", &rows("old", 1000));
+    logger.round();
+    fs::remove_file(logger.path("a.csv")).unwrap();
+    logger.round();
+    logger.append("a.csv", &(rows("old", 1000) + "2\n"));
+    assert_eq!(logger.round(), 2);
+}
+
+#[test]
+fn a_file_that_is_moved_is_listed_once_however_that_is_done() {
+    let rename: fn(&mut Logger) = |logger| logger.rename("a.csv", "done/a.csv");
+    let link_first = |logger: &mut Logger| {
+        fs::hard_link(logger.path("a.csv"), logger.path("done/a.csv")).unwrap();
+        logger.rest();
+        assert_eq!(logger.listed().len(), 1);
+        logger.remove("a.csv");
+    };
+    let copy = |logger: &mut Logger| {
+        fs::copy(logger.path("a.csv"), logger.path("done/a.csv")).unwrap();
+        logger.remove("a.csv");
+    };
+    let copy_slowly = |logger: &mut Logger| {
+        let text = fs::read_to_string(logger.path("a.csv")).unwrap();
+        logger.log("done/a.csv", &[&text[..20], &text[20..]]);
+        logger.remove("a.csv");
+    };
+    let by_way_of_another_folder = |logger: &mut Logger| {
+        logger.rename("a.csv", "../away");
+        logger.rest();
+        logger.rename("../away", "done/a.csv");
+    };
+    for (way, act) in
+        [rename, link_first, copy, copy_slowly, by_way_of_another_folder].into_iter().enumerate()
+    {
+        for (count, is_restarted) in [(3, false), (3, true), (500, false), (500, true)] {
+            let mut logger = Logger::new();
+            fs::create_dir(logger.path("done")).unwrap();
+            logger.log("a.csv", &[&readings(0..count)]);
+            act(&mut logger);
+            if is_restarted {
+                logger.restart();
+            }
+            logger.rest();
+            println!("{way} {count} {is_restarted}");
+            logger.assert_lists(&[("done/a.csv", &readings(0..count))]);
+        }
+    }
+}
+
+#[test]
+fn a_rotation_that_keeps_two_files_leaves_all_the_others_listed() {
+    for (count, is_restarted) in [(1, false), (1, true), (500, false)] {
+        let mut logger = Logger::new();
+        let days = Vec::from_iter((0..5).map(|day| readings(day * count..(day + 1) * count)));
+        for day in &days {
+            for (from, to) in [("a.1.csv", "a.2.csv"), ("a.csv", "a.1.csv")] {
+                _ = fs::rename(logger.path(from), logger.path(to));
+            }
+            logger.append("a.csv", day);
+            if is_restarted {
+                logger.restart();
+            }
+            assert_eq!(logger.rest(), day.len());
+        }
+        let names = ["a.2.csv~", "a.2.csv~", "a.2.csv", "a.1.csv", "a.csv"];
+        logger.assert_lists(&Vec::from_iter(names.into_iter().zip(days.iter().map(String::as_str))));
+    }
+}
+
+#[test]
+fn a_copy_that_is_seen_before_or_after_its_original_is_truncated_repeats_no_row() {
+    for is_seen_first in [true, false] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..2), &readings(2..4)]);
+        logger.append("a.csv", &readings(4..5));
+        fs::copy(logger.path("a.csv"), logger.path(if is_seen_first { "a.csv.1" } else { "copy.tmp" }))
+            .unwrap();
+        if is_seen_first {
+            logger.rest();
+        }
+        logger.write("a.csv", readings(5..6));
+        logger.rest();
+        _ = fs::rename(logger.path("copy.tmp"), logger.path("a.csv.1"));
+        logger.rest();
+        logger.assert_lists(&[("a.csv.1", &readings(0..5)), ("a.csv", &readings(5..6))]);
+    }
+}
+
+#[test]
+fn a_copy_beside_its_original_is_a_file_of_its_own_and_a_short_file_is_no_copy_of_its_like() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..500)]);
+    fs::copy(logger.path("a.csv"), logger.path("b.csv")).unwrap();
+    logger.write_at("monday.txt", "dry\n", UNIX_EPOCH);
+    logger.rest();
+    logger.remove("monday.txt");
+    logger.write("tuesday.txt", "dry\n");
+    logger.rest();
+    let all = readings(0..500);
+    logger.assert_lists(&[
+        ("a.csv", &all),
+        ("b.csv", &all),
+        ("monday.txt", "dry\n"),
+        ("tuesday.txt", "dry\n"),
+    ]);
+}
+
+#[test]
+fn a_recording_that_is_closed_and_moved_between_two_looks_is_listed_once() {
+    for (to, is_restarted) in [("done.wav", false), ("done.wav", true), ("../away.wav", false)] {
+        let mut logger = Logger::new();
+        logger.write("recording.wav", samples(0..1000));
+        logger.rest();
+        let closed = [samples(7..8), samples(1..1200)].concat();
+        logger.write("recording.wav", &closed);
+        logger.rename("recording.wav", to);
+        if is_restarted {
+            logger.restart();
+        }
+        logger.rest();
+        let name = if to.starts_with("..") { "recording.wav" } else { to };
+        logger.assert_lists(&[(name, &String::from_utf8_lossy(&closed))]);
+    }
+}
+
+#[test]
+fn any_other_file_that_grew_and_was_renamed_has_all_its_bytes_under_its_new_name_at_once() {
+    let mut logger = Logger::new();
+    logger.log("recording.wav", &["first", ""]);
+    logger.append("recording.wav", " second");
+    logger.rename("recording.wav", "done.wav");
+    logger.round();
+    logger.assert_lists(&[("done.wav", "first second")]);
+}
+
+#[test]
+fn a_log_that_leaves_the_folder_is_drained_first() {
+    let away: fn(&Logger) = |logger| logger.rename("a.csv", "../old");
+    for leave in [away, |logger| logger.rename("a.csv", ".old"), |logger| logger.remove("a.csv")] {
+        for (first, next) in
+            [(&["h\n", "1\n"][..], Some("h\n9\n")), (&["h\n", "1\n"], None), (&["h\n"], Some("h\n"))]
+        {
+            let mut logger = Logger::new();
+            logger.log("a.csv", first);
+            logger.restart();
+            logger.round();
+            logger.append("a.csv", "2\n3");
+            leave(&logger);
+            next.inspect(|text| logger.append("a.csv", text));
+            logger.rest();
+            let old = first.concat() + "2\n3";
+            match next {
+                Some(next) => logger.assert_lists(&[("a.csv~", &old), ("a.csv", next)]),
+                None => logger.assert_lists(&[("a.csv", &old)]),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_that_has_left_is_drained_for_as_long_as_its_logger_has_it_open_and_no_longer() {
+    let mut logger = Logger::new();
+    let mut file = File::create(logger.path("a.csv")).unwrap();
+    file.write_all(b"1\n").unwrap();
+    logger.round();
+    logger.rename("a.csv", "../old");
+    logger.append("a.csv", "9\n");
+    for rows in ["2\n", "3\n4", "4\n"] {
+        logger.now += HOUR;
+        logger.rest();
+        file.write_all(rows.as_bytes()).unwrap();
+    }
+    drop(file);
+    logger.rest();
+    logger.assert_lists(&[("a.csv~", "1\n2\n3\n44\n"), ("a.csv", "9\n")]);
+    assert!(logger.saved.iter().any(|it| it.0 == aside_name("a.csv", it.1.file)));
+    let old = File::open(logger.path("../old")).unwrap();
+    assert!(blindmesh_platform::files::Lease::take(old).unwrap().is_some(), "the watcher still has it open");
+}
+
+#[test]
+fn a_log_with_two_links_is_saved_once_and_is_rotated_by_losing_one() {
+    let mut logger = Logger::new();
+    logger.log("current.csv", &["1\n"]);
+    fs::hard_link(logger.path("current.csv"), logger.path("a-monday.csv")).unwrap();
+    logger.log("current.csv", &["2\n"]);
+    logger.restart();
+    logger.log("current.csv", &["3\n"]);
+    logger.assert_lists(&[("current.csv", "1\n2\n3\n")]);
+    logger.replace("current.csv", "4\n");
+    assert_eq!(logger.rest(), 2);
+    logger.assert_lists(&[("a-monday.csv", "1\n2\n3\n"), ("current.csv", "4\n")]);
+}

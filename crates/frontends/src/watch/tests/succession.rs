@@ -1,0 +1,251 @@
+//! Which files stay listed when another takes their name, and which become versions.
+
+use super::*;
+
+/// The ways for a logger to put new contents under a name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    InPlace,
+    EmptiedAtALook,
+    ByRenaming,
+    DeletedAtALook,
+    WhileOff,
+    RenamedWhileOff,
+}
+
+const WAYS: [Way; 6] = [
+    Way::InPlace,
+    Way::EmptiedAtALook,
+    Way::ByRenaming,
+    Way::DeletedAtALook,
+    Way::WhileOff,
+    Way::RenamedWhileOff,
+];
+
+impl Logger {
+    fn supersede(&mut self, way: Way, name: &str, bytes: impl AsRef<[u8]>) {
+        println!("{way:?}");
+        match way {
+            Way::EmptiedAtALook => self.write(name, ""),
+            Way::DeletedAtALook => self.remove(name),
+            Way::WhileOff | Way::RenamedWhileOff => self.restart(),
+            Way::InPlace | Way::ByRenaming => {}
+        }
+        if matches!(way, Way::EmptiedAtALook | Way::DeletedAtALook) {
+            self.round();
+        }
+        match way {
+            Way::ByRenaming | Way::RenamedWhileOff => self.replace(name, bytes),
+            _ => self.write(name, bytes),
+        }
+        self.rest();
+    }
+}
+
+#[test]
+fn a_log_that_is_begun_again_stays_listed_and_a_reader_need_not_compare() {
+    let header = "# station 7\ntime,level\nUTC,m\n";
+    let grown = [header.to_owned() + &readings(0..1), readings(1..3)];
+    // Its last lines are the header, which the next file has too.
+    let rebooted = [header.to_owned() + &readings(0..3), header.to_owned()];
+    for way in WAYS {
+        for old in [&grown[..], &rebooted, &[header.to_owned() + &readings(0..500)]] {
+            let mut logger = Logger::new();
+            old.iter().for_each(|text| logger.log("a.csv", &[text]));
+            let new = header.to_owned() + &readings(600..1200);
+            logger.supersede(way, "a.csv", &new);
+            logger.assert_lists(&[("a.csv~", &old.concat()), ("a.csv", &new)]);
+            assert_eq!(logger.word_of("a.csv"), Displaces::Log);
+        }
+    }
+}
+
+#[test]
+fn the_file_that_follows_a_log_stays_too_though_it_never_grew() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["1\n", "2\n"]);
+    logger.supersede(Way::InPlace, "a.csv", "3\n");
+    logger.supersede(Way::InPlace, "a.csv", "4\n");
+    logger.assert_lists(&[("a.csv~", "1\n2\n"), ("a.csv~", "3\n"), ("a.csv", "4\n")]);
+}
+
+#[test]
+fn a_file_of_state_is_a_new_version_each_time() {
+    let document = |turn: u32| {
+        format!(
+            "{{\n{} \"turn\": {turn}\n}}\n",
+            String::from_iter((0..500).map(|it| format!(" \"s{it}\": {},\n", it * turn)))
+        )
+    };
+    for way in WAYS {
+        for (name, texts) in [
+            ("state.txt", ["OK\n", "FAILED\n", "OK\n", "ON\n"].map(String::from)),
+            ("latest.csv", [0, 1, 2, 3].map(|at| format!("time,level\n{}", readings(at..at + 1)))),
+            ("state.json", [4, 3, 2, 1].map(document)),
+        ] {
+            let mut logger = Logger::new();
+            logger.write(name, &texts[0]);
+            logger.rest();
+            for (turn, text) in texts.iter().enumerate().skip(1) {
+                let is_unknown = turn == 1 && text.len() > 4096;
+                logger.supersede(if is_unknown { Way::InPlace } else { way }, name, text);
+                logger.assert_lists(&[(name, text)]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_rolling_window_and_a_corrected_copy_are_new_versions_though_they_grew() {
+    let all = readings(0..600);
+    let corrected =
+        |row: u64| all.replace(&readings(row..row + 1), &readings(row..row + 1).replace(",1.", ",22."));
+    let nexts = [
+        readings(1..601),
+        readings(598..1200),
+        corrected(0),
+        corrected(300),
+        corrected(599),
+        all.replace('\n', "\r\n"),
+    ];
+    for way in WAYS {
+        for next in &nexts {
+            let mut logger = Logger::new();
+            logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+            logger.supersede(way, "a.csv", next);
+            logger.assert_lists(&[("a.csv", next)]);
+        }
+    }
+}
+
+#[test]
+fn a_window_that_is_seen_half_written_is_a_new_version_all_the_same() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..600)]);
+    logger.write("a.csv", readings(1..300));
+    logger.round();
+    logger.log("a.csv", &[&readings(300..601)]);
+    logger.assert_lists(&[("a.csv", &readings(1..601))]);
+}
+
+#[test]
+fn a_log_that_is_cut_back_stays_listed_and_a_reader_is_told_to_compare() {
+    for way in WAYS {
+        for next in [readings(0..300), readings(0..1), readings(0..599) + &readings(700..800)] {
+            let mut logger = Logger::new();
+            logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+            logger.supersede(way, "a.csv", &next);
+            logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &next)]);
+            assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
+        }
+    }
+}
+
+#[test]
+fn readings_with_no_times_that_recur_by_chance_hide_no_log() {
+    for (way, old, new) in [
+        (Way::WhileOff, "1.42\n1.43\n", "1.41\n1.42\n1.43\n1.44\n"),
+        (Way::InPlace, "0.0\n0.0\n", "0.0\n0.0\n"),
+    ] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &["9.9\n", old]);
+        logger.supersede(way, "a.csv", new);
+        logger.assert_lists(&[("a.csv~", &format!("9.9\n{old}")), ("a.csv", new)]);
+    }
+}
+
+#[test]
+fn a_file_that_was_moved_out_or_deleted_or_left_empty_was_not_overwritten() {
+    let moved: fn(&mut Logger) = |logger| logger.rename("a.txt", "../away");
+    let deleted = |logger: &mut Logger| {
+        logger.remove("a.txt");
+        logger.rest();
+    };
+    let emptied = |logger: &mut Logger| {
+        logger.write("a.txt", "");
+        logger.rest();
+    };
+    for act in [moved, deleted, emptied] {
+        let mut logger = Logger::new();
+        logger.log("a.txt", &["1\n"]);
+        act(&mut logger);
+        logger.write("a.txt", "2\n");
+        logger.rest();
+        logger.assert_lists(&[("a.txt~", "1\n"), ("a.txt", "2\n")]);
+    }
+}
+
+#[test]
+fn a_picture_is_overwritten_only_where_no_other_card_could_have_brought_it() {
+    let mut logger = Logger::new();
+    logger.write("0001.jpg", samples(0..1000));
+    logger.rest();
+    for (way, first, count) in
+        [(Way::WhileOff, 1000, 2), (Way::ByRenaming, 2000, 2), (Way::WhileOff, 3000, 2)]
+    {
+        logger.supersede(way, "0001.jpg", samples(first..first + 1000));
+        assert_eq!(logger.listed().len(), count);
+    }
+}
+
+#[test]
+fn a_binary_log_that_is_begun_again_stays_listed_whether_it_grew_or_was_filled_in() {
+    for padding in [0, 1 << 16] {
+        let mut logger = Logger::new();
+        for (range, count) in [(0..500, 1), (0..900, 1), (0..1300, 1), (2000..2010, 2)] {
+            let mut bytes = samples(range);
+            bytes.resize(bytes.len().max(padding), 0);
+            logger.write("a.dat", bytes);
+            logger.rest();
+            assert_eq!(logger.listed().len(), count, "{padding}");
+        }
+    }
+}
+
+#[test]
+fn the_settings_declare_what_a_name_is_whatever_the_gateway_sees() {
+    for way in WAYS {
+        let mut logger = Logger::with(|options| {
+            options.policy.logs = vec!["daily/*.CSV".parse().unwrap()];
+            options.policy.overwritten = vec!["*.csv".parse().unwrap()];
+        });
+        fs::create_dir_all(logger.path("daily/more")).unwrap();
+        logger.log("daily/a.csv", &["1\n"]);
+        logger.log("daily/more/a.csv", &["1\n", "2\n"]);
+        logger.supersede(way, "daily/a.csv", "2\n");
+        logger.supersede(way, "daily/more/a.csv", "3,no ending");
+        logger.assert_lists(&[
+            ("daily/a.csv~", "1\n"),
+            ("daily/a.csv", "2\n"),
+            ("daily/more/a.csv", "3,no ending"),
+        ]);
+    }
+    for wrong in ["", "/var/lib/logger/*.csv", "daily/", "a**", "[a"] {
+        assert!(wrong.parse::<crate::watch::Pattern>().is_err(), "{wrong}");
+    }
+}
+
+#[test]
+fn a_gateway_that_has_lost_its_cursors_says_that_it_does_not_know_of_the_files_that_it_first_finds() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["1\n"]);
+    logger.log("b.csv", &["2\n"]);
+    assert_eq!([logger.word_of("a.csv"), logger.word_of("b.csv")], [Displaces::Unknown, Displaces::Log]);
+    fs::remove_file(logger.dir.path().join("state/cursors")).unwrap();
+    logger.restart();
+    logger.log("b.csv", &["3\n"]);
+    logger.assert_lists(&[("a.csv", "1\n"), ("b.csv", "2\n3\n")]);
+}
+
+#[test]
+fn a_log_that_comes_back_empty_with_its_folder_stays_listed() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["1,1\n", "2,1\n"]);
+    let away = logger.dir.path().join("away");
+    fs::rename(logger.path(""), &away).unwrap();
+    logger.alert();
+    fs::write(away.join("a.csv"), "").unwrap();
+    fs::rename(away, logger.path("")).unwrap();
+    logger.log("a.csv", &["", "3,1\n", ""]);
+    logger.assert_lists(&[("a.csv~", "1,1\n2,1\n"), ("a.csv", "3,1\n")]);
+}
