@@ -17,6 +17,8 @@ const SEARCH_BYTES: u64 = 64 << 10;
 pub const SAMPLE_BYTES: u64 = 4096;
 /// Less than this may be a row or two, of which half is framing.
 const LEAST_SAMPLE_BYTES: usize = 64;
+/// So many characters with no end of a line among them are more likely to be small numbers.
+const LONG_LINE: usize = 256;
 
 /// What a file's bytes show.
 pub struct Shape {
@@ -105,7 +107,8 @@ impl Encoding {
         if head.starts_with(&mark) {
             plain * 4 + 1 >= characters.len()
         } else {
-            characters.iter().any(is_line_end) && plain > 1 && plain * 10 >= characters.len() * 9
+            let is_all_one_line = plain == characters.len() && plain < LONG_LINE;
+            (characters.iter().any(is_line_end) || is_all_one_line) && plain > 1 && plain * 10 >= characters.len() * 9
         }
     }
 

@@ -80,7 +80,7 @@ pub struct Cursor {
     pub offered: Option<Offered>,
     #[n(31)]
     pub unended: Option<Unended>,
-    /// Whether its logger has been seen to overwrite a last line that had no ending. So none will come.
+    /// Whether its logger has been seen to leave a last line with no ending, or to overwrite one.
     #[cbor(n(32), default)]
     pub ends_open: bool,
     /// If it is a database: the length of the snapshot that last matched.

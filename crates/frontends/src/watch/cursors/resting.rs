@@ -11,6 +11,9 @@ use super::{Cursor, Cursors, NameHash, SLOT_BYTES, Slot, read_slot};
 use crate::watch::files::Stamp;
 use crate::watch::found::Stillness;
 
+/// How many more cursors are kept than the folder has ever had files.
+const MAX_GONE: usize = 4096;
+
 /// The start of a name's hash. Of two names that share one, only one rests.
 pub type Key = u64;
 
@@ -18,6 +21,8 @@ pub type Key = u64;
 pub struct Resting {
     all: BTreeMap<Key, Rest>,
     numbers: BTreeSet<u64>,
+    /// The most files that the folder has been seen to have.
+    most_present: Option<usize>,
 }
 
 pub struct Rest {
@@ -30,6 +35,8 @@ pub struct Rest {
     pub stillness: Option<Stillness>,
     /// Whether the listing that is under way has found its file.
     pub is_listed: bool,
+    /// If its file has gone: when that last changed, in seconds.
+    pub gone: Option<NonZero<u32>>,
 }
 
 pub fn key_of(name: NameHash) -> Key {
@@ -52,7 +59,7 @@ impl Resting {
 
     /// Whether the file of one of them may have this inode.
     pub fn may_have(&self, stamp: Stamp) -> bool {
-        self.all.values().any(|rest| rest.inode == stamp.short_inode())
+        self.all.values().any(|rest| rest.gone.is_none() && rest.inode == stamp.short_inode())
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {
@@ -74,15 +81,32 @@ impl Cursors {
         let Some((slot, cursor)) = self.all.get(&number) else { return false };
         let is_written = !self.dirty.contains_key(slot) && !self.is_unsound;
         let key = cursor.name.map(key_of).filter(|key| is_written && !self.resting.all.contains_key(key));
-        let (Some(key), Ok(slot), false) = (key, u32::try_from(*slot), cursor.is_gone) else {
-            return false;
-        };
+        let (Some(key), Ok(slot)) = (key, u32::try_from(*slot)) else { return false };
+        let changed_s = u32::try_from(cursor.stamp.changed().0).ok().and_then(NonZero::new);
+        let gone = cursor.is_gone.then(|| changed_s.unwrap_or(NonZero::<u32>::MIN));
         let (unsent_until, inode) = (cursor.unsent_until.and_then(NonZero::new), cursor.stamp.short_inode());
-        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false };
+        let rest = Rest { number, slot, unsent_until, inode, stillness, is_listed: false, gone };
         self.resting.all.insert(key, rest);
         self.resting.numbers.insert(number);
         self.all.remove(&number);
         true
+    }
+
+    /// Forgets the oldest files that have gone. So many are kept that a card which is put back is not sent again, and
+    /// so few that they never take much more memory than the files did.
+    pub fn forget_the_oldest(&mut self) {
+        let total = self.all.len() + self.resting.all.len();
+        let gone = || self.resting.all.iter().filter_map(|(&key, rest)| Some((rest.gone?, key)));
+        let count = gone().count();
+        let present = total - count - self.iter().filter(|(_, cursor)| cursor.is_gone).count();
+        let most = self.resting.most_present.unwrap_or(total.saturating_sub(MAX_GONE)).max(present);
+        let excess = total.saturating_sub(most + MAX_GONE).min(count);
+        let mut oldest = if excess > 0 { Vec::from_iter(gone()) } else { Vec::new() };
+        oldest.sort_unstable();
+        self.resting.most_present = Some(most);
+        for (_, key) in oldest.into_iter().take(excess) {
+            self.wake(key).into_iter().for_each(|number| self.remove(number));
+        }
     }
 
     /// Reads a cursor back, and returns its number. One that cannot be read is lost, as it would be at a start.

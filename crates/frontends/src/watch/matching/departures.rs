@@ -10,11 +10,10 @@ use crate::watch::cursors::{Cursor, Cursors, hash_name};
 use crate::watch::database::SIDE_FILES;
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
+use crate::watch::handles::Handles;
 
 /// For so long after a file has gone, a copy of it may still turn up.
 const COPYING: Duration = Duration::from_secs(600);
-/// How many files that have gone are remembered, in case one comes back.
-const MAX_GONE: usize = 4096;
 
 impl Matcher {
     /// Those that are still open and have changed, each under the name to save it by. That is its last, unless another
@@ -71,6 +70,20 @@ impl Matcher {
         }
     }
 
+    /// Lets the cursors of files that have gone rest, unless a copy of one may be about to turn up.
+    pub fn let_gone_rest(&mut self, cursors: &mut Cursors, handles: &Handles) {
+        let is_idle = |number| handles.get(number).is_none() && (cursors.are_many() || !self.missing.contains_key(&number));
+        let gone = Vec::from_iter(cursors.iter().filter(|&(number, it)| it.is_gone && is_idle(number)).map(|it| it.0));
+        for number in gone {
+            // Only one that has a name can rest.
+            if cursors.get(number).is_some_and(|it| it.name.is_none()) && !self.missing.contains_key(&number) {
+                cursors.remove(number);
+            } else if cursors.rest(number, None) {
+                self.missing.remove(&number);
+            }
+        }
+    }
+
     /// Notes which files have gone, and forgets those that are past hope.
     pub(super) fn retire(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
         let waiting: HashSet<_> =
@@ -108,7 +121,7 @@ impl Matcher {
         let forgotten =
             Vec::from_iter(scan.handles.iter().map(|(it, _)| it).filter(|&it| !scan.cursors.has(it)));
         forgotten.into_iter().for_each(|number| scan.handles.close(number));
-        forget_the_oldest(scan.cursors);
+        scan.cursors.forget_the_oldest();
         if !scan.is_partial && !scan.may_lack_files && scan.trouble.gone.is_none() && !found.is_empty() {
             scan.cursors.set_may_have_forgotten(false);
         }
@@ -127,10 +140,3 @@ impl Scan<'_> {
     }
 }
 
-fn forget_the_oldest(cursors: &mut Cursors) {
-    let gone = cursors.iter().filter(|(_, cursor)| cursor.is_gone);
-    let Some(excess) = gone.clone().count().checked_sub(MAX_GONE + 1) else { return };
-    let mut ranked = Vec::from_iter(gone.map(|(number, it)| (it.name.is_some(), it.stamp.changed(), number)));
-    ranked.sort_unstable();
-    ranked[..=excess].iter().for_each(|&(.., number)| cursors.remove(number));
-}

@@ -134,8 +134,7 @@ impl Scan<'_> {
         stranger: &Stranger,
         file: &Source,
     ) -> io::Result<bool> {
-        if cursor.is_gone
-            || cursor.origin == Origin::Lost
+        if cursor.origin == Origin::Lost
             || !self.is_surely_at(number, cursor, stranger.found)
         {
             return Ok(false);

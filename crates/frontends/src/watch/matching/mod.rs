@@ -263,7 +263,10 @@ impl Scan<'_> {
 impl Cursor {
     /// Takes in the rows that its file has gained since the last look, so that they count in a verdict.
     fn catch_up_with(&mut self, file: &Source, len: u64) -> io::Result<()> {
-        if self.rows().is_some() && self.saved.matches_end(file)? && let Some(end) = Shape::of(file, len)?.end_of_lines(file, self.saved.len, len)? {
+        if self.rows().is_some()
+            && self.saved.matches_end(file)?
+            && let Some(end) = Shape::of(file, len)?.end_of_lines(file, self.saved.len, len)?
+        {
             (self.landmarks, self.has_grown) = (Some(Landmarks::of_rows(file, end)?), true);
         }
         Ok(())

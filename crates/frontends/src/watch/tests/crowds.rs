@@ -90,3 +90,15 @@ fn a_crowd_of_logs_that_their_logger_deletes_in_view_and_begins_again_all_stay_l
     assert_eq!(logger.catch_up(), CROWD * 2);
     assert!(logger.saved.iter().all(|(_, part, _)| part.displaces != Some(Displaces::Version)));
 }
+
+#[test]
+fn files_that_have_gone_are_remembered_only_so_far_as_the_folder_once_had_as_many() {
+    let mut logger = Logger::with(|options| options.delete = true);
+    for day in 0..12 {
+        (0..500).for_each(|number| logger.append(&format!("{day}-{number}.csv"), "1\n"));
+        logger.pause_until_deleted(&format!("{day}-499.csv"));
+    }
+    logger.round();
+    let slots = fs::metadata(logger.dir.path().join("state/cursors")).unwrap().len() as usize / SLOT_BYTES;
+    assert!(slots <= 4096 + 2 * 500 + 1 && logger.tracker.awake() == 0, "{slots}");
+}

@@ -12,7 +12,7 @@ fn a_file_is_deleted_only_once_it_is_finished_saved_and_closed() {
     logger.round();
     logger.now += HOUR;
     drop(logger.scan());
-    logger.settle(&[]);
+    logger.settle(Vec::new());
     assert!(logger.path("a.csv").exists(), "its last line could not be saved");
 
     let held = File::open(logger.path("a.csv")).unwrap();

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
 use blindmesh_platform::files::BAD_SECTOR;
-use blindmesh_seal::{Displaces, Part, aside_name};
+use blindmesh_seal::{Displaces, Part, aside_name, name_before_aside};
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
@@ -91,15 +91,17 @@ impl Logger {
     /// One whole round. Returns how many bytes it saved.
     fn round(&mut self) -> usize {
         let saved: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
-        self.settle(&saved);
+        let bytes = saved.iter().map(|(piece, _)| piece.size() as usize).sum();
+        self.settle(saved);
         let alerts = Alerts::default();
         self.tracker.trouble().report(&alerts);
         assert_eq!(alerts.standing(), [].into());
-        saved.iter().map(|(piece, _)| piece.size() as usize).sum()
+        bytes
     }
 
-    fn settle(&mut self, saved: &[(Piece, u64)]) {
-        self.tracker.settle(saved, 0..0);
+    fn settle(&mut self, saved: Vec<(Piece, u64)>) {
+        self.tracker.settle(&saved, 0..0);
+        drop(saved);
         if self.tracker.is_deletion_due() {
             let closed = self.tracker.closed_and_done_with();
             self.tracker.delete_finished(&closed, self.outbox);
@@ -150,7 +152,7 @@ impl Logger {
     /// What a round that meets trouble says of it.
     fn alert(&mut self) -> String {
         let saved: Vec<_> = self.scan().into_iter().filter_map(|piece| self.save(piece)).collect();
-        self.settle(&saved);
+        self.settle(saved);
         let alerts = Alerts::default();
         std::mem::take(self.tracker.trouble()).report(&alerts);
         alerts.standing().remove(&Fault::WatchUnsaved).unwrap_or_default()
@@ -192,28 +194,24 @@ impl Logger {
         let last_of = |file| self.saved.iter().rfind(|saved| saved.1.file == file).unwrap();
         let (mut files, mut names) = (Vec::new(), BTreeMap::<u64, String>::new());
         for (name, part, _) in &self.saved {
-            let name = if name.contains('~') {
-                name.replace(&format!("~{:016x}", part.file), "") + "~"
-            } else {
-                name.clone()
-            };
-            let other = names.iter().find(|it| *it.0 != part.file && *it.1 == name && !name.ends_with('~'));
+            let other = names.iter().find(|it| *it.0 != part.file && it.1 == name);
             if let Some((&other, _)) = other {
                 let is_its_start =
                     || self.bytes_up_to(last_of(part.file)).starts_with(&self.bytes_up_to(last_of(other)));
                 match part.displaces.unwrap() {
                     Displaces::Version => names.remove(&other),
                     Displaces::Unknown if is_its_start() => names.remove(&other),
-                    Displaces::Log | Displaces::Unknown => names.insert(other, format!("{name}~")),
+                    Displaces::Log | Displaces::Unknown => names.insert(other, aside_name(name, other)),
                 };
             }
-            names.insert(part.file, name);
+            names.insert(part.file, name.clone());
             if !files.contains(&part.file) {
                 files.push(part.file);
             }
         }
+        let shown = |name: String| name_before_aside(&name).map_or(name, |(name, _)| name + "~");
         let text_of = |file| String::from_utf8_lossy(&self.bytes_up_to(last_of(file))).into_owned();
-        files.into_iter().filter_map(|file| Some((names.remove(&file)?, text_of(file)))).collect()
+        files.into_iter().filter_map(|file| Some((shown(names.remove(&file)?), text_of(file)))).collect()
     }
 
     #[track_caller]

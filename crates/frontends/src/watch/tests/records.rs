@@ -107,7 +107,7 @@ fn a_file_that_is_always_rewritten_before_it_can_be_read_is_an_alert() {
         let pieces = logger.scan();
         fs::write(logger.path("state.txt"), rows(&count.to_string(), count)).unwrap();
         assert!(pieces.into_iter().all(|piece| logger.save(piece).is_none()));
-        logger.settle(&[]);
+        logger.settle(Vec::new());
         logger.now += HOUR;
     }
     logger.tracker.trouble().report(&alerts);
@@ -171,6 +171,7 @@ fn a_file_rewritten_between_the_scan_and_the_save_is_not_saved_as_the_old_one() 
     let piece = logger.scan().remove(0);
     fs::write(logger.path("a.csv"), "new\nnewer\n").unwrap();
     assert!(logger.save(piece).is_none());
+    logger.settle(Vec::new());
     logger.round();
     assert_eq!(logger.read("a.csv"), "new\nnewer\n");
 }
@@ -201,7 +202,10 @@ fn a_file_that_is_replaced_after_it_was_listed_is_not_cut_to_the_length_of_the_l
         if is_renamed {
             logger.rename("new.tmp", name);
         }
-        assert!(logger.tracker.new_pieces(logger.now).is_empty(), "{name}");
+        let pieces = logger.tracker.new_pieces(logger.now);
+        let saved = pieces.into_iter().filter_map(|piece| logger.save(piece)).collect();
+        logger.settle(saved);
+        assert!(logger.saved.iter().all(|it| it.2 == b"old\n"), "{name}");
         assert_eq!(logger.round() + logger.round(), "new\nand more\n".len());
     }
 }

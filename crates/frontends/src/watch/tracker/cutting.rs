@@ -56,6 +56,7 @@ enum Tail {
 struct Cut {
     end: Option<u64>,
     is_rows: bool,
+    ends_a_line: bool,
     /// Whether the bytes before that stay as they are while the logger writes.
     only_grows: bool,
 }
@@ -168,7 +169,7 @@ impl Tracker {
                 >= self.options.finished_after.max(Duration::from_secs(1)),
             has_allowance: self.allowance.is_left(),
         };
-        let (Cut { end, is_rows, only_grows }, Uncut { shape, tail, .. }) = (uncut.cut()?, &uncut);
+        let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) = (uncut.cut()?, &uncut);
         let is_all_one_line = !shape.has_a_line();
         let since_s = match cursor.unended {
             Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => {
@@ -200,11 +201,19 @@ impl Tracker {
         if !only_grows && !found.holds_still() {
             self.allowance.spend(end - from.len);
         }
+        // A last line that only had to wait is no sign that the logger adds to the file.
+        let is_added = ends_a_line || !is_rows || *tail == Tail::Grown;
+        let has_grown = is_added && cursor.saved.len > 0 && end > cursor.saved.len;
         let more_follows = end < len && len - from.len > MAX_PART_BYTES;
         self.has_backlog |= more_follows;
         let is_of_a_stream = is_rows || from.len > 0;
         let piece = Piece { more_follows, is_of_a_stream, ..self.piece(name, number, cursor, found, to) };
-        Ok(Some(self.offer(piece, landmarks)))
+        let piece = self.offer(piece, landmarks);
+        self.cursors.update(number, |cursor| {
+            cursor.has_grown |= has_grown;
+            cursor.ends_open |= is_rows && !ends_a_line && end > 0;
+        });
+        Ok(Some(piece))
     }
 
     /// Its `after` is the cursor's mark, which is right only if it ends with the same bytes as that.
@@ -237,8 +246,6 @@ impl Tracker {
             // Once a log has a row of its own, a power cut that takes this note back changes no verdict.
             is_first_of_its_kind = !cursor.has_grown
                 || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
-            let adds_to_it = cursor.saved.len > 0 && piece.to.len > cursor.saved.len;
-            cursor.has_grown |= adds_to_it;
             (cursor.offered, cursor.landmarks) = (Some(Offered::of(piece.to)), Some(landmarks));
         });
         if is_first_of_its_kind {
@@ -284,7 +291,7 @@ impl Uncut<'_> {
             && end.is_some_and(|end| {
                 self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end))
             });
-        Ok(Cut { end, is_rows, only_grows: ends_a_line || is_growing })
+        Ok(Cut { end, is_rows, ends_a_line, only_grows: ends_a_line || is_growing })
     }
 
     fn end_of_rows(&self) -> io::Result<Option<u64>> {

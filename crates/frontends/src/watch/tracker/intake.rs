@@ -24,6 +24,7 @@ struct Intake<'a> {
 impl Tracker {
     /// Lets the cursors rest whose files have nothing to do, if there are many.
     pub(super) fn let_rest(&mut self, held: &Range<u64>) {
+        self.matcher.let_gone_rest(&mut self.cursors, &self.handles);
         if !self.cursors.are_many() {
             return;
         }
@@ -107,7 +108,8 @@ impl Tracker {
         let mut room = if is_partial { 0 } else { self.cursors.many.saturating_sub(lost) };
         let mut wanted = Vec::new();
         for (key, rest) in self.cursors.resting.iter_mut() {
-            if !std::mem::take(&mut rest.is_listed) && (room > 0 || inodes.contains(&rest.inode)) {
+            let is_wanted = room > 0 && rest.gone.is_none() || inodes.contains(&rest.inode);
+            if !std::mem::take(&mut rest.is_listed) && is_wanted {
                 room = room.saturating_sub(1);
                 wanted.push(key);
             }
