@@ -103,7 +103,7 @@ pub enum Error {
 }
 
 /// What to try, about a name that was not found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
 pub enum Hint {
     #[error("names start with their station's, and `blindmesh ls` shows what there is")]
@@ -112,6 +112,8 @@ pub enum Hint {
     Folder,
     #[error("names start with their station's, and no station has that name: see `blindmesh members`")]
     NoStation,
+    #[error("its logger has moved it to {0}")]
+    Moved(String),
 }
 
 /// Each doubt on a line of its own, after a message.

@@ -114,10 +114,15 @@ impl File {
         self.layout.gaps()
     }
 
-    /// The fingerprint and the time that this file had when it was `size` bytes long, if one of its parts ends there.
-    pub async fn ending_at(&self, size: u64) -> Result<Option<(Fingerprint, u64)>> {
-        let part = self.layout.part_ending_at(size, &self.reader).await?;
-        Ok(part.map(|part| (self.layout.fingerprint_at(part.id, size), part.time_ns)))
+    /// Whether this file had a fingerprint and a time that are wanted, when it was `size` bytes long.
+    pub async fn has_ended_at(
+        &self,
+        size: u64,
+        is_wanted: impl Fn(&Fingerprint, u64) -> bool,
+    ) -> Result<bool> {
+        let is_it = |part: &Located| is_wanted(&self.layout.fingerprint_at(part.id, size), part.time_ns);
+        Ok(self.layout.part_ending_at(size, &self.reader).await?.as_ref().is_some_and(is_it)
+            || self.layout.empty_parts_at(size, &self.reader).await?.iter().any(is_it))
     }
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.

@@ -35,13 +35,22 @@ pub(crate) struct Layout {
     cuts: Vec<(u64, Range<u64>)>,
     /// Its last part, if it is a file that grew.
     last: Option<Arc<Object>>,
+    takes_retracted: bool,
 }
 
 impl Layout {
     pub fn whole(stat: Stat, object: Located) -> Self {
         let is_unsent = object.is_unsent();
         let pieces = vec![Piece { start: 0, content: Content::Object(object), range: 0..stat.size }];
-        Self { stat, pieces, is_unsent, was_ever_cut: false, cuts: Vec::new(), last: None }
+        Self {
+            stat,
+            pieces,
+            is_unsent,
+            was_ever_cut: false,
+            cuts: Vec::new(),
+            last: None,
+            takes_retracted: false,
+        }
     }
 
     pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
@@ -67,8 +76,9 @@ impl Layout {
             return Ok(vec![piece.clone()]);
         };
         let (last, Range { start, end }) = (last.clone(), joints.clone());
+        let takes_retracted = self.takes_retracted;
         let page = catalog.query(move |snapshot, visibility| {
-            let parts = Parts::new(Object::clone(&last), snapshot, visibility);
+            let parts = Parts { takes_retracted, ..Parts::new(Object::clone(&last), snapshot, visibility) };
             parts.between(Stitcher::starting_at(start).without_pages(), start..end)
         });
         let is_within = |(_, bytes): &&(u64, Range<u64>)| (start.0..end.0).contains(&bytes.start);
@@ -100,26 +110,23 @@ impl Layout {
         Ok(pieces.iter().find(|piece| piece.end() == size).and_then(Piece::object).cloned())
     }
 
-    /// Of this file's parts that are shown and begin before an offset, the name and id of the one that ends last, if any.
-    /// `None` if that cannot be told, as when bytes before the offset are cut out.
-    pub async fn last_part_before(
-        &self,
-        offset: u64,
-        catalog: &impl Lookup,
-    ) -> Option<Option<(String, ObjectId)>> {
-        self.place_of(0..offset)?;
-        let (last, before) = (self.last.clone()?, offset.checked_sub(1)?);
+    /// The empty parts that this file had when it was of this size, as when it was renamed.
+    pub async fn empty_parts_at(&self, size: u64, catalog: &impl Lookup) -> Result<Vec<Located>> {
+        let Some(last) = self.last.clone().filter(|_| self.cuts.is_empty()) else { return Ok(Vec::new()) };
+        let Some(rows) = self.part_ending_at(size, catalog).await? else { return Ok(Vec::new()) };
         let found = catalog.query(move |snapshot, visibility| {
-            let mut found = None::<Object>;
-            snapshot.parts_beside(&last, 0..=before, |part| {
-                let ends_later = found.as_ref().is_none_or(|it| it.part_end() <= part.part_end());
-                if ends_later && part.details.size > 0 && visibility.shows(&part) {
-                    found = Some(part);
+            let (mut joint, mut empty) = (None, Vec::new());
+            snapshot.parts_backwards(&last, |part| {
+                if part.key.id == rows.id {
+                    joint = end_joint(&part);
+                } else if part.details.size == 0 && part.part_end() == Some(size) && visibility.shows(&part) {
+                    empty.push(part);
                 }
+                joint.is_none()
             })?;
-            Ok(found.map(|part| (part.key.name, part.key.id)))
+            Ok(empty.iter().filter(|it| joint.is_some() && end_joint(it) == joint).map(locate).collect())
         });
-        found.await.ok()
+        found.await
     }
 
     /// Where these bytes of the logger's file are read, unless some are cut out, or beyond its end.
@@ -151,6 +158,8 @@ pub(crate) struct Parts<'a> {
     pub last: Object,
     pub snapshot: &'a Snapshot<'a>,
     pub visibility: &'a Visibility<'a>,
+    /// Whether retracted parts are read too.
+    takes_retracted: bool,
     found: OnceCell<Found>,
 }
 
@@ -162,7 +171,13 @@ struct Found {
 
 impl<'a> Parts<'a> {
     pub fn new(last: Object, snapshot: &'a Snapshot<'a>, visibility: &'a Visibility<'a>) -> Self {
-        Self { last, snapshot, visibility, found: OnceCell::new() }
+        let takes_retracted = visibility.is_retracted(&last);
+        Self { last, snapshot, visibility, takes_retracted, found: OnceCell::new() }
+    }
+
+    /// The same file as its logger wrote it, with nothing cut out.
+    pub fn with_retracted(self) -> Self {
+        Self { takes_retracted: true, found: OnceCell::new(), ..self }
     }
 
     pub fn layout(&self) -> Result<&Layout> {
@@ -235,7 +250,7 @@ impl<'a> Parts<'a> {
         mut visit: impl FnMut(&Object, Option<FilePart<Located>>),
     ) -> Result<()> {
         let Self { last, snapshot, visibility, .. } = self;
-        let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), visibility.is_retracted(last));
+        let (takes_suspect, takes_retracted) = (visibility.is_suspect(last), self.takes_retracted);
         snapshot.parts_beside(last, offsets, |row| {
             if !visibility.counts(&row) {
                 return;
@@ -288,8 +303,15 @@ impl<'a> Parts<'a> {
             cuts.iter().map(|(_, it)| it.end.min(last_join).saturating_sub(it.start)).sum();
         let joined = (end.part.is_joined() && settled_until <= last_join)
             .then_some(Flaw::Joined(last_join.saturating_sub(cut_before_join), last.key.id.as_join()));
-        let mut layout =
-            Layout { stat, pieces, is_unsent, was_ever_cut, cuts, last: Some(Arc::new(last.clone())) };
+        let mut layout = Layout {
+            stat,
+            pieces,
+            is_unsent,
+            was_ever_cut,
+            cuts,
+            last: Some(Arc::new(last.clone())),
+            takes_retracted: self.takes_retracted,
+        };
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
         layout.is_unsent &= flaws.is_empty();
         flaws.extend(lapse.into_iter().chain(joined));

@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use blindmesh_roster::StationName;
-use blindmesh_seal::{BatchRef, MachineId, ObjectId};
+use blindmesh_seal::{BatchRef, MachineId, ObjectId, name_before_aside};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Key, Object, Snapshot, is_unsent};
+use crate::evidence::Evidence;
 use crate::layout::Lookup;
+use crate::naming::{Files, Names, Reach};
+use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::{contest_over, producers_under};
-use crate::{Answer, Doubts, Reader, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Reader, Result, Stat};
 
 const OBJECTS_PER_PAGE: usize = 4096;
 const CONFIRMED_AT_ONCE: usize = 16;
@@ -129,7 +132,7 @@ impl Reader {
 
     /// Whether any object under a file's name but its own last one has a time in this range.
     pub async fn has_other_dated(&self, file: &Stat, times_ns: Range<u64>) -> Result<bool> {
-        let (name, id) = (file.name.clone(), file.id);
+        let (name, id) = (labelled(file), file.id);
         self.query(move |snapshot, _| {
             let mut is_found = false;
             snapshot.versions(&name, |other| {
@@ -161,7 +164,7 @@ impl Reader {
 
     /// Whether a file's time is before that of the object before it under its name, whose own may be right.
     pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
-        let (name, id, time_ns) = (file.name.clone(), file.id, file.time_ns);
+        let (name, id, time_ns) = (labelled(file), file.id, file.time_ns);
         self.query(move |snapshot, _| {
             let (mut is_passed, mut earlier_ns) = (false, None);
             snapshot.versions(&name, |other| {
@@ -181,6 +184,15 @@ impl Reader {
         Ok(name.filter(|name| name.starts_with(prefix)))
     }
 
+    /// The next few thousand full names with this prefix that may have versions: those in labels, and those of files aside.
+    pub async fn names_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
+        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
+        self.query(move |snapshot, visibility| {
+            Files { snapshot, visibility }.names(&prefix, after.as_deref())
+        })
+        .await
+    }
+
     /// Lists a page of files, as this node knows them. [`check`](Self::check) says whether that is whole.
     pub async fn browse(&self, request: Browse) -> Result<Answer<Page>> {
         self.browse_knowing(request, Doubts::default()).await
@@ -189,8 +201,7 @@ impl Reader {
     /// The same, and each file has those of the `known` doubts that a read of it would.
     pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page =
-            self.query(move |snapshot, visibility| request.answer(&known, snapshot, visibility)).await?;
+        let mut page = request.list(known, self).await?;
         let mut doubted =
             Vec::from_iter(page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty()));
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
@@ -275,11 +286,41 @@ impl Reader {
 }
 
 impl Browse {
+    /// The page, without the files that are only the start of another.
+    pub(crate) async fn list(mut self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
+        loop {
+            let (request, known) = (self.clone(), known.clone());
+            let query = evidence
+                .query(move |snapshot, visibility| request.answer(&known, Files { snapshot, visibility }));
+            let (mut page, overlaps) = query.await?;
+            let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
+            for some in overlaps.chunks(CONFIRMED_AT_ONCE) {
+                let found = join_all(Vec::from_iter(some.iter().map(|it| it.judge(evidence)))).await;
+                findings.extend(some.iter().map(|it| it.name.clone()).zip(found));
+            }
+            page.files.retain_mut(|entry| match findings.remove(&entry.name) {
+                Some(Finding::Repeated(_)) => false,
+                Some(Finding::Shared(conflict)) => {
+                    entry.answer.doubts.extend([Doubt::Conflict(conflict)]);
+                    true
+                }
+                Some(Finding::Apart) | None => true,
+            });
+            // Some S3 clients go on from the last name of a page, so it must have one.
+            let is_emptied = files_before > 0 && page.files.is_empty() && page.folders.is_empty();
+            if !is_emptied || page.next.is_none() {
+                return Ok(page);
+            }
+            self.after = page.next;
+        }
+    }
+
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, known: &Doubts, snapshot: &Snapshot, visibility: &Visibility) -> Result<Page> {
+    fn answer(&self, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
+        let (mut names, mut overlaps) = (Names::new(files, &self.prefix), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
-        while let Some(name) = snapshot.first_name(&from)?.filter(|name| name.starts_with(&self.prefix)) {
+        while let Some(name) = names.first(&from)? {
             from = just_after(&name);
             let folder = self.folder_of(&name);
             if let Some(listed) = folder.filter(|folder| **folder <= *last) {
@@ -290,12 +331,15 @@ impl Browse {
             if let Some(passed) = passed.filter(|&passed| Some(passed) != folder && *passed > *last) {
                 last = passed.to_owned();
             }
-            let resolved = resolve(&name, Which::Latest, snapshot, visibility)?;
+            let resolved = resolve(&name, Which::Latest, files.snapshot, files.visibility)?;
+            if matches!(resolved, Resolved::Absent) {
+                continue;
+            }
             let is_shown = matches!(resolved, Resolved::Found(_));
             if is_shown && shown >= self.limit || page.files.len() + page.folders.len() >= MAX_FILES_PER_PAGE
             {
                 page.next = Some(last);
-                return Ok(page);
+                return Ok((page, overlaps));
             }
             shown += usize::from(is_shown);
             let is_in_folder = |entry: &Entry| folder.is_some_and(|folder| entry.name.starts_with(folder));
@@ -304,6 +348,9 @@ impl Browse {
                 page.folders.push(folder.to_owned());
                 last = folder.to_owned();
             } else if !page.files.last().is_some_and(is_in_folder) {
+                if let Resolved::Found(choice) = &resolved {
+                    overlaps.extend(choice.overlap(Reach::Station)?);
+                }
                 page.files.extend(
                     resolved.listed(&name, known)?.map(|answer| Entry { name: name.clone(), answer }),
                 );
@@ -312,7 +359,7 @@ impl Browse {
                 }
             }
         }
-        Ok(page)
+        Ok((page, overlaps))
     }
 
     fn folder_of<'a>(&self, name: &'a str) -> Option<&'a str> {
@@ -320,6 +367,11 @@ impl Browse {
         let at = name[self.prefix.len()..].find(delimiter)?;
         Some(&name[..self.prefix.len() + at + delimiter.len()])
     }
+}
+
+/// The name under which a file's parts were saved, which differs if it is aside.
+fn labelled(file: &Stat) -> String {
+    name_before_aside(&file.name).map_or_else(|| file.name.clone(), |(name, _)| name)
 }
 
 /// The first string that sorts after this one.

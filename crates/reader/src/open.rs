@@ -9,17 +9,20 @@ use futures_util::future::{join, join_all};
 use crate::catalog::{Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, Lookup, fingerprint};
+use crate::naming::Files;
 use crate::object::{Located, Opened};
 use crate::own::Unsent;
-use crate::resolve::{Resolved, Which, resolve};
+use crate::resolve::{Reading, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Absence, Answer, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target};
+use crate::{
+    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target,
+};
 
 const FILES_AT_ONCE: usize = 256;
 const PIECES_AT_ONCE: usize = 4096;
 
-type Found = Resolved<Answer<Layout>>;
+type Found = Resolved<Answer<Reading>>;
 
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
@@ -97,7 +100,7 @@ impl Reader {
             for name in wanted.iter() {
                 let found = reader.find(name, Which::Latest, &doubts, snapshot, visibility)?;
                 if let Resolved::Found(layout) = &found {
-                    pieces += layout.value.pieces.len();
+                    pieces += layout.value.layout.pieces.len();
                 }
                 all.push(found);
                 if pieces >= PIECES_AT_ONCE {
@@ -147,14 +150,16 @@ impl Reader {
 
     /// A listing takes every version that could conflict for one that does. This looks closer, as a read would.
     pub(crate) async fn confirm_conflicts(&self, name: &str, doubts: &mut Doubts) {
-        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_))) {
+        let is_confirmed =
+            |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause == Cause::SharedRows);
+        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_)) && !is_confirmed(doubt)) {
             return;
         }
         // If the name cannot be opened now, they all stand.
         if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
-            let losses = doubts.written_off();
+            let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
             *doubts = answer.doubts;
-            doubts.extend(losses);
+            doubts.extend(losses.into_iter().chain(confirmed));
         }
     }
 
@@ -163,6 +168,15 @@ impl Reader {
         let folder = format!("{}/", name.trim_end_matches('/'));
         if producers_under(&self.parts.store.roster(), &folder).is_empty() {
             return Ok(Hint::NoStation);
+        }
+        let wanted = name.to_owned();
+        let moved_to = self.query(move |snapshot, visibility| {
+            let files = Files { snapshot, visibility };
+            let Some(last) = files.last_of_each_era(&wanted)?.into_iter().next() else { return Ok(None) };
+            files.follow(last).map(|(end, place)| place.name(&end))
+        });
+        if let Some(name) = moved_to.await? {
+            return Ok(Hint::Moved(name));
         }
         Ok(if self.next_name(&folder, None).await?.is_some() { Hint::Folder } else { Hint::List })
     }
@@ -278,7 +292,7 @@ impl Reader {
             return Ok(found);
         }
         match find(&Visibility::new(&*self.parts.store).among(&|object| self.parts.pins.is_kept(object)))? {
-            Resolved::Found(mut kept) if kept.value.pieces != latest.value.pieces => {
+            Resolved::Found(mut kept) if kept.value.layout.pieces != latest.value.layout.pieces => {
                 kept.doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::LaterNotKept)]);
                 Ok(Resolved::Found(kept))
             }

@@ -9,6 +9,7 @@ use blindmesh_unseal::{OpeningKey, RecoveryKey};
 
 use crate::catalog;
 use crate::catalog::Snapshot;
+use crate::evidence::Verdicts;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::keys::{KeyDuties, Keyring};
@@ -17,7 +18,6 @@ use crate::opener::Opener;
 use crate::own::Own;
 use crate::pins::{Locker, Pins};
 use crate::ranges::Ranges;
-use crate::repeats::Verdicts;
 use crate::seeds::Capsules;
 use crate::visibility::Visibility;
 use crate::whole::{Checker, Followed};
@@ -56,13 +56,14 @@ impl Reader {
         let capsules = Arc::new(Capsules::new(host.clone(), hedger.clone(), keyring.clone(), locker.clone()));
         let ranges = Arc::new(Ranges::new(&host, hedger.clone(), locker.clone()));
         let own = Own::new(host.clone(), keyring.clone(), signer.clone());
-        let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog::folder_in(folder)));
+        let catalog = catalog::folder_in(folder);
+        let indexer = Arc::new(Indexer::new(&host, capsules.clone(), own, &catalog));
         let checker = Arc::new(Checker::new(&host, hedger.clone(), indexer.clone()));
         let opener =
             Opener::new(host.clone(), capsules.clone(), ranges.clone(), indexer.clone(), checker.clone());
         let pins = Arc::new(Pins::new(&host, capsules.clone(), ranges.clone(), indexer.clone(), locker));
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
-        let verdicts = Verdicts::default();
+        let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts { store: host, capsules, ranges, indexer, checker, opener, pins, keys, verdicts };
         Self { parts: Arc::new(parts), demand: Demand::Whole, followed: Arc::default() }
     }

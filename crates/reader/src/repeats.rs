@@ -7,53 +7,39 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
-use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::conflict::{Conflict, MAX_CONFLICTS};
+use crate::evidence::{Evidence, Question, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
-use crate::resolve::{Which, resolve};
+use crate::overlap::Finding;
+use crate::resolve::{Reading, Which, resolve};
 use crate::versions::{Cause, Content};
-use crate::{Answer, Doubt, Doubts, File, Fingerprint, Reader, Stat, Version};
+use crate::{Answer, Doubt, Doubts, File, Reader, Stat, Version};
 
 /// Up to this much of both versions is fetched, to compare them.
 const MAX_COMPARED_BYTES: u64 = 16 << 20;
-/// A file that has this much of the end of an earlier one, in the same place, has not been cut back.
-const LAST_ROWS_BYTES: u64 = 1 << 20;
-/// A file with more gaps than this among its last rows is not compared.
-const MAX_GAPS: usize = 64;
 
-const MAX_VERDICTS: usize = 16_384;
-
-/// Whether one file repeats another version, for the pairs that have been compared. `get -r --follow` lists each
-/// name twice a second, and would otherwise fetch both each time.
-pub(crate) type Verdicts = Mutex<HashMap<(Fingerprint, ObjectId, u64), bool>>;
-
-/// Where labels and bytes come from. Each question gives `None` if it cannot be answered now, and the conflict then stays.
-pub(crate) trait Evidence: Lookup {
-    async fn digest_of(&self, part: ObjectId) -> Option<Digest>;
-    async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash>;
-
-    /// Where verdicts are remembered, if any name is asked about twice.
-    fn verdicts(&self) -> Option<&Verdicts> {
-        None
-    }
-}
-
-impl Answer<Layout> {
-    pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Self {
+impl Answer<Reading> {
+    pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Answer<Layout> {
+        let Reading { layout, overlap } = self.value;
         let (mut doubts, mut conflicts) = (Doubts::default(), 0);
         for doubt in self.doubts {
             if let Doubt::Conflict(conflict) = &doubt {
-                if conflicts == MAX_CONFLICTS || self.value.repeats(conflict, evidence).await == Some(true) {
+                if conflicts == MAX_CONFLICTS || layout.repeats(conflict, evidence).await == Some(true) {
                     continue;
                 }
                 conflicts += 1;
             }
             doubts.extend([doubt]);
         }
-        Self { value: self.value, doubts }
+        if let Some(overlap) = overlap
+            && let Finding::Shared(conflict) = overlap.judge(evidence).await
+        {
+            doubts.extend([Doubt::Conflict(conflict)]);
+        }
+        Answer { value: layout, doubts }
     }
 }
 
@@ -70,21 +56,11 @@ impl Layout {
             {
                 // The first release saved rows again after a crash, and gave them no digest.
                 let size = part.stat.size;
-                let ours = evidence.hash_of(self.clone(), offset..offset.saturating_add(size)).await?;
-                return Some(ours == evidence.hash_of(part, 0..size).await?);
+                let ours = evidence.bytes_of(self, offset..offset.saturating_add(size)).await?;
+                return Some(ours == evidence.bytes_of(&part, 0..size).await?);
             }
             // The order is known, and the only doubt is whether the other has rows that this lacks.
             return self.has_all_of(conflict.version, evidence).await;
-        }
-        if conflict.cause == Cause::BegunAgain {
-            // If the next file had them, they left the name only with that one.
-            if let Some((name, last)) = &conflict.heir
-                && let Some(heir) = layout_of(name, *last, evidence).await
-                && heir.has_last_rows_of(conflict, evidence).await == Some(true)
-            {
-                return Some(true);
-            }
-            return self.has_last_rows_of(conflict, evidence).await;
         }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
     }
@@ -101,9 +77,9 @@ impl Layout {
             let (offset, part) = part.await.ok()??;
             let size = part.stat.size;
             let ours = self.place_of(offset..offset.saturating_add(size))?;
-            Some(evidence.hash_of(self.clone(), ours).await? == evidence.hash_of(part, 0..size).await?)
+            Some(evidence.bytes_of(self, ours).await? == evidence.bytes_of(&part, 0..size).await?)
         };
-        remembered((self.stat.fingerprint, version, 0), evidence, compare).await
+        remembered(self.question("has the part", version), evidence, compare).await
     }
 
     /// Whether this file begins with all the bytes of another version of its name.
@@ -114,73 +90,34 @@ impl Layout {
         }
         match self.part_ending_at(theirs.end, evidence).await.ok()? {
             Some(part) => Some(evidence.digest_of(part.id).await? == theirs),
-            None => self.is_known_to_begin_with(&self.stat.name, version, u64::MAX, evidence).await,
+            None => {
+                remembered(
+                    self.question("begins with", version),
+                    evidence,
+                    self.begins_with(version, evidence),
+                )
+                .await
+            }
         }
     }
 
-    /// Digests that differ settle nothing here, since each gateway has a key of its own for them.
-    async fn has_last_rows_of(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
-        let version = conflict.version;
-        if let Some(theirs) = evidence.digest_of(version).await
-            && let Ok(Some(part)) = self.part_ending_at(theirs.end, evidence).await
-            && evidence.digest_of(part.id).await == Some(theirs)
-        {
-            return Some(true);
-        }
-        let (mut name, mut version) = (conflict.other_name.clone(), version);
-        for _ in 0..=MAX_GAPS {
-            let verdict = self.is_known_to_begin_with(&name, version, LAST_ROWS_BYTES, evidence).await;
-            if verdict.is_some() {
-                return verdict;
-            }
-            // What follows a gap may be a few bytes that any file has, so what came before it is compared too.
-            let theirs = layout_of(&name, version, evidence).await?;
-            let gap = theirs.gaps().last()?;
-            let rest = theirs.stat.size - gap.end;
-            if !(1..LAST_ROWS_BYTES).contains(&rest) {
-                return None;
-            }
-            if !self.is_known_to_begin_with(&name, version, rest, evidence).await? {
-                return Some(false);
-            }
-            match theirs.last_part_before(gap.end, evidence).await? {
-                Some(part) => (name, version) = part,
-                None => return Some(true),
-            }
-        }
-        None
+    fn question(&self, kind: &str, version: ObjectId) -> Question {
+        Question::new(kind, &[&self.stat.fingerprint, version.as_bytes()])
     }
 
-    async fn is_known_to_begin_with(
-        &self,
-        name: &str,
-        version: ObjectId,
-        last_bytes: u64,
-        evidence: &impl Evidence,
-    ) -> Option<bool> {
-        let pair = (self.stat.fingerprint, version, last_bytes);
-        remembered(pair, evidence, self.begins_with(name, version, last_bytes, evidence)).await
-    }
-
-    /// Compares the bytes, from where the two stop having the same parts to the other's end, or the last of those.
-    async fn begins_with(
-        &self,
-        name: &str,
-        version: ObjectId,
-        last_bytes: u64,
-        evidence: &impl Evidence,
-    ) -> Option<bool> {
-        let theirs = layout_of(name, version, evidence).await?;
+    /// Compares the bytes, from where the two stop having the same parts to the other's end.
+    async fn begins_with(&self, version: ObjectId, evidence: &impl Evidence) -> Option<bool> {
+        let theirs = layout_of(&self.stat.name, version, evidence).await?;
         let shared =
             self.pieces.iter().zip(&theirs.pieces).take_while(|(a, b)| a == b && a.content != Content::Gap);
         let start = shared.last().map_or(0, |(piece, _)| piece.end());
-        let range = start.max(theirs.stat.size.saturating_sub(last_bytes))..theirs.stat.size;
+        let range = start..theirs.stat.size;
         if range.end > self.stat.size || range.end.saturating_sub(range.start) > MAX_COMPARED_BYTES {
             return None;
         }
         theirs.pieces_within(&range).ok()?;
         let ours = layout_of(&self.stat.name, self.stat.id, evidence).await?;
-        Some(evidence.hash_of(ours, range.clone()).await? == evidence.hash_of(theirs, range).await?)
+        Some(evidence.bytes_of(&ours, range.clone()).await? == evidence.bytes_of(&theirs, range).await?)
     }
 }
 
@@ -221,25 +158,6 @@ impl Reader {
     }
 }
 
-/// The verdict on a pair, which is compared only if there is none yet.
-async fn remembered(
-    pair: (Fingerprint, ObjectId, u64),
-    evidence: &impl Evidence,
-    compare: impl Future<Output = Option<bool>>,
-) -> Option<bool> {
-    if let Some(verdict) = evidence.verdicts().and_then(|verdicts| verdicts.lock().get(&pair).copied()) {
-        return Some(verdict);
-    }
-    let verdict = compare.await?;
-    if let Some(mut verdicts) = evidence.verdicts().map(Mutex::lock) {
-        if verdicts.len() >= MAX_VERDICTS {
-            verdicts.clear();
-        }
-        verdicts.insert(pair, verdict);
-    }
-    Some(verdict)
-}
-
 /// Where a part of the first format begins, and its own bytes. `None` for any other object.
 async fn lone_unmarked(name: &str, part: ObjectId, catalog: &impl Lookup) -> Option<(u64, Layout)> {
     let name = name.to_owned();
@@ -258,7 +176,7 @@ async fn layout_of(name: &str, version: ObjectId, catalog: &impl Lookup) -> Opti
         resolve(&name, Which::Version(version), snapshot, visibility)?
             .try_map(|choice| choice.read(&Doubts::default()))
     });
-    Some(layout.await.ok()?.found()?.despite_doubts())
+    Some(layout.await.ok()?.found()?.despite_doubts().layout)
 }
 
 impl Evidence for Reader {
@@ -271,11 +189,11 @@ impl Evidence for Reader {
         Digest::of(&part.label, part.plaintext_len())
     }
 
-    async fn hash_of(&self, file: Layout, range: Range<u64>) -> Option<blake3::Hash> {
-        let (mut contents, mut hasher) = (File::new(self, file).read(range).ok()?, blake3::Hasher::new());
+    async fn bytes_of(&self, file: &Layout, range: Range<u64>) -> Option<Vec<u8>> {
+        let (mut contents, mut all) = (File::new(self, file.clone()).read(range).ok()?, Vec::new());
         while let Some(bytes) = contents.next().await.ok()? {
-            hasher.update(&bytes);
+            all.extend_from_slice(&bytes);
         }
-        Some(hasher.finalize())
+        Some(all)
     }
 }

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Dot, ONE_OUTBOX, ObjectId};
+use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, name_before_aside};
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
 use crate::layout::{Layout, Parts, each_version};
-use crate::renamed::Renamings;
+use crate::naming::{Files, Reach};
+use crate::overlap::Overlap;
 use crate::versions::{Follow, Past};
 use crate::visibility::Visibility;
 use crate::{Absent, Answer, Doubt, Doubts, Flaw, Result, Stat};
@@ -45,6 +46,14 @@ pub(crate) struct Choice<'a> {
     passed_over: Vec<Object>,
     /// The id of what stands in for a retracted part that is later than all that is shown.
     stand_in: Option<ObjectId>,
+    /// If it is aside: its last trusted part, under the name that it has lost.
+    aside: Option<Object>,
+}
+
+/// How a version is read, and what it is still to be compared with.
+pub(crate) struct Reading {
+    pub layout: Layout,
+    pub overlap: Option<Overlap>,
 }
 
 /// Chooses the version that a name reads as, or finds the one that is asked for.
@@ -54,32 +63,42 @@ pub(crate) fn resolve<'a>(
     snapshot: &'a Snapshot<'a>,
     visibility: &'a Visibility<'a>,
 ) -> Result<Resolved<Choice<'a>>> {
+    let files = Files { snapshot, visibility };
     match which {
-        Which::Latest => latest_shown(name, snapshot, visibility)?.try_map(Choice::or_last_finished),
-        Which::Version(id) => version(name, id, snapshot, visibility),
+        Which::Latest => match latest_shown(name, files)? {
+            Resolved::Found(choice) => choice.or_last_finished().map(Resolved::Found),
+            // A thief can save under an aside name too.
+            other => Ok(aside(name, files)?.unwrap_or(other)),
+        },
+        Which::Version(id) => version(name, id, files),
     }
 }
 
-fn latest_shown<'a>(
-    name: &str,
-    snapshot: &'a Snapshot<'a>,
-    visibility: &'a Visibility<'a>,
-) -> Result<Resolved<Choice<'a>>> {
+fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>> {
+    let Files { snapshot, visibility } = files;
     let (mut shown, mut has_suspect, mut retracted_files) = (None, false, BTreeSet::new());
-    let (mut objects_seen, mut later_lapse, mut renamings) = (0, None, Renamings::default());
+    let (mut objects_seen, mut later_lapse, mut stand_in) = (0, None, None);
+    // A log that is retracted does not give its name back: the file before it has one of its own.
+    let mut retracted_log = None;
     snapshot.versions(name, |object| {
         objects_seen += 1;
-        if shown.is_some() || !object.key.is_named() {
+        let is_earlier_file = retracted_log.is_some() && retracted_log != object.file_id();
+        if shown.is_some() || !object.key.is_named() || is_earlier_file {
             return Ok(false);
         }
         if !visibility.counts(&object) {
             return Ok(true);
         }
         if visibility.is_retracted(&object) {
-            retracted_files.insert(object.file_id());
-            renamings.note(&object, visibility);
             if later_lapse.is_none() {
                 later_lapse = visibility.lapse(&object);
+            }
+            if retracted_files.insert(object.file_id()) && files.is_trusted(&object) {
+                // A retraction of rows does not take back the name that came with them.
+                shown = files.shown_end(&object)?.filter(|it| it.position() == object.position());
+                stand_in = shown.as_ref().map(|it| it.key.id);
+                let is_log = object.details.part.is_some_and(|it| it.displaces == Some(Displaces::Log));
+                retracted_log = object.file_id().filter(|_| is_log);
             }
         } else if visibility.is_suspect(&object) {
             has_suspect = true;
@@ -88,15 +107,16 @@ fn latest_shown<'a>(
         }
         Ok(true)
     })?;
-    let renamed = renamings.find(snapshot, visibility, |_| true)?;
-    let stand_in = renamed.as_ref().map(|it| it.key.id);
-    let Some(mut last) = renamed.or(shown) else {
+    let Some(mut last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden { is_suspect: has_suspect } } else { Resolved::Absent });
     };
     let is_alone = objects_seen == 1;
     while let Some(later) = (Rivals { latest: &last, is_alone, snapshot, visibility }).proved_later()? {
         last = later;
+    }
+    if files.has_left_name(&last)? {
+        return Ok(if has_suspect { Resolved::Hidden { is_suspect: true } } else { Resolved::Absent });
     }
     let mut flaws = Vec::from_iter(later_lapse);
     if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {
@@ -105,47 +125,63 @@ fn latest_shown<'a>(
     if last.file_id().is_some() && retracted_files.contains(&last.file_id()) {
         flaws.push(Flaw::RetractedParts);
     }
-    let parts = Parts::new(last, snapshot, visibility);
-    Ok(Resolved::Found(Choice {
-        parts,
-        which: Which::Latest,
-        flaws,
-        is_alone,
-        passed_over: Vec::new(),
-        stand_in,
-    }))
+    Ok(Resolved::Found(Choice { flaws, is_alone, stand_in, ..Choice::new(last, Which::Latest, files) }))
 }
 
-fn version<'a>(
-    name: &str,
-    id: ObjectId,
-    snapshot: &'a Snapshot<'a>,
-    visibility: &'a Visibility<'a>,
-) -> Result<Resolved<Choice<'a>>> {
-    let (mut found, mut renamings) = (None, Renamings::default());
-    snapshot.versions(name, |object| {
-        renamings.note(&object, visibility);
-        if object.key.id == id && visibility.counts(&object) {
-            found = Some(object);
-        }
-        Ok(found.is_none())
-    })?;
-    if found.is_none() {
-        found = renamings.find(snapshot, visibility, |it| it.key.id == id)?;
+/// The file that another has displaced, if this is the name that it has had since.
+fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>>> {
+    let Some(end) = files.aside(name)? else { return Ok(None) };
+    let Some(mut last) = files.shown_end(&end)? else {
+        return Ok(Some(Resolved::Hidden { is_suspect: false }));
+    };
+    let mut flaws = Vec::new();
+    if last.key.id != end.key.id {
+        flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
     }
-    let Some(last) = found else { return Ok(Resolved::Absent) };
+    name.clone_into(&mut last.key.name);
+    let choice =
+        Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };
+    Ok(Some(Resolved::Found(choice)))
+}
+
+/// A version of an aside name is any that the file had under the name that it has lost.
+fn version<'a>(name: &str, id: ObjectId, files: Files<'a>) -> Result<Resolved<Choice<'a>>> {
+    let Files { snapshot, visibility } = files;
+    let (mut found, former_name) = (None, name_before_aside(name).map(|(name, _)| name));
+    for labelled in [Some(name), former_name.as_deref()].into_iter().flatten() {
+        let mut retracted_files = BTreeSet::new();
+        snapshot.versions(labelled, |object| {
+            if found.is_some() || !visibility.counts(&object) {
+                return Ok(found.is_none());
+            }
+            if object.key.id == id {
+                found = Some(object);
+            } else if visibility.is_retracted(&object) && retracted_files.insert(object.file_id()) {
+                found = files.shown_end(&object)?.filter(|it| it.key.id == id && files.is_trusted(&object));
+            }
+            Ok(found.is_none())
+        })?;
+    }
+    let Some(mut last) = found else { return Ok(Resolved::Absent) };
+    name.clone_into(&mut last.key.name);
     let flaws = visibility.why_hidden(&last);
-    Ok(Resolved::Found(Choice {
-        parts: Parts::new(last, snapshot, visibility),
-        which: Which::Version(id),
-        flaws,
-        is_alone: false,
-        passed_over: Vec::new(),
-        stand_in: None,
-    }))
+    Ok(Resolved::Found(Choice { flaws, ..Choice::new(last, Which::Version(id), files) }))
 }
 
 impl<'a> Choice<'a> {
+    fn new(last: Object, which: Which, Files { snapshot, visibility }: Files<'a>) -> Self {
+        let (flaws, passed_over, is_alone, stand_in, aside) = Default::default();
+        Self {
+            parts: Parts::new(last, snapshot, visibility),
+            which,
+            flaws,
+            is_alone,
+            passed_over,
+            stand_in,
+            aside,
+        }
+    }
+
     /// A file that is saved again arrives a part at a time, and the rest may never come. The name goes on reading as
     /// it did, so long as that gives more.
     fn or_last_finished(mut self) -> Result<Self> {
@@ -160,6 +196,9 @@ impl<'a> Choice<'a> {
             }
             Ok(finished.is_none())
         })?;
+        // The file before a log is listed aside, and is no version of it.
+        let is_log = last.details.part.is_some_and(|it| it.displaces == Some(Displaces::Log));
+        let finished = finished.filter(|other| !is_log || other.file_id() == last.file_id());
         let Some(earlier) = finished.map(|other| Parts::new(other, snapshot, visibility)) else {
             return Ok(self);
         };
@@ -184,9 +223,18 @@ impl<'a> Choice<'a> {
         Ok(last.part_end().filter(|_| last.is_unfinished()).map(|end| end.saturating_add(1)))
     }
 
-    /// Its last part, if that is no object of its name. See [`crate::renamed`].
+    /// Its last part, if that is no object of its name. See [`Files::shown_end`].
     pub fn stand_in(&self) -> Option<Object> {
         Some(self.parts.last.clone()).filter(|it| Some(it.key.id) == self.stand_in)
+    }
+
+    /// Its heirs, if it is what its name reads as, and has any.
+    pub fn overlap(&self, reach: Reach) -> Result<Option<Overlap>> {
+        let Parts { last, snapshot, visibility, .. } = &self.parts;
+        if self.which != Which::Latest || last.details.part.is_none() {
+            return Ok(None);
+        }
+        Overlap::find(Files { snapshot, visibility }, self.aside.as_ref().unwrap_or(last), &self.parts, reach)
     }
 
     /// See [`Parts::lone_unmarked`].
@@ -199,11 +247,11 @@ impl<'a> Choice<'a> {
     }
 
     /// For a read. `known` are the doubts of a check that covered the name.
-    pub fn read(self, known: &Doubts) -> Result<Answer<Layout>> {
-        let layout = self.parts.layout()?.clone();
+    pub fn read(self, known: &Doubts) -> Result<Answer<Reading>> {
+        let value = Reading { layout: self.parts.layout()?.clone(), overlap: self.overlap(Reach::OwnNames)? };
         let mut doubts = self.among(known)?;
         doubts.extend(self.doubts()?);
-        Ok(Answer { value: layout, doubts })
+        Ok(Answer { value, doubts })
     }
 
     /// For a listing, which has the doubts of its own check beside these.

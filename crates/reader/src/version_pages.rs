@@ -6,6 +6,7 @@ use blindmesh_seal::ObjectId;
 
 use crate::catalog::{Object, Snapshot};
 use crate::layout::{Lookup, Parts, VersionPicker};
+use crate::naming::Files;
 use crate::resolve::{Choice, Which, resolve};
 use crate::versions::Rank;
 use crate::visibility::Visibility;
@@ -55,7 +56,16 @@ impl Reader {
                 picker: VersionPicker::default(),
                 below: None,
             };
-            Ok((search.go_on(snapshot, visibility)?, doubts.unwrap_or_default()))
+            let (search, mut found) = search.go_on(snapshot, visibility)?;
+            // No label has an aside name. Its file is its one version, even if that is retracted.
+            if let Some(end) = (Files { snapshot, visibility }).aside(&wanted)? {
+                let shown = Files { snapshot, visibility }.shown_end(&end)?;
+                for mut last in visibility.is_retracted(&end).then_some(end).into_iter().chain(shown) {
+                    last.key.name.clone_from(&wanted);
+                    found.push(describe(last, latest, snapshot, visibility)?);
+                }
+            }
+            Ok(((search, found), doubts.unwrap_or_default()))
         });
         let ((search, found), mut doubts) = first_page.await?;
         self.confirm_conflicts(name, &mut doubts).await;
@@ -101,9 +111,7 @@ impl Search {
             // The rows that stand in may have had this name before, and are listed once.
             let is_listed = self.picker.picks(&object, visibility) && Some(object.key.id) != self.stand_in;
             for object in is_listed.then_some(object).into_iter().chain(renamed) {
-                let (suspect, retracted) = (visibility.is_suspect(&object), visibility.is_retracted(&object));
-                let stat = Parts::new(object, snapshot, visibility).stat()?;
-                page.push(Version { latest: Some(stat.id) == self.latest, stat, suspect, retracted });
+                page.push(describe(object, self.latest, snapshot, visibility)?);
             }
             Ok(true)
         };
@@ -113,4 +121,15 @@ impl Search {
         }
         Ok((self, page))
     }
+}
+
+fn describe(
+    last: Object,
+    latest: Option<ObjectId>,
+    snapshot: &Snapshot,
+    visibility: &Visibility,
+) -> Result<Version> {
+    let (suspect, retracted) = (visibility.is_suspect(&last), visibility.is_retracted(&last));
+    let stat = Parts::new(last, snapshot, visibility).stat()?;
+    Ok(Version { latest: Some(stat.id) == latest, stat, suspect, retracted })
 }

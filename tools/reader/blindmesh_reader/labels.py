@@ -26,7 +26,6 @@ class Part(NamedTuple):
     more_follows: bool = False
     takeover: str | None = None
     displaces: str | None = None
-    is_absorbed: bool | None = None
 
 
 class Label(NamedTuple):
@@ -52,8 +51,7 @@ def _version_2(bound, object_id, sealed):
     require(check == keyed(keyed(bound, b"label check" + object_id), ciphertext)[:4], "bad-label")
     fields = Fields(chacha20(keyed(bound, b"label stream" + object_id), ciphertext))
     flags = fields.varint()
-    require(flags < 16384 and (flags & 2 or not flags & (16 | 128 | 256 | 3072 | 4096)), "malformed")
-    require(flags & 3072 or not flags & 4096, "malformed")
+    require(flags < 8192 and (flags & 2 or not flags & (16 | 128 | 256 | 3072)), "malformed")
     label = Label(
         time_ns=_time(fields),
         written_ns=_time(fields) if flags & 512 else None,
@@ -64,7 +62,7 @@ def _version_2(bound, object_id, sealed):
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
         headers=_headers(fields) if flags & 64 else (),
-        is_understood=_skip_optional_fields(fields) if flags & 8192 else True,
+        is_understood=_skip_optional_fields(fields) if flags & 4096 else True,
         name=_name(fields.rest()),
     )
     takeover = label.part and _TAKEOVERS.get(label.headers[:1])
@@ -104,9 +102,7 @@ def _media_type(text):
 def _marked_part(fields, flags):
     file, offset = fields.uint(64), _at_most(fields.varint(), 2**62)
     before, after = fields.uint(64) if offset else 0, fields.uint(64)
-    displaces = _DISPLACES.get(flags & 3072)
-    is_absorbed = bool(flags & 4096) if displaces else None
-    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), None, displaces, is_absorbed)
+    return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), None, _DISPLACES.get(flags & 3072))
 
 
 def _skip_optional_fields(fields):

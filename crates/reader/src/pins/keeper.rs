@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, saturating_usize};
+use blindmesh_seal::{Batch, BatchRef, CapsuleId, MachineId, aside_name, saturating_usize};
 use blindmesh_store::Cursor;
 use blindmesh_sync::{Fault, Keyed};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -241,7 +241,11 @@ impl Pins {
                 (object.label?, Ciphertext { id: item.id, size: item.size, batch: arrival.batch, index });
             let (name, file) =
                 (arrival.station.name.full_name(&label.name), label.part.map(|part| part.file));
-            Some(Named { name, file, ciphertext })
+            // A pin may name a file by what it is called since another displaced it.
+            let aside = file
+                .map(|file| aside_name(&name, file))
+                .filter(|it| !scope.has_name(&name) && scope.has_name(it));
+            Some(Named { name: aside.unwrap_or(name), file, ciphertext })
         });
         let objects = Vec::from_iter(objects);
         let pinned = objects.iter().filter(|object| scope.has_name(&object.name));

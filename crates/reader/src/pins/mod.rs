@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchRef, MachineId, name_before_aside};
 use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use blindmesh_sync::limits::COPIES;
@@ -331,10 +331,11 @@ impl Pins {
 
     /// Whether this machine is meant to read a name with no link.
     pub fn is_meant_to_keep(&self, name: &str) -> Result<bool> {
+        let former = name_before_aside(name).map_or_else(|| name.to_owned(), |(former, _)| former);
         let is_pinned = match self.prefixes() {
             // What was fetched is still here, and is not to be withheld from someone who has no link.
             Err(Error::PinsDamaged) => true,
-            prefixes => prefixes?.iter().any(|prefix| name.starts_with(prefix)),
+            prefixes => prefixes?.iter().any(|prefix| name.starts_with(prefix) || former.starts_with(prefix)),
         };
         Ok(self.locker.exists() && (is_pinned || self.store.keeps_all()))
     }

@@ -26,17 +26,19 @@ use tempfile::TempDir;
 use self::chains::Chains;
 use self::shelf::Shelf;
 use crate::catalog::{Catalog, Snapshot};
+use crate::evidence::Evidence;
 use crate::indexer::describe;
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup, each_version};
+use crate::naming::{Files, Reach};
 use crate::object::{Body, Located, Opened};
-use crate::repeats::Evidence;
+use crate::overlap::Finding;
 use crate::resolve::{Resolved, Which, resolve};
 use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
 use crate::tasks::at_once;
 use crate::visibility::Visibility;
-use crate::{Answer, Doubts, Error, Result, Stat};
+use crate::{Answer, Doubt, Doubts, Error, Result, Stat};
 
 /// Objects that share one transaction of the catalog.
 const PAGE_OBJECTS: usize = 1 << 16;
@@ -156,13 +158,18 @@ impl Salvage {
         prefix: &str,
         mut visit: impl FnMut(&str, Salvaged<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut from = prefix.to_owned();
-        let next = |from: &str| self.catalog.read(|snapshot| snapshot.first_name(from));
-        while let Some(name) = next(&from)?.filter(|name| name.starts_with(prefix)) {
-            self.versions(&name)?.into_iter().try_for_each(|found| visit(&name, found))?;
-            from = name + "\0";
+        let mut after = None;
+        loop {
+            let visibility = self.visibility();
+            let names = self.catalog.read(|snapshot| {
+                Files { snapshot, visibility: &visibility }.names(prefix, after.as_deref())
+            })?;
+            for name in &names {
+                self.versions(name)?.into_iter().try_for_each(|found| visit(name, found))?;
+            }
+            let Some(last) = names.into_iter().next_back() else { return Ok(()) };
+            after = Some(last);
         }
-        Ok(())
     }
 
     /// A version that [`each_name`](Self::each_name) has named.
@@ -170,29 +177,43 @@ impl Salvage {
         self.find(name, Which::Version(id))?.found().ok_or(Error::NotIntact(id))
     }
 
+    /// A file that is only the start of another is absent, as it is from a listing.
     fn find(&self, name: &str, which: Which) -> Result<Resolved<Answer<SalvagedFile<'_>>>> {
         let visibility = self.visibility();
         let found = self.catalog.read(|snapshot| {
-            resolve(name, which, snapshot, &visibility)?.try_map(|choice| choice.read(&self.doubts))
+            resolve(name, which, snapshot, &visibility)?
+                .try_map(|choice| Ok((choice.overlap(Reach::Station)?, choice.read(&self.doubts)?)))
         })?;
-        let file = |layout| SalvagedFile { salvage: self, layout: Box::new(layout) };
-        found.try_map(|answer| Ok(at_once(answer.without_repeats(self)).map(file)))
+        let (overlap, answer) = match found {
+            Resolved::Found(found) => found,
+            Resolved::Hidden { is_suspect } => return Ok(Resolved::Hidden { is_suspect }),
+            Resolved::Absent => return Ok(Resolved::Absent),
+        };
+        let mut answer = at_once(answer.without_repeats(self));
+        match overlap.map(|it| at_once(it.judge(self))) {
+            Some(Finding::Repeated(_)) => return Ok(Resolved::Absent),
+            Some(Finding::Shared(conflict)) => answer.doubts.extend([Doubt::Conflict(conflict)]),
+            Some(Finding::Apart) | None => {}
+        }
+        Ok(Resolved::Found(answer.map(|layout| SalvagedFile { salvage: self, layout: Box::new(layout) })))
     }
 
     fn versions(&self, name: &str) -> Result<Vec<Salvaged<'_>>> {
-        let file = match self.find(name, Which::Latest)? {
-            Resolved::Found(file) => file,
+        let (id, mut found) = match self.find(name, Which::Latest)? {
+            Resolved::Found(file) => (Some(file.value.stat().id), vec![Salvaged::File(file)]),
             Resolved::Hidden { .. } => return Ok(vec![Salvaged::Hidden]),
-            Resolved::Absent => return Ok(Vec::new()),
+            Resolved::Absent => (None, Vec::new()),
         };
-        let (visibility, id) = (self.visibility(), file.value.stat().id);
-        let mut found = vec![Salvaged::File(file)];
+        let visibility = self.visibility();
         self.catalog.read(|snapshot| {
             each_version(name, snapshot, &visibility, |last| {
                 if visibility.is_hidden(&last) {
                     found.push(Salvaged::Hidden);
-                } else if last.key.id != id {
-                    found.push(Salvaged::Earlier(last.key.id));
+                } else if Some(last.key.id) != id {
+                    let version = last.key.id;
+                    let (end, place) = Files { snapshot, visibility: &visibility }.follow(last)?;
+                    let is_listed_elsewhere = place.name(&end).is_some_and(|it| it != name);
+                    found.extend((!is_listed_elsewhere).then_some(Salvaged::Earlier(version)));
                 }
                 Ok(true)
             })
@@ -393,13 +414,11 @@ impl Evidence for Salvage {
         Digest::of(&opened.label, opened.plaintext_len())
     }
 
-    async fn hash_of(&self, layout: Layout, range: Range<u64>) -> Option<blake3::Hash> {
-        let mut hasher = blake3::Hasher::new();
-        SalvagedFile { salvage: self, layout: Box::new(layout) }
-            .write_range(range, &mut hasher)
-            .await
-            .ok()?;
-        Some(hasher.finalize())
+    async fn bytes_of(&self, layout: &Layout, range: Range<u64>) -> Option<Vec<u8>> {
+        let (file, mut bytes) =
+            (SalvagedFile { salvage: self, layout: Box::new(layout.clone()) }, Vec::new());
+        file.write_range(range, &mut bytes).await.ok()?;
+        Some(bytes)
     }
 }
 

@@ -16,6 +16,18 @@ impl Rank {
     pub const NAMELESS: Self = Self { tier: 0, major: 0, minor: -1 };
     /// Below that of any object.
     pub const LEAST: Self = Self { tier: -1, major: 0, minor: 0 };
+    /// Above that of any object.
+    pub const GREATEST: Self = Self { tier: i64::MAX, major: 0, minor: 0 };
+
+    /// What all the parts of one file share, if one era has them. Without an era each has a `minor` of its own.
+    pub fn of_span(self) -> Self {
+        if self.era().is_some() { self } else { Self { minor: -1, ..self } }
+    }
+
+    /// The greatest rank that a part of such a span can have.
+    pub fn top_of_span(self) -> Self {
+        if self.era().is_some() { self } else { Self { minor: i64::MAX, ..self } }
+    }
 
     /// What parts its machine's versions from those of the station's earlier gateways, if there are any.
     pub fn least_of_its_machine(self) -> Option<Self> {

@@ -45,6 +45,8 @@ impl Doubt {
             | Self::Contested { .. }
             | Self::Moved { .. }
             | Self::Damaged(_) => Weight::Lack,
+            // No row is missing, and the user is told which may be there twice.
+            Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
             Self::NoArchives | Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
             Self::Dark(_) => Weight::Note,
@@ -69,7 +71,7 @@ impl Doubt {
     /// nothing shows which version is the later, or the name would just be missing.
     pub fn spoils_listing(&self) -> bool {
         match self {
-            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::BegunAgain | Cause::SavedAgain),
+            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::SharedRows | Cause::SavedAgain),
             Self::Flaw(_, Flaw::Hidden { is_suspect }) => *is_suspect,
             _ => false,
         }

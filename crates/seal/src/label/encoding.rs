@@ -17,10 +17,9 @@ const HAS_WRITTEN: u64 = 512;
 const DISPLACES_VERSION: u64 = 1024;
 const DISPLACES_LOG: u64 = 2048;
 const DISPLACES_UNKNOWN: u64 = DISPLACES_VERSION | DISPLACES_LOG;
-const IS_ABSORBED: u64 = 4096;
-/// The last flag that fits in two bytes.
-const HAS_OPTIONAL_FIELDS: u64 = 8192;
-const ALL_FLAGS: u64 = 16_383;
+/// One more flag would still fit in two bytes.
+const HAS_OPTIONAL_FIELDS: u64 = 4096;
+const ALL_FLAGS: u64 = 8191;
 
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
@@ -94,7 +93,6 @@ impl Label {
             | flag(HAS_CHECKSUM, self.checksum.is_some())
             | flag(FOLLOWS_UNMARKED, marks.is_some_and(|marks| marks.follows_unmarked))
             | flag(MORE_FOLLOWS, self.part.is_some_and(|part| part.more_follows))
-            | flag(IS_ABSORBED, self.part.is_some_and(|part| part.is_absorbed))
             | match self.part.and_then(|part| part.displaces) {
                 None => 0,
                 Some(Displaces::Version) => DISPLACES_VERSION,
@@ -117,7 +115,7 @@ impl Label {
 fn read(fields: &mut Fields) -> Result<Label, Error> {
     let flags = fields.varint()?;
     let has = |flag| flags & flag != 0;
-    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST | DISPLACES_UNKNOWN | IS_ABSORBED);
+    let needs_part = has(FOLLOWS_UNMARKED | MORE_FOLLOWS | HAS_DIGEST | DISPLACES_UNKNOWN);
     if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
@@ -188,8 +186,8 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
         DISPLACES_LOG => Some(Displaces::Log),
         _ => Some(Displaces::Unknown),
     };
-    let (more_follows, is_absorbed) = (flags & MORE_FOLLOWS != 0, flags & IS_ABSORBED != 0);
-    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces, is_absorbed })
+    let more_follows = flags & MORE_FOLLOWS != 0;
+    Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces })
 }
 
 /// No optional field is defined yet. Gives the first that must be understood, which is one with an odd number.
@@ -286,18 +284,17 @@ mod tests {
     #[test]
     fn what_a_row_displaces_costs_no_byte() {
         let marks = Some(Marks { before: 1, after: 2, follows_unmarked: false });
-        let row = |displaces, is_absorbed| Label {
-            part: Some(Part { file: 1, offset: 90, marks, displaces, is_absorbed, ..Part::default() }),
+        let row = |displaces| Label {
+            part: Some(Part { file: 1, offset: 90, marks, displaces, ..Part::default() }),
             digest: Some(3),
             ..Label::new("level.csv", 0)
         };
-        let plain = row(None, false).to_bytes().unwrap();
+        let plain = row(None).to_bytes().unwrap();
         for displaces in [Displaces::Version, Displaces::Log, Displaces::Unknown] {
-            for label in [row(Some(displaces), false), row(Some(displaces), true)] {
-                let bytes = label.to_bytes().unwrap();
-                assert_eq!(bytes.len(), plain.len());
-                assert_eq!(Label::parse(LabelVersion::Two, &bytes).unwrap(), label);
-            }
+            let label = row(Some(displaces));
+            let bytes = label.to_bytes().unwrap();
+            assert_eq!(bytes.len(), plain.len());
+            assert_eq!(Label::parse(LabelVersion::Two, &bytes).unwrap(), label);
         }
     }
 

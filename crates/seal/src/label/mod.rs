@@ -5,7 +5,7 @@ mod encoding;
 mod name;
 
 pub use cipher::LabelCipher;
-pub use name::{MAX_NAME_BYTES, aside_name, escape_name, name_before_aside, unescape_name};
+pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
 
 use minicbor::{Decode, Encode};
 
@@ -90,9 +90,6 @@ pub struct Part {
     /// What becomes of the file that had its name before. Labels from before this field have none.
     #[n(5)]
     pub displaces: Option<Displaces>,
-    /// Whether another file has all its file's bytes. If this is its last part, the file is listed no more.
-    #[n(6)]
-    pub is_absorbed: bool,
 }
 
 /// What a file says of the one that had its name before. Each of its parts under that name says the same.
@@ -216,9 +213,6 @@ impl Label {
         }
         if self.packed.is_some_and(|size| size > MAX_OBJECT_BYTES) {
             return Err(Error::OutOfBounds("packed size"));
-        }
-        if self.part.is_some_and(|part| part.is_absorbed && part.displaces.is_none()) {
-            return Err(Error::Malformed("label flags"));
         }
         check_headers(&self.headers)?;
         Self::check_name(&self.name)

@@ -79,8 +79,8 @@ pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
     (aside_name(&name, file) == aside).then_some((name, file))
 }
 
-/// A dot that begins a step begins no ending.
-fn ending_start(name: &str) -> usize {
+/// Where a name's ending begins, which is at the first dot of its last step. A dot that begins a step begins no ending.
+pub fn ending_start(name: &str) -> usize {
     let step = name.rfind('/').map_or(0, |slash| slash + 1);
     let mut dots = name[step..].match_indices('.').map(|(at, _)| at);
     dots.find(|&at| at > 0).map_or(name.len(), |at| step + at)

@@ -64,20 +64,14 @@ fn part() -> impl Strategy<Value = Part> {
     let takeover = prop::sample::select(&[None, Some(Takeover::IfItGrew), Some(Takeover::OfRows)][..]);
     let kinds = &[None, Some(Displaces::Version), Some(Displaces::Log), Some(Displaces::Unknown)];
     let displaces = prop::sample::select(&kinds[..]);
-    (any::<(u64, u64, u64, bool, bool, bool)>(), 1..1u64 << 62, takeover, displaces).prop_map(
-        |(
-            (file, before, after, follows_unmarked, more_follows, is_absorbed),
-            offset,
-            takeover,
-            displaces,
-        )| Part {
+    (any::<(u64, u64, u64, bool, bool)>(), 1..1u64 << 62, takeover, displaces).prop_map(
+        |((file, before, after, follows_unmarked, more_follows), offset, takeover, displaces)| Part {
             file,
             offset,
             marks: Some(Marks { before, after, follows_unmarked }),
             more_follows,
             takeover,
             displaces,
-            is_absorbed: is_absorbed && displaces.is_some(),
         },
     )
 }

@@ -58,7 +58,7 @@ pub(super) fn labels() -> Cases {
     let many_headers = [varint(129), b"\x01a\0".repeat(129)].concat();
     for (reason, name, flags, fields) in [
         ("truncated", "half a part", 2, &[0; 4][..]),
-        ("malformed", "an unknown flag", 1 << 14, b""),
+        ("malformed", "an unknown flag", 1 << 13, b""),
         ("malformed", "more follows, and is no part", 128, b""),
         ("malformed", "has a digest, and is no part", 256, &[0; 8]),
         ("malformed", "follows unmarked parts, and is no part", 16, b""),
@@ -87,18 +87,16 @@ pub(super) fn labels() -> Cases {
         ("a part whose file overwrote the last of its name", 1024),
         ("a part whose file has none of the last one's rows", 2048),
         ("a part whose gateway cannot know what had its name", 1024 | 2048),
-        ("a part whose file is absorbed", 2048 | 4096),
     ] {
         cases.accept(name, plain(2 | flags, &first_part));
     }
-    cases.accept("two optional fields, which are skipped", plain(8192, b"\x02\x00\x00\x04\x03abc"));
+    cases.accept("two optional fields, which are skipped", plain(4096, b"\x02\x00\x00\x04\x03abc"));
     for (reason, name, flags, fields) in [
         ("malformed", "displaces, and is no part", 1024, &b""[..]),
-        ("malformed", "is absorbed, and displaces nothing", 2 | 4096, &first_part),
-        ("malformed", "an empty list of optional fields", 8192, b"\0"),
-        ("malformed", "optional fields out of order", 8192, b"\x02\x04\x00\x02\x00"),
-        ("truncated", "an optional field that is longer than the label", 8192, b"\x01\x02\x7f"),
-        ("unknown-version", "a field that must be understood", 8192, b"\x02\x02\x00\x03\x01x"),
+        ("malformed", "an empty list of optional fields", 4096, b"\0"),
+        ("malformed", "optional fields out of order", 4096, b"\x02\x04\x00\x02\x00"),
+        ("truncated", "an optional field that is longer than the label", 4096, b"\x01\x02\x7f"),
+        ("unknown-version", "a field that must be understood", 4096, b"\x02\x02\x00\x03\x01x"),
     ] {
         cases.refuse(reason, name, plain(flags, fields));
     }

@@ -1,18 +1,18 @@
 //! `get -r`, the command's side: keeping a plain folder current. `serve` has the node's.
 //!
-//! The node lists a page of files, the command answers with those that it lacks, and the node sends them. A file
-//! that has only grown is sent from where the folder's copy ends.
+//! The node lists the files. The command asks where the files have gone of which it has copies that are not current, and
+//! renames those copies. It then asks for what it lacks. A file that has only grown is sent from where its copy ends.
 //!
-//! Nothing is deleted. Each copy that loses its bytes is named, and so is each that stays though it is no longer what
-//! its name reads as.
+//! A copy is deleted only if another listed file has all its rows. Each copy that loses its bytes is named, and so is each
+//! that stays though it is no longer what its name reads as.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::mem;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::Demand;
+use blindmesh_node::{Demand, Whereabouts};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -24,6 +24,8 @@ use crate::local::{Client, Failure, Receiver, Sender};
 use crate::output::{self, count, printable, remark, say, say_json, size};
 use crate::selection::Period;
 
+pub const PAGE_FILES: usize = 4096;
+
 #[derive(Serialize, Deserialize)]
 pub struct Mirror {
     pub pattern: String,
@@ -34,8 +36,14 @@ pub struct Mirror {
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
-    /// Names that match the pattern. The command answers with a list of [`Wanted`].
+    /// Names that match the pattern.
     Page(Vec<(String, Offer)>),
+    /// That was all, under these prefixes. The command answers with some copies that are not current, as [`Wanted`].
+    Listed(Vec<String>),
+    /// Those of them whose files have left their names. The command answers with more, until it has none.
+    Traced(Vec<(String, Whereabouts)>),
+    /// The command answers with some files that it lacks. It is asked again after those, until it has none.
+    Ready,
     /// A stream of bytes follows. One stream can fail, and the rest go on.
     File(Heading),
     /// A pass through all the files has ended.
@@ -84,6 +92,12 @@ struct Pass<'a> {
     /// The copies that stay as they are, though they are not current.
     outdated: BTreeSet<String>,
     is_lack: bool,
+    /// The listed names whose copies were current, and the others, until they are dealt with.
+    current: BTreeSet<String>,
+    offers: BTreeMap<String, Offer>,
+    /// The copies that the node has yet to be asked about, and those that it has said have moved.
+    untraced: Vec<Wanted>,
+    moved: BTreeMap<String, Whereabouts>,
 }
 
 impl Mirror {
@@ -92,7 +106,16 @@ impl Mirror {
         let (mut pass, mut last) = (Pass::new(folder, context), None::<Pass<'_>>);
         while let Some(reply) = replies.next()? {
             match reply {
-                Reply::Page(offers) => pass.answer(offers, &mut wants, last.as_ref())?,
+                Reply::Page(offers) => pass.note_offers(offers),
+                Reply::Listed(prefixes) => {
+                    pass.find_untraced(&prefixes);
+                    pass.ask_whereabouts(&mut wants, last.as_ref())?;
+                }
+                Reply::Traced(moved) => {
+                    pass.moved.extend(moved);
+                    pass.ask_whereabouts(&mut wants, last.as_ref())?;
+                }
+                Reply::Ready => pass.ask_for_files(&mut wants, last.as_ref())?,
                 Reply::File(heading) => pass.receive(&heading, &mut replies, last.as_ref())?,
                 Reply::Passed => {
                     pass.summarise(last.is_none())?;
@@ -117,17 +140,111 @@ impl<'a> Pass<'a> {
         let (destination, bar, json) =
             (Destination::mirror(folder, &context.folder), ProgressBar::hidden(), context.json);
         let (written, bytes, unchanged, failed, outdated, is_lack) = Default::default();
-        Self { folder, destination, bar, json, written, bytes, unchanged, failed, outdated, is_lack }
+        let (current, offers, untraced, moved) = Default::default();
+        Self {
+            folder,
+            destination,
+            bar,
+            json,
+            written,
+            bytes,
+            unchanged,
+            failed,
+            outdated,
+            is_lack,
+            current,
+            offers,
+            untraced,
+            moved,
+        }
     }
 
-    fn answer(
-        &mut self,
-        offers: Vec<(String, Offer)>,
-        wants: &mut Sender,
-        last: Option<&Self>,
-    ) -> Result<()> {
-        let mut wanted = Vec::new();
+    fn note_offers(&mut self, offers: Vec<(String, Offer)>) {
         for (name, offer) in offers {
+            let is_current =
+                |current| self.destination.stamp_of(&name).is_some_and(|copy| copy.matches(current));
+            match offer {
+                Offer::Selected(current) if is_current(current) && self.destination.keep(&name) => {
+                    self.unchanged += 1;
+                    self.current.insert(name);
+                }
+                offer => _ = self.offers.insert(name, offer),
+            }
+        }
+    }
+
+    /// Finds the copies that are not current, whether or not their names are still listed.
+    fn find_untraced(&mut self, prefixes: &[String]) {
+        let found = prefixes.iter().flat_map(|prefix| self.destination.names_under(prefix));
+        let names: BTreeSet<_> =
+            found.filter(|name| !self.current.contains(name)).chain(self.offers.keys().cloned()).collect();
+        let copy = |name: String| {
+            let stamp = self.destination.stamp_of(&name).filter(|it| it.fingerprint.is_some())?;
+            Some(Wanted { name, stamp: Some(stamp) })
+        };
+        self.untraced = names.into_iter().filter_map(copy).collect();
+    }
+
+    fn ask_whereabouts(&mut self, wants: &mut Sender, last: Option<&Self>) -> Result<()> {
+        let some = self.untraced.split_off(self.untraced.len().saturating_sub(PAGE_FILES));
+        if some.is_empty() {
+            self.move_copies(last)?;
+        }
+        Ok(wants.message(&some).and_then(|()| wants.flush())?)
+    }
+
+    /// A rotation moves each file to the name of the next, so a copy waits until the one in its way has moved.
+    fn move_copies(&mut self, last: Option<&Self>) -> Result<()> {
+        while let Some((name, found)) = self.moved.pop_first() {
+            let mut chain = vec![(name, found)];
+            while let Some((_, Whereabouts::Listed(next))) = chain.last()
+                && let Some(in_the_way) = self.moved.remove_entry(next)
+            {
+                chain.push(in_the_way);
+            }
+            // If the chain is a ring, one copy is replaced, and its file fetched again.
+            let names = BTreeSet::from_iter(chain.iter().map(|(name, _)| name.clone()));
+            for (name, found) in chain.into_iter().rev() {
+                let is_in_ring = matches!(&found, Whereabouts::Listed(to) if names.contains(to) && self.destination.stamp_of(to).is_some());
+                if !is_in_ring && let Err(error) = self.move_copy(&name, &found) {
+                    self.note_outdated(
+                        name,
+                        &format!("its file has moved, and the copy cannot: {error:#}"),
+                        last,
+                    )?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn move_copy(&mut self, name: &str, found: &Whereabouts) -> Result<()> {
+        let new_name = match found {
+            Whereabouts::Listed(to) if !self.current.contains(to) => Some(to),
+            _ => None,
+        };
+        let said = if let Some(to) = new_name {
+            let is_to_be_fetched = matches!(self.offers.get(to), Some(Offer::Selected(_) | Offer::Doubtful));
+            ensure!(is_to_be_fetched || self.destination.stamp_of(to).is_none(), "{to} is there already");
+            self.destination.rename(name, to)?;
+            format!("Renamed {name} to {to}")
+        } else {
+            self.destination.remove(name)?;
+            format!("Deleted {name}, since another file has all its rows")
+        };
+        if self.json {
+            // Scripts take each line of JSON for a file that was written.
+            return Ok(());
+        }
+        Ok(self.bar.suspend(|| say!("{}", printable(&said)))?)
+    }
+
+    /// Asks for the next few files that it lacks, or for none if it lacks no more.
+    fn ask_for_files(&mut self, wants: &mut Sender, last: Option<&Self>) -> Result<()> {
+        let mut wanted = Vec::new();
+        while wanted.len() < PAGE_FILES
+            && let Some((name, offer)) = self.offers.pop_first()
+        {
             match (offer, self.destination.stamp_of(&name)) {
                 (Offer::Selected(current), stamp) => {
                     if stamp.is_some_and(|copy| copy.matches(current)) && self.destination.keep(&name) {

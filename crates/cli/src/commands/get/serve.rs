@@ -6,17 +6,17 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindmesh_node::{Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
+use blindmesh_node::{
+    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Warn, Whereabouts,
+};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
-use super::folder::{Heading, Mirror, Offer, Reply, Wanted};
+use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Wanted};
 use super::{length, ranges_to_read};
 use crate::destination::{Stamp, Stamper};
 use crate::local::{Call, Caller, Output};
 use crate::selection::Selection;
-
-const PAGE_FILES: usize = 4096;
 
 /// Under `--follow`, the pause after a pass is this long, or as many times longer than the pass took.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -107,14 +107,35 @@ impl Source {
                     selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
                     offers.push((name, offer));
                 }
-                if offers.len() >= PAGE_FILES {
-                    self.send_page(mem::take(&mut offers), doubts, caller).await?;
-                }
+                self.warnings.say(&mut caller.output).await?;
+                caller.output.message(&Reply::Page(mem::take(&mut offers))).await?;
                 request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
-        self.send_page(offers, doubts, caller).await?;
+        let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
+        while let Some(copies) = ask(&question, caller).await? {
+            question = Reply::Traced(self.trace(copies).await?);
+        }
+        while let Some(wanted) = ask(&Reply::Ready, caller).await? {
+            self.send_files(wanted, doubts, &mut caller.output).await?;
+        }
         Ok(selected)
+    }
+
+    /// Says which of these copies are of files that have left their names.
+    async fn trace(&self, copies: Vec<Wanted>) -> Result<Vec<(String, Whereabouts)>> {
+        let mut moved = Vec::new();
+        for Wanted { name, stamp } in copies {
+            let Some(copy) = stamp.filter(|_| self.selection.has_name(&name)) else { continue };
+            let stamper = self.stamper;
+            let is_it = move |file: &Stat| copy.matches(stamper.stamp(file));
+            match self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await? {
+                Whereabouts::Unknown => {}
+                Whereabouts::Listed(listed) if listed == name => {}
+                found => moved.push((name, found)),
+            }
+        }
+        Ok(moved)
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.
@@ -141,16 +162,7 @@ impl Source {
         Ok(Some((name, offer)))
     }
 
-    async fn send_page(
-        &mut self,
-        offers: Vec<(String, Offer)>,
-        doubts: &Doubts,
-        Caller { input, output, .. }: &mut Caller,
-    ) -> Result<()> {
-        self.warnings.say(output).await?;
-        output.message(&Reply::Page(offers)).await?;
-        output.flush().await?;
-        let wanted: Vec<Wanted> = input.message().await?.unwrap_or_default();
+    async fn send_files(&mut self, wanted: Vec<Wanted>, doubts: &Doubts, output: &mut Output) -> Result<()> {
         let (mut steps, mut is_open) = (self.reader.read_many(self.open_all(wanted, doubts.clone())), false);
         while let Some(step) = output.flush_unless_ready(steps.next()).await? {
             match step {
@@ -184,6 +196,13 @@ impl Source {
         });
         some.flatten()
     }
+}
+
+/// The command's answer, unless that is empty.
+async fn ask(question: &Reply, Caller { input, output, .. }: &mut Caller) -> Result<Option<Vec<Wanted>>> {
+    output.message(question).await?;
+    output.flush().await?;
+    Ok(input.message::<Vec<Wanted>>().await?.filter(|answer| !answer.is_empty()))
 }
 
 async fn plan(

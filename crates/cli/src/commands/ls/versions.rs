@@ -40,12 +40,18 @@ pub async fn list(
 ) -> Result<()> {
     for prefix in selection.prefixes(reader) {
         let mut last = None;
-        while let Some(name) = reader.next_name(&prefix, last.as_deref()).await? {
-            if selection.has_name(&name) {
-                let pages = reader.versions(&name).await?.tell(flaws);
-                list_pages(pages, &selection.once_recent(reader, &name).await?, selection, output).await?;
+        loop {
+            let mut names = reader.names_after(&prefix, last.as_deref()).await?;
+            for name in &names {
+                if selection.has_name(name) {
+                    let pages = reader.versions(name).await?.tell(flaws);
+                    list_pages(pages, &selection.once_recent(reader, name).await?, selection, output).await?;
+                }
             }
-            last = Some(name);
+            last = names.pop();
+            if last.is_none() {
+                break;
+            }
         }
     }
     Ok(())

@@ -1,0 +1,160 @@
+//! Where each growing file's parts lie: one *span* for each name that it has had, in each era.
+//!
+//! A file can have half a million parts, and a name as many versions. Spans let a query go straight to a file's last
+//! part under each of its names, and to the files that a name has had.
+
+use blindmesh_seal::{Displaces, Part, ending_start};
+use rusqlite::{Connection, OptionalExtension, Params, params};
+
+use super::Snapshot;
+use super::row::{Details, Key, Object};
+use crate::Result;
+use crate::versions::Rank;
+
+const SELECT: &str = "SELECT file, name, tier, major, minor, first, last FROM spans";
+
+/// The parts of one file that have one name and one rank.
+#[derive(Clone, Debug)]
+pub(crate) struct Span {
+    pub file: u64,
+    pub name: String,
+    /// See [`Rank::of_span`].
+    pub rank: Rank,
+    /// The least and greatest of their positions.
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Span {
+    /// Whether an object lies within its ranks and positions. It may be of another file.
+    pub fn covers(&self, object: &Object) -> bool {
+        object.key.rank.of_span() == self.rank
+            && (self.rank.era().is_none() || (self.first..=self.last).contains(&object.position()))
+    }
+}
+
+/// Takes in a part's row.
+pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> {
+    let Some(part) = details.part else { return Ok(()) };
+    let (file, name, Rank { tier, major, minor }) = (part.file.cast_signed(), &key.name, key.rank.of_span());
+    let span = params![file, name, tier, major, minor, key.position];
+    let widen = "UPDATE spans SET first = min(first, ?6), last = max(last, ?6)
+        WHERE file = ?1 AND name = ?2 AND tier = ?3 AND major = ?4 AND minor = ?5";
+    if db.prepare_cached(widen)?.execute(span)? == 0 {
+        note_family(db, name)?;
+        db.prepare_cached("INSERT INTO spans VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6)")?.execute(span)?;
+    }
+    if displacement(part) != Displaces::Version {
+        let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
+        db.prepare_cached(keeps)?.execute(params![name, file])?;
+    }
+    if part.offset == 0 {
+        let station = name.split('/').next();
+        let size = (!part.more_follows).then_some(details.size).map_or(-1, u64::cast_signed);
+        let beginning = params![station, tier, major, minor, clamp(details.time_ns), size, file];
+        db.prepare_cached("INSERT OR IGNORE INTO beginnings VALUES (?, ?, ?, ?, ?, ?, ?)")?
+            .execute(beginning)?;
+    }
+    Ok(())
+}
+
+/// What a part says of the file before it. An old label says `Unknown` in either of two ways, and otherwise `Version`.
+pub(crate) fn displacement(part: Part) -> Displaces {
+    let is_doubted = part.is_unvouched() || part.takeover.is_some();
+    part.displaces.unwrap_or(if is_doubted { Displaces::Unknown } else { Displaces::Version })
+}
+
+/// A name can have a file aside only once it has had two spans, so most names are in no family.
+fn note_family(db: &Connection, name: &str) -> Result<()> {
+    if db.prepare_cached("SELECT 1 FROM spans WHERE name = ?")?.exists([name])? {
+        let start = format!("{}~", &name[..ending_start(name)]);
+        db.prepare_cached("INSERT OR IGNORE INTO families VALUES (?, ?)")?.execute([&start, name])?;
+    }
+    Ok(())
+}
+
+fn clamp(number: u64) -> i64 {
+    number.try_into().unwrap_or(i64::MAX)
+}
+
+/// Which first parts a search by time wants.
+#[derive(Clone, Copy)]
+pub(crate) enum Written {
+    /// Those with this time, of a file that had this size or was too long for one part.
+    Just(u64, u64),
+    /// Those with this time or a later one.
+    Since(u64),
+}
+
+impl Snapshot<'_> {
+    /// The spans of every file that has this key. Only their parts say whose they are.
+    pub fn spans_of(&self, file: u64) -> Result<Vec<Span>> {
+        self.spans(&format!("{SELECT} WHERE file = ?"), [file.cast_signed()])
+    }
+
+    /// The files that have said, under this name, that they overwrote nothing.
+    pub fn keepers(&self, name: &str) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached("SELECT file FROM keepers WHERE name = ?")?;
+        let files = select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
+    /// The first start of aside names, such as `gauge/level~`, that is not below `from`.
+    pub fn first_family(&self, from: &str) -> Result<Option<String>> {
+        let mut select =
+            self.db.prepare_cached("SELECT start FROM families WHERE start >= ? ORDER BY start")?;
+        Ok(select.query_row([from], |row| row.get(0)).optional()?)
+    }
+
+    /// The names whose aside names would start so.
+    pub fn family(&self, start: &str) -> Result<Vec<String>> {
+        let mut select = self.db.prepare_cached("SELECT name FROM families WHERE start = ?")?;
+        Ok(select.query_map([start], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
+    /// The least rank above this one in which a station has begun a file.
+    pub fn next_rank_with_files(
+        &self,
+        station: &str,
+        Rank { tier, major, minor }: Rank,
+    ) -> Result<Option<Rank>> {
+        let select = "SELECT tier, major, minor FROM beginnings
+            WHERE station = ? AND (tier, major, minor) > (?, ?, ?) ORDER BY tier, major, minor";
+        let parse =
+            |row: &rusqlite::Row| Ok(Rank { tier: row.get(0)?, major: row.get(1)?, minor: row.get(2)? });
+        Ok(self
+            .db
+            .prepare_cached(select)?
+            .query_row(params![station, tier, major, minor], parse)
+            .optional()?)
+    }
+
+    /// The keys of the first few files that a station began in one rank, in order of their own times.
+    pub fn files_begun(&self, station: &str, rank: Rank, written: Written, limit: usize) -> Result<Vec<u64>> {
+        let (condition, time_ns, size) = match written {
+            Written::Just(time_ns, size) => ("written = ?5 AND size IN (?6, -1)", time_ns, size),
+            Written::Since(time_ns) => ("written >= ?5", time_ns, 0),
+        };
+        let mut select = self.db.prepare_cached(&format!(
+            "SELECT file FROM beginnings WHERE station = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4
+            AND {condition} ORDER BY written LIMIT ?7"
+        ))?;
+        let params = params![station, rank.tier, rank.major, rank.minor, clamp(time_ns), clamp(size), limit];
+        let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
+    fn spans(&self, query: &str, params: impl Params) -> Result<Vec<Span>> {
+        let mut select = self.db.prepare_cached(query)?;
+        let spans = select.query_map(params, |row| {
+            Ok(Span {
+                file: row.get::<_, i64>(0)?.cast_unsigned(),
+                name: row.get(1)?,
+                rank: Rank { tier: row.get(2)?, major: row.get(3)?, minor: row.get(4)? },
+                first: row.get(5)?,
+                last: row.get(6)?,
+            })
+        })?;
+        Ok(spans.collect::<Result<_, _>>()?)
+    }
+}

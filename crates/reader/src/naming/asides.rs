@@ -1,0 +1,152 @@
+//! The files that are aside, which no label names: finding one by its name, and all of them in order.
+
+use std::collections::BTreeSet;
+
+use blindmesh_seal::{aside_name, name_before_aside};
+
+use super::place::branch_tag;
+use super::{Files, Place};
+use crate::Result;
+use crate::catalog::{Object, Span};
+
+const NAMES_PER_PAGE: usize = 4096;
+
+impl Files<'_> {
+    /// The next few thousand names with this prefix that may stand for something.
+    pub fn names(self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
+        let mut from = after.map(|it| format!("{it}\0")).unwrap_or_default().max(prefix.to_owned());
+        let (mut names, mut found) = (Names::new(self, prefix), Vec::new());
+        while found.len() < NAMES_PER_PAGE
+            && let Some(name) = names.first(&from)?
+        {
+            from = format!("{name}\0");
+            found.push(name);
+        }
+        Ok(found)
+    }
+
+    /// The last part of the file that is aside under this name, if one is.
+    pub fn aside(&self, aside: &str) -> Result<Option<Object>> {
+        let Some((name, tag)) = name_before_aside(aside) else { return Ok(None) };
+        let mut spans = self.snapshot.spans_of(tag)?;
+        if spans.is_empty() {
+            for last in self.last_of_each_era(&name)? {
+                spans.extend(self.snapshot.spans_of(branch_tag(tag, last.key.rank))?);
+            }
+        }
+        for span in spans.iter().filter(|span| span.name == name) {
+            if let Some(end) = self.last_in(span)?
+                && matches!(self.place_of(&end)?, Place::Aside(it) if it == aside)
+            {
+                return Ok(Some(end));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The aside names that the files of a name may have. Each that it does have is among them.
+    ///
+    /// It does not go through the name's versions. A file is aside only if it is the last of an era, or if it or the
+    /// next one said that it overwrote nothing.
+    fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
+        let keepers = BTreeSet::from_iter(self.snapshot.keepers(name)?);
+        let mut ends = self.last_of_each_era(name)?;
+        for &file in &keepers {
+            let spans = self.snapshot.spans_of(file)?;
+            for span in spans.iter().filter(|span| span.name == name) {
+                ends.extend(self.displaced_in(span, &spans)?);
+            }
+        }
+        let mut files = keepers;
+        for end in ends {
+            // A retracted version has given the name back to the one before.
+            if self.visibility.is_retracted(&end) {
+                files.extend(
+                    self.before(&end, |it| self.visibility.shows(it))?.and_then(|it| it.key_of_file()),
+                );
+            }
+            files.extend(end.key_of_file());
+        }
+        let mut names = Vec::new();
+        for file in files {
+            let spans = self.snapshot.spans_of(file)?;
+            names.push(aside_name(name, file));
+            let has_two_eras = spans.iter().any(|span| span.rank != spans[0].rank);
+            for span in spans.iter().filter(|span| has_two_eras && span.name == name) {
+                names.push(aside_name(name, branch_tag(file, span.rank)));
+            }
+        }
+        Ok(names)
+    }
+
+    /// The last object of whatever a span's file took the name from. `all` are that file's spans.
+    fn displaced_in(&self, span: &Span, all: &[Span]) -> Result<Vec<Object>> {
+        let overlaps =
+            |other: &Span| other.rank == span.rank && other.first < span.last && span.first < other.last;
+        let has_come_back = all.iter().any(|other| other.name != span.name && overlaps(other));
+        let (mut displaced, mut is_its_turn) = (Vec::new(), false);
+        self.each_in(span, |it| {
+            let was_its_turn = std::mem::replace(&mut is_its_turn, it.key_of_file() == Some(span.file));
+            if is_its_turn && !was_its_turn {
+                displaced.extend(self.before(&it, |other| other.file_id() != it.file_id())?);
+            }
+            Ok(has_come_back || !is_its_turn)
+        })?;
+        Ok(displaced)
+    }
+}
+
+/// Goes through the names in labels and the possible aside names together, in order.
+pub(crate) struct Names<'a> {
+    files: Files<'a>,
+    /// Only names that start with this are wanted.
+    prefix: &'a str,
+    /// The aside names of the families that have been gone through.
+    asides: BTreeSet<String>,
+    gone_through: BTreeSet<String>,
+    /// The next family that has not been, once that has been looked up.
+    next_family: Option<Option<String>>,
+}
+
+impl<'a> Names<'a> {
+    pub fn new(files: Files<'a>, prefix: &'a str) -> Self {
+        Self { files, prefix, asides: BTreeSet::new(), gone_through: BTreeSet::new(), next_family: None }
+    }
+
+    /// The first name that is not below `from`, which must never go back. It may stand for nothing.
+    pub fn first(&mut self, from: &str) -> Result<Option<String>> {
+        let snapshot = self.files.snapshot;
+        for (at, _) in from.match_indices('~') {
+            self.go_through(&from[..=at])?;
+        }
+        while self.asides.first().is_some_and(|name| name.as_str() < from) {
+            self.asides.pop_first();
+        }
+        let labelled = snapshot.first_name(from)?;
+        let mut family = match self.next_family.take() {
+            Some(known) if known.as_deref().is_none_or(|known| known >= from) => known,
+            _ => snapshot.first_family(from)?,
+        };
+        loop {
+            let first = labelled.iter().chain(self.asides.first()).min();
+            let is_ahead =
+                |start: &String| start.starts_with(self.prefix) && first.is_none_or(|it| start <= it);
+            let Some(start) = family.clone().filter(is_ahead) else {
+                let first = first.filter(|name| name.starts_with(self.prefix)).cloned();
+                self.next_family = Some(family);
+                return Ok(first);
+            };
+            self.go_through(&start)?;
+            family = snapshot.first_family(&format!("{start}\0"))?;
+        }
+    }
+
+    fn go_through(&mut self, start: &str) -> Result<()> {
+        if self.gone_through.insert(start.to_owned()) {
+            for name in self.files.snapshot.family(start)? {
+                self.asides.extend(self.files.possible_asides(&name)?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,28 @@
+//! Under which name each of a logger's files is listed. It follows from labels, and from the order that lives prove.
+//!
+//! A file is where its last part says. If another file has taken that name since, the newer one's label says what became
+//! of this one: it is an earlier version, or it stays listed *aside*, under a name made from its key. Where no gateway
+//! could know, the file has *heirs*: later files that may begin with it. Only their bytes can tell, in [`crate::overlap`].
+//!
+//! - `order` says which of two objects is the later, and whether one disk saved both.
+//! - `place` gives one file's place, and `heirs` finds its heirs.
+//! - `asides` goes the other way, from names to the files that are aside.
+
+mod asides;
+mod heirs;
+mod order;
+mod place;
+
+pub(crate) use asides::Names;
+pub(crate) use heirs::{Heir, Kinship, Reach};
+pub(crate) use place::Place;
+
+use crate::catalog::Snapshot;
+use crate::visibility::Visibility;
+
+/// The files in a catalog, as the roster lets them be seen.
+#[derive(Clone, Copy)]
+pub(crate) struct Files<'a> {
+    pub snapshot: &'a Snapshot<'a>,
+    pub visibility: &'a Visibility<'a>,
+}

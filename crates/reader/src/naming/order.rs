@@ -1,0 +1,165 @@
+//! Which of two objects is the later, and what came just before or after one under its name.
+
+use super::Files;
+use crate::Result;
+use crate::catalog::{Key, Object, Span};
+use crate::versions::{Follow, History, Rank};
+
+impl Files<'_> {
+    /// Whether its label may be believed. A retraction hides bytes, and takes back nothing that a label says.
+    pub fn is_trusted(&self, object: &Object) -> bool {
+        object.key.is_named() && self.visibility.counts(object) && !self.visibility.is_suspect(object)
+    }
+
+    /// Whether one object is proved to be later than another, or else ranks above it and is not proved to be earlier.
+    pub fn is_later(&self, one: &Object, other: &Object) -> Result<bool> {
+        Ok(is_later(one, other, &*self.snapshot.history(one.producer())?))
+    }
+
+    /// Whether the disk that saved `later` had saved `earlier` itself, so that its gateway knew of it.
+    pub fn is_on_disk_of(&self, earlier: &Object, later: &Object) -> Result<bool> {
+        if earlier.producer() != later.producer() {
+            return Ok(false);
+        }
+        // The first release left no proof, and what is unsent is of this very disk.
+        let Some(dot) = earlier.dot else { return Ok(true) };
+        let history = self.snapshot.history(later.producer())?;
+        let dots = later.dot.iter().chain(later.details.unsent_dots.iter().flatten());
+        let past = history.past_of(dots.copied().filter(|dot| !dot.is_heard), Follow::Own);
+        Ok(history.covers(&past, dot))
+    }
+
+    /// The last trusted part of a span.
+    pub fn last_in(&self, span: &Span) -> Result<Option<Object>> {
+        let mut found = None;
+        self.snapshot.versions_below(&span.name, span.rank.top_of_span(), span.last + 1, |it| {
+            let is_within = span.covers(&it);
+            found =
+                Some(it).filter(|it| is_within && it.key_of_file() == Some(span.file) && self.is_trusted(it));
+            Ok(is_within && found.is_none())
+        })?;
+        Ok(found)
+    }
+
+    /// Visits the trusted objects of a name from the start of a span to its end, for as long as `visit` says.
+    pub fn each_in(&self, span: &Span, mut visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
+        let from = Key { rank: span.rank, position: span.first.cast_signed(), ..Key::before(&span.name) };
+        self.snapshot.scan(&from, |it| {
+            if it.key.name != span.name || !span.covers(&it) {
+                return Ok(false);
+            }
+            if self.is_trusted(&it) { visit(it) } else { Ok(true) }
+        })
+    }
+
+    /// The last trusted object of a name in each era, the greatest first.
+    pub fn last_of_each_era(&self, name: &str) -> Result<Vec<Object>> {
+        let (mut below, mut lasts) = (Rank::GREATEST, Vec::new());
+        loop {
+            let mut found = None;
+            self.snapshot.versions_below(name, below, 0, |it| {
+                found = Some(it).filter(|it| self.is_trusted(it));
+                Ok(found.is_none())
+            })?;
+            let Some(last) = found else { return Ok(lasts) };
+            // All that a gateway's first release saved counts as one era.
+            let rank = last.key.rank;
+            below = if last.era().is_some() { rank } else { Rank { major: i64::MIN, ..rank } };
+            lasts.push(last);
+        }
+    }
+
+    /// The first trusted object of this one's name that is later than it, among those that are wanted.
+    pub fn after(&self, start: &Object, is_wanted: impl Fn(&Object) -> bool) -> Result<Option<Object>> {
+        let history = self.snapshot.history(start.producer())?;
+        let is_next = |it: &Object| self.is_trusted(it) && is_wanted(it) && is_later(it, start, &history);
+        let (name, mut found) = (&start.key.name, None::<Object>);
+        self.snapshot.scan(&start.key, |it| {
+            let is_named = it.key.name == *name;
+            found = Some(it).filter(|it| is_named && is_next(it));
+            Ok(is_named && found.is_none())
+        })?;
+        // A disk may sign the rest of a backlog in a greater era than its newest objects.
+        let mut in_lesser_era = None;
+        self.snapshot.versions_below(name, start.key.rank, 0, |it| {
+            if !self.is_trusted(&it) {
+                return Ok(true);
+            }
+            let goes_on = is_later(&it, start, &history);
+            if goes_on && is_wanted(&it) {
+                in_lesser_era = Some(it);
+            }
+            Ok(goes_on)
+        })?;
+        Ok(match (found, in_lesser_era) {
+            (Some(one), Some(other)) => Some(if is_later(&one, &other, &history) { other } else { one }),
+            (one, other) => one.or(other),
+        })
+    }
+
+    /// The earliest part of this part's file.
+    pub fn start_of(&self, part: &Object) -> Result<Option<Object>> {
+        let history = self.snapshot.history(part.producer())?;
+        let mut start = None::<Object>;
+        self.snapshot.parts_beside(part, 0..=0, |first| {
+            if self.is_trusted(&first) && start.as_ref().is_none_or(|it| is_later(it, &first, &history)) {
+                start = Some(first);
+            }
+        })?;
+        Ok(start)
+    }
+
+    /// The last version of this object's name that is earlier than it, among those that are wanted.
+    ///
+    /// Ranks alone cannot say, since a disk may sign the rest of a backlog in a greater era than its newest objects.
+    pub fn before(&self, start: &Object, is_wanted: impl Fn(&Object) -> bool) -> Result<Option<Object>> {
+        let history = self.snapshot.history(start.producer())?;
+        let is_other = |it: &Object| self.is_trusted(it) && is_wanted(it);
+        let (name, mut found) = (&start.key.name, None);
+        self.snapshot.versions_below(name, start.key.rank, start.position(), |other| {
+            found = Some(other).filter(|it| is_other(it) && is_later(start, it, &history));
+            Ok(found.is_none())
+        })?;
+        let own_dot = found.as_ref().filter(|it| it.producer() == start.producer()).and_then(|it| it.dot);
+        let (mut known, past) =
+            (history.past_of(own_dot, Follow::All), history.past_of(start.dot, Follow::All));
+        for (era, positions) in history.between(&known, &past).into_iter().rev() {
+            let rank = Rank { major: era.number.into(), minor: era.tag.into(), ..start.key.rank };
+            let end = if rank == start.key.rank { start.position() } else { positions.end };
+            self.snapshot.versions_below(name, rank, end, |other| {
+                let is_within = other.key.rank == rank && positions.start <= other.position();
+                if let Some(dot) = other.dot.filter(|_| is_within && is_other(&other))
+                    && history.covers(&past, dot)
+                    && !history.covers(&known, dot)
+                {
+                    history.extend(&mut known, dot);
+                    if found.as_ref().is_none_or(|it| is_later(&other, it, &history)) {
+                        found = Some(other);
+                    }
+                }
+                Ok(is_within)
+            })?;
+        }
+        Ok(found)
+    }
+
+    /// Whether bytes had been added to this part's file by its end. It may itself have none.
+    pub fn had_grown(&self, part: &Object) -> Result<bool> {
+        let offset = part.details.part.map_or(0, |it| it.offset);
+        let mut had_grown = offset > 0 && part.details.size > 0;
+        if offset > 1 && !had_grown {
+            self.snapshot.parts_beside(part, 1..=offset - 1, |it| had_grown |= it.details.size > 0)?;
+        }
+        Ok(had_grown)
+    }
+}
+
+/// `history` must be their machine's, if they have the same.
+fn is_later(one: &Object, other: &Object, history: &History) -> bool {
+    let ranks_above = (one.key.rank, one.position()) > (other.key.rank, other.position());
+    let (greater, lesser) = if ranks_above { (one, other) } else { (other, one) };
+    let is_reversed = one.producer() == other.producer()
+        && lesser.dot != greater.dot
+        && greater.dot.is_some_and(|dot| history.covers(&history.past_of(lesser.dot, Follow::All), dot));
+    ranks_above != is_reversed
+}

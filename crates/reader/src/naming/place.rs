@@ -1,0 +1,191 @@
+//! Where one file is listed.
+
+use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name};
+
+use super::Files;
+use crate::Result;
+use crate::catalog::{Object, displacement};
+use crate::layout::{Parts, joints_of};
+use crate::versions::Rank;
+
+/// What has become of the file that ends with some part.
+pub(crate) enum Place {
+    /// It has the name in that part's label.
+    Named,
+    /// Another file has taken that name, or another disk has gone on with this one differently. It has this name.
+    Aside(String),
+    /// It goes on, up to this part, under this name or another.
+    GoesOn(Box<Object>),
+    /// It is an earlier version of its name.
+    Overwritten,
+}
+
+impl Files<'_> {
+    /// The place of the file that ends with this trusted part.
+    pub fn place_of(&self, end: &Object) -> Result<Place> {
+        let Some(part) = end.details.part else { return Ok(Place::Named) };
+        let later = self.later_ends(end)?;
+        for other in &later {
+            if self.goes_on(end, other)? {
+                return Ok(Place::GoesOn(Box::new(other.clone())));
+            }
+        }
+        let is_displaced = match self.successor(end)? {
+            Some((_, Displaces::Version)) => return Ok(Place::Overwritten),
+            Some(_) => true,
+            None => later.iter().any(|other| other.key.name == end.key.name),
+        };
+        if !is_displaced {
+            return Ok(Place::Named);
+        }
+        let tag = if later.is_empty() { part.file } else { branch_tag(part.file, end.key.rank) };
+        Ok(Place::Aside(aside_name(&end.key.name, tag)))
+    }
+
+    /// Follows a file to its last part, and gives that with its place.
+    pub fn follow(&self, mut end: Object) -> Result<(Object, Place)> {
+        // A stolen gateway can sign lives that each come after the other.
+        let mut seen = Vec::new();
+        loop {
+            match self.place_of(&end)? {
+                Place::GoesOn(next) if !seen.contains(&next.key.id) => {
+                    seen.push(next.key.id);
+                    end = *next;
+                }
+                place => return Ok((end, place)),
+            }
+        }
+    }
+
+    /// Whether the file has left the name of this part, which is the last that is shown under that name.
+    pub fn has_left_name(&self, last: &Object) -> Result<bool> {
+        let later = self.later_ends(last)?;
+        let is_old = |it: &Object| it.details.part.is_some_and(|part| part.displaces.is_none());
+        // A file that was renamed under old labels has always been listed under both names.
+        if is_old(last) && later.iter().any(|it| is_old(it) && it.key.name != last.key.name) {
+            return Ok(false);
+        }
+        // Its last rows under this name may be retracted.
+        let is_back = later.first().is_some_and(|it| it.key.name == last.key.name);
+        if is_back {
+            return Ok(false);
+        }
+        for other in later.iter().filter(|it| it.key.name != last.key.name) {
+            if self.goes_on(last, other)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The file's last part under each name and in each era, if that is later than this one. The latest comes first.
+    pub fn later_ends(&self, end: &Object) -> Result<Vec<Object>> {
+        let Some(file) = end.key_of_file() else { return Ok(Vec::new()) };
+        let mut ends = Vec::<Object>::new();
+        for span in self.snapshot.spans_of(file)? {
+            let is_its_own = span.name == end.key.name && span.covers(end) && span.last == end.position();
+            let Some(other) = (if is_its_own { None } else { self.last_in(&span)? }) else { continue };
+            if other.producer() != end.producer() || !self.is_later(&other, end)? {
+                continue;
+            }
+            let mut place = 0;
+            while place < ends.len() && self.is_later(&ends[place], &other)? {
+                place += 1;
+            }
+            ends.insert(place, other);
+        }
+        Ok(ends)
+    }
+
+    /// Whether a later part of the same file goes on from this one, so that the two make no branch.
+    pub fn goes_on(&self, end: &Object, later: &Object) -> Result<bool> {
+        // Two disks that share an era are a conflict of that name, and have no names of their own.
+        let is_same_span = (&end.key.name, end.key.rank) == (&later.key.name, later.key.rank);
+        Ok(is_same_span
+            || self.is_on_disk_of(end, later)?
+            || Parts::new(later.clone(), self.snapshot, self.visibility).descends_from(end)?)
+    }
+
+    /// What took this part's name from its file, and what that makes of the file.
+    pub fn successor(&self, end: &Object) -> Result<Option<(Object, Displaces)>> {
+        let said = |it: &Object| it.details.part.map_or(Displaces::Version, displacement);
+        let is_other = |it: &Object| it.file_id() != end.file_id();
+        let Some(first) = self.after(end, is_other)? else { return Ok(None) };
+        let word = self.word_on(end, &first)?;
+        if !self.visibility.is_retracted(&first) || said(&first) == Displaces::Log {
+            return Ok(Some((first, word)));
+        }
+        // A retracted file gives the name back. One that follows it speaks of it, and so knows no more than it did.
+        let counts = |it: &Object| !self.visibility.is_retracted(it) || said(it) == Displaces::Log;
+        let Some(next) = self.after(end, |it| is_other(it) && counts(it))? else { return Ok(None) };
+        let word = if word == Displaces::Version { self.word_on(end, &next)? } else { word };
+        Ok(Some((next, word)))
+    }
+
+    /// What the next file under a name says of the one that ends so. It counts only if its gateway knew that one.
+    fn word_on(&self, end: &Object, next: &Object) -> Result<Displaces> {
+        // A `put` is meant to replace whatever the name had.
+        let (Some(part), Some(next_part)) = (end.details.part, next.details.part) else {
+            return Ok(Displaces::Version);
+        };
+        let word = displacement(next_part);
+        if word != Displaces::Unknown && self.is_on_disk_of(end, next)? {
+            return Ok(word);
+        }
+        let may_be_state = match word {
+            Displaces::Version => part.displaces.is_none_or(|it| it == Displaces::Version),
+            Displaces::Unknown => matters_only_if_it_grew(next_part),
+            Displaces::Log => false,
+        };
+        Ok(if may_be_state && !self.had_grown(end)? { Displaces::Version } else { Displaces::Unknown })
+    }
+
+    /// What a file reads as under the name of its last part. If that part is retracted, the last one before it that is
+    /// shown stands in: an empty part, with the retracted one's name and place, and the id and end of the other.
+    pub fn shown_end(&self, end: &Object) -> Result<Option<Object>> {
+        if !self.visibility.is_retracted(end) {
+            return Ok(Some(end.clone()));
+        }
+        let is_all_retracted = end.file_id().is_none_or(|file| self.visibility.roster.is_retracted(&file));
+        let Some(mut next) = end.details.part.filter(|_| !is_all_retracted) else { return Ok(None) };
+        let mut rows = None;
+        self.snapshot.parts_backwards(end, |it| {
+            let Some(part) = it.details.part else { return false };
+            let is_before = it.part_end() == Some(next.offset)
+                && next.marks.zip(part.marks).is_none_or(|(next, part)| next.before == part.after);
+            if !is_before || !self.is_trusted(&it) {
+                return true;
+            }
+            if self.visibility.is_retracted(&it) {
+                next = part;
+            } else {
+                rows = Some(it);
+            }
+            rows.is_none()
+        })?;
+        let Some(rows) = rows else { return Ok(None) };
+        if rows.key.name == end.key.name {
+            return Ok(Some(rows));
+        }
+        let marks =
+            joints_of(&rows).map(|it| Marks { before: it.end.1, after: it.end.1, follows_unmarked: false });
+        let mut found = Object { details: rows.details, ..end.clone() };
+        found.details.part =
+            end.details.part.map(|it| Part { offset: next.offset, marks, more_follows: false, ..it });
+        (found.key.id, found.details.size) = (rows.key.id, 0);
+        Ok(Some(found))
+    }
+}
+
+/// Whether an old label casts doubt only on a file that grew.
+fn matters_only_if_it_grew(part: Part) -> bool {
+    let is_of_rows =
+        part.takeover == Some(Takeover::OfRows) || part.is_unvouched() && part.file & Part::IF_IT_GREW == 0;
+    part.displaces.is_none() && !is_of_rows
+}
+
+/// Stands for a file's key in the name of the rows that one era added to it, and gives the key back if applied again.
+pub(super) fn branch_tag(file: u64, rank: Rank) -> u64 {
+    let era = rank.era().map_or(0, |era| u64::from(era.number) << 32 | u64::from(era.tag));
+    file ^ !era
+}

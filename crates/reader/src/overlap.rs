@@ -1,0 +1,282 @@
+//! Comparing a file with its heirs, which only their bytes can do.
+//!
+//! A file that is the start of an heir is not listed. Any other stays, and warns if it may have a row that an heir has too.
+
+use std::ops::Range;
+
+use blindmesh_seal::ObjectId;
+use memchr::memmem;
+
+use crate::catalog::Object;
+use crate::conflict::Conflict;
+use crate::evidence::{Evidence, Question, remembered};
+use crate::layout::{Layout, Parts};
+use crate::naming::{Files, Heir, Kinship, Reach};
+use crate::versions::Cause;
+use crate::{Fingerprint, Result};
+
+/// Two files that differ mostly do so at once. So the first stretch that is fetched is short, and each is longer.
+const FIRST_STRETCH_BYTES: u64 = 512;
+const LONGEST_STRETCH_BYTES: u64 = 4 << 20;
+/// A file's first row is looked for within so many bytes.
+const HEAD_BYTES: u64 = 64 << 10;
+/// A line after this many, comments aside, is a row whatever it looks like.
+const MAX_HEADINGS: usize = 8;
+/// In a file that is not text, so many bytes stand for its first row.
+const BINARY_ROW_BYTES: usize = 4096;
+
+/// A file that has heirs.
+#[derive(Clone)]
+pub(crate) struct Overlap {
+    /// Where it is listed.
+    pub name: String,
+    older: Side,
+    heirs: Vec<(Side, Option<String>, Kinship)>,
+    reach: Reach,
+    has_grown: bool,
+    is_settled: bool,
+}
+
+/// One of two files that are compared.
+#[derive(Clone)]
+struct Side {
+    end: Object,
+    size: u64,
+    fingerprint: Fingerprint,
+}
+
+/// What a file's heirs make of it.
+pub(crate) enum Finding {
+    /// This heir begins with all of it. It has no name if it has been overwritten.
+    Repeated(Option<String>),
+    /// It may have rows that an heir has too.
+    Shared(Conflict),
+    /// It has its own rows.
+    Apart,
+}
+
+impl Overlap {
+    /// `end` is the file's last trusted part, and `shown` what it reads as, under the name that it is listed by.
+    pub fn find(files: Files, end: &Object, shown: &Parts, reach: Reach) -> Result<Option<Self>> {
+        let name = shown.last.key.name.clone();
+        let heirs = files.heirs(end, name != end.key.name, reach)?;
+        if heirs.is_empty() {
+            return Ok(None);
+        }
+        let side = |Heir { end, name, kind }| {
+            Ok((Side::of(&Parts::new(end, files.snapshot, files.visibility))?, name, kind))
+        };
+        Ok(Some(Self {
+            name,
+            older: Side::of(shown)?,
+            heirs: heirs.into_iter().map(side).collect::<Result<_>>()?,
+            reach,
+            has_grown: files.had_grown(end)?,
+            is_settled: files.visibility.is_settled(shown.last.key.id),
+        }))
+    }
+
+    /// What cannot be compared now stays listed, and warns.
+    pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
+        let mut unsure = None;
+        for (heir, name, _) in self.heirs.iter().filter(|(.., kind)| *kind != Kinship::LaterVersion) {
+            match self.older.is_start_of(heir, evidence).await {
+                Some(true) => return Finding::Repeated(name.clone()),
+                Some(false) => {}
+                None => unsure = unsure.or(name.as_ref()),
+            }
+        }
+        if self.is_settled {
+            return Finding::Apart;
+        }
+        for (heir, name, kind) in &self.heirs {
+            let Some(name) = name else { continue };
+            // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
+            if *kind == Kinship::Next && self.reach == Reach::Station {
+                continue;
+            }
+            if self.shares_rows(heir, *kind, evidence).await != Some(false) {
+                return Finding::Shared(self.conflict_with(name));
+            }
+        }
+        unsure.map_or(Finding::Apart, |name| Finding::Shared(self.conflict_with(name)))
+    }
+
+    fn conflict_with(&self, other: &str) -> Conflict {
+        let (name, other_name) = (self.name.clone(), other.to_owned());
+        Conflict { name, other_name, version: self.older.end.key.id, cause: Cause::SharedRows }
+    }
+
+    /// Two stretches of one log overlap only if one of them has the other's first row.
+    async fn shares_rows(&self, heir: &Side, kind: Kinship, evidence: &impl Evidence) -> Option<bool> {
+        let is_near = kind != Kinship::Elsewhere;
+        let question =
+            self.older.question(if is_near { "shares a row" } else { "has the same first row" }, heir);
+        if let Some(answer) = evidence.verdicts().and_then(|it| it.answer(&question)) {
+            return Some(answer);
+        }
+        let older = self.older.layout(evidence).await?;
+        let is_row = |row: &Vec<u8>| self.has_grown || !row.contains(&0);
+        let Some(first) = first_row(&older, evidence).await?.filter(is_row) else {
+            return remembered(question, evidence, async { Some(false) }).await;
+        };
+        let newer = heir.layout(evidence).await?;
+        // Its first row is still to come, so the answer may change.
+        let Some(newer_first) = first_row(&newer, evidence).await? else { return Some(false) };
+        let search = async {
+            if first == newer_first || !is_near {
+                return Some(first == newer_first);
+            }
+            Some(has_row(&older, &newer_first, evidence).await? || has_row(&newer, &first, evidence).await?)
+        };
+        remembered(question, evidence, search).await
+    }
+}
+
+impl Side {
+    fn of(parts: &Parts) -> Result<Self> {
+        let stat = parts.stat()?;
+        Ok(Self { end: parts.last.clone(), size: stat.size, fingerprint: stat.fingerprint })
+    }
+
+    /// An heir goes on growing, which changes no answer. So it is known by its key, its era, and how much is cut out of it.
+    fn question(&self, kind: &str, heir: &Self) -> Question {
+        let (file, rank) = (heir.end.file_id().unwrap_or(heir.end.key.id), heir.end.key.rank);
+        let cut = heir.end.part_end().unwrap_or_default().saturating_sub(heir.size).cast_signed();
+        let numbers = [rank.tier, rank.major, rank.minor, cut].map(i64::to_le_bytes);
+        Question::new(kind, &[&self.fingerprint, file.as_bytes(), numbers.as_flattened()])
+    }
+
+    async fn is_start_of(&self, heir: &Self, evidence: &impl Evidence) -> Option<bool> {
+        if heir.size < self.size {
+            return Some(false);
+        }
+        let compare = async {
+            let (older, newer) = (self.layout(evidence).await?, heir.layout(evidence).await?);
+            if have_one_digest(&older, &newer, evidence).await
+                || begins_with(&newer, &older, evidence).await?
+            {
+                return Some(true);
+            }
+            // Another card saves retracted rows again, which its own read warns of.
+            if self.end.part_end() == Some(self.size) {
+                return Some(false);
+            }
+            let end = self.end.clone();
+            let as_written = evidence.query(move |snapshot, visibility| {
+                Parts::new(end.clone(), snapshot, visibility).with_retracted().layout().cloned()
+            });
+            begins_with(&newer, &as_written.await.ok()?, evidence).await
+        };
+        remembered(self.question("is the start", heir), evidence, compare).await
+    }
+
+    async fn layout(&self, evidence: &impl Evidence) -> Option<Layout> {
+        let end = self.end.clone();
+        let query = evidence.query(move |snapshot, visibility| {
+            Parts::new(end.clone(), snapshot, visibility).layout().cloned()
+        });
+        query.await.ok()
+    }
+}
+
+/// Digests that differ settle nothing, since each gateway has a key of its own for them.
+async fn have_one_digest(older: &Layout, newer: &Layout, evidence: &impl Evidence) -> bool {
+    let size = older.stat.size;
+    let Ok(Some(part)) = newer.part_ending_at(size, evidence).await else { return false };
+    let digest_of = async |id: ObjectId| evidence.digest_of(id).await.filter(|it| it.end == size);
+    let theirs = digest_of(older.stat.id).await;
+    theirs.is_some() && digest_of(part.id).await == theirs
+}
+
+/// Whether one file has, in the same places, every byte that can be read of another.
+async fn begins_with(newer: &Layout, older: &Layout, evidence: &impl Evidence) -> Option<bool> {
+    if newer.stat.size < older.stat.size {
+        return Some(false);
+    }
+    for range in stretches(older) {
+        if evidence.bytes_of(older, range.clone()).await? != evidence.bytes_of(newer, range).await? {
+            return Some(false);
+        }
+    }
+    Some(true)
+}
+
+/// Ranges that cover all of a file that follows its last gap.
+fn stretches(file: &Layout) -> impl Iterator<Item = Range<u64>> + use<> {
+    let (mut start, end, mut len) = (after_gaps(file), file.stat.size, FIRST_STRETCH_BYTES);
+    std::iter::from_fn(move || {
+        let range = start..end.min(start.saturating_add(len));
+        (start, len) = (range.end, LONGEST_STRETCH_BYTES.min(len * 8));
+        (!range.is_empty()).then_some(range)
+    })
+}
+
+fn after_gaps(file: &Layout) -> u64 {
+    file.gaps().last().map_or(0, |gap| gap.end)
+}
+
+/// The outer `None` says that it cannot be read now.
+async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Option<Vec<u8>>> {
+    let mut head = Vec::new();
+    for range in stretches(file).take_while(|range| range.start < after_gaps(file) + HEAD_BYTES) {
+        head.extend(evidence.bytes_of(file, range).await?);
+        if let Some(row) = first_row_in(&head) {
+            return Some(Some(row.to_vec()));
+        }
+    }
+    Some(None)
+}
+
+/// The first whole line that is no heading, with its ending. Every file of one logger has the same headings.
+fn first_row_in(head: &[u8]) -> Option<&[u8]> {
+    if head.contains(&0) && head.len() >= BINARY_ROW_BYTES {
+        return Some(&head[BINARY_ROW_BYTES / 2..BINARY_ROW_BYTES]);
+    }
+    let lines = head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"));
+    let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
+    // Campbell Scientific's files begin with four lines about the logger, which have numbers.
+    let about_logger = if head.starts_with(b"\"TOA5\"") { 4 } else { 0 };
+    let is_row = |(index, line): &(usize, &[u8])| *index >= MAX_HEADINGS || has_number(line);
+    lines.enumerate().skip(about_logger).find(is_row).map(|(_, line)| line).filter(|_| !head.contains(&0))
+}
+
+/// Whether a line has digits that are no part of a word, as they are in `temp_2m` or `co2`.
+fn has_number(line: &[u8]) -> bool {
+    let mut words = line.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
+    words.any(|word| !word.is_empty() && word.iter().all(u8::is_ascii_digit))
+}
+
+async fn has_row(file: &Layout, row: &[u8], evidence: &impl Evidence) -> Option<bool> {
+    // A row of text counts only at the start of a line.
+    let needle = if row.ends_with(b"\n") && !row.contains(&0) { [b"\n", row].concat() } else { row.to_vec() };
+    let mut text = b"\n".to_vec();
+    for range in stretches(file) {
+        text.extend(evidence.bytes_of(file, range).await?);
+        if memmem::find(&text, &needle).is_some() {
+            return Some(true);
+        }
+        text.drain(..text.len().saturating_sub(needle.len()));
+    }
+    Some(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_files_first_row_comes_after_its_headings() {
+        let toa5 = "\"TOA5\",\"gauge\",\"CR1000\",\"4711\"\r\n\"TIMESTAMP\"\r\n\"TS\"\r\n\"\"\r\n\"2027-01-04\",1\r\n";
+        for (text, row) in [
+            ("time,temp_2m,co2\n17,1.5\n18,1.6\n", Some("17,1.5\n")),
+            ("# made on 2027-01-04\nsite\ttime\n5s\t15s\nUSGS\t0101\n", Some("USGS\t0101\n")),
+            ("{\"station\":\"a\",\"level\":7}\n", Some("{\"station\":\"a\",\"level\":7}\n")),
+            (toa5, Some("\"2027-01-04\",1\r\n")),
+            ("a\nb\nc\nd\ne\nf\ng\nh\ni\n", Some("i\n")),
+            ("time,level\n17,1", None),
+        ] {
+            assert_eq!(first_row_in(text.as_bytes()), row.map(str::as_bytes), "{text}");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Where the file is now of which a mirror has a copy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Object;
+use crate::layout::{Lookup, Parts};
+use crate::naming::{Files, Place, Reach};
+use crate::overlap::Finding;
+use crate::resolve::{Which, resolve};
+use crate::{Reader, Result, Stat};
+
+/// A file that has rows cut out must be laid out to be recognised. No more parts than this are tried so.
+const MAX_LAID_OUT: usize = 8;
+/// A file is followed through no more heirs than this.
+const MAX_HEIRS: usize = 64;
+
+/// What has become of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// It is listed under this name, or the file that has all its rows is.
+    Listed(String),
+    /// It was the start of another file, which is now an earlier version of its name.
+    Repeated,
+    /// It is not known, or is only an earlier version of a name.
+    Unknown,
+}
+
+impl Reader {
+    /// Follows the file that `name` once read as. `is_it` knows it by its [`Stat`]; `size` and `time_ns` are its copy's,
+    /// and that time may be out by up to a second.
+    pub async fn whereabouts(
+        &self,
+        name: &str,
+        (size, time_ns): (u64, u64),
+        is_it: impl Fn(&Stat) -> bool + Send + Sync + 'static,
+    ) -> Result<Whereabouts> {
+        let name = name.to_owned();
+        let mut found = self
+            .query(move |snapshot, visibility| {
+                let files = Files { snapshot, visibility };
+                let Some(part) = part_of_copy(files, &name, (size, time_ns), &is_it)? else {
+                    return Ok(Whereabouts::Unknown);
+                };
+                let (mut end, mut place) = files.follow(part)?;
+                // The copy of an earlier version goes where the last version has gone.
+                if matches!(place, Place::Overwritten)
+                    && let Some(latest) = files.last_of_each_era(&end.key.name)?.into_iter().next()
+                {
+                    (end, place) = files.follow(latest)?;
+                }
+                Ok(place.name(&end).map_or(Whereabouts::Unknown, Whereabouts::Listed))
+            })
+            .await?;
+        for _ in 0..MAX_HEIRS {
+            let Whereabouts::Listed(name) = found.clone() else { break };
+            let overlap = self.query(move |snapshot, visibility| {
+                let choice = resolve(&name, Which::Latest, snapshot, visibility)?.found();
+                Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten())
+            });
+            let Some(overlap) = overlap.await? else { break };
+            let Finding::Repeated(heir) = overlap.judge(self).await else { break };
+            found = heir.map_or(Whereabouts::Repeated, Whereabouts::Listed);
+        }
+        Ok(found)
+    }
+}
+
+fn part_of_copy(
+    files: Files,
+    name: &str,
+    (size, time_ns): (u64, u64),
+    is_it: &impl Fn(&Stat) -> bool,
+) -> Result<Option<Object>> {
+    let (mut found, mut laid_out) = (None, 0);
+    let labelled = blindmesh_seal::name_before_aside(name).map(|(name, _)| name);
+    for name in [Some(name), labelled.as_deref()].into_iter().flatten() {
+        files.snapshot.versions(name, |it| {
+            let is_near = it.details.time_ns.abs_diff(time_ns) <= 1_000_000_000;
+            let Some(end) = it.part_end().filter(|&end| is_near && end >= size && files.is_trusted(&it))
+            else {
+                return Ok(found.is_none());
+            };
+            let is_cut = end > size && laid_out < MAX_LAID_OUT && files.visibility.may_hide_beside(&it);
+            laid_out += usize::from(is_cut);
+            let stat = if is_cut {
+                Parts::new(it.clone(), files.snapshot, files.visibility).stat()?
+            } else {
+                Stat::of(&it)
+            };
+            if found.is_none() && is_it(&stat) {
+                found = Some(it);
+            }
+            Ok(found.is_none())
+        })?;
+    }
+    Ok(found)
+}
