@@ -189,7 +189,10 @@ impl Watch {
             gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
             delete: self.watch_delete,
-            policy: watch::Policy { logs: self.watch_logs.clone(), overwritten: self.watch_overwritten.clone() },
+            policy: watch::Policy {
+                logs: self.watch_logs.clone(),
+                overwritten: self.watch_overwritten.clone(),
+            },
         })
     }
 }

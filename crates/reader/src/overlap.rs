@@ -22,8 +22,10 @@ const LONGEST_STRETCH_BYTES: u64 = 4 << 20;
 const HEAD_BYTES: u64 = 64 << 10;
 /// A line after this many, comments aside, is a row whatever it looks like.
 const MAX_HEADINGS: usize = 8;
-/// In a file that is not text, so many bytes stand for its first row.
-const BINARY_ROW_BYTES: usize = 4096;
+/// In a file that is not text, so many bytes stand for its last records,
+const RECORDS_BYTES: u64 = 256;
+/// and these for its first.
+const BEYOND_A_HEADER: Range<u64> = 2048..4096;
 
 /// A file that has heirs.
 #[derive(Clone)]
@@ -115,22 +117,66 @@ impl Overlap {
         if let Some(answer) = evidence.verdicts().and_then(|it| it.answer(&question)) {
             return Some(answer);
         }
-        let older = self.older.layout(evidence).await?;
-        let is_row = |row: &Vec<u8>| self.has_grown || !row.contains(&0);
-        let Some(first) = first_row(&older, evidence).await?.filter(is_row) else {
-            return remembered(question, evidence, async { Some(false) }).await;
+        let (older, newer) = (self.older.layout(evidence).await?, heir.layout(evidence).await?);
+        let first = match first_row(&older, evidence).await? {
+            Row::Text(row) => row,
+            Row::Binary => {
+                return remembered(question, evidence, self.shares_records(&older, &newer, is_near, evidence))
+                    .await;
+            }
+            Row::None => return remembered(question, evidence, async { Some(false) }).await,
         };
-        let newer = heir.layout(evidence).await?;
-        // Its first row is still to come, so the answer may change.
-        let Some(newer_first) = first_row(&newer, evidence).await? else { return Some(false) };
+        let newer_first = match first_row(&newer, evidence).await? {
+            Row::Text(row) => row,
+            // Its first row may still come, so this answer is not remembered.
+            Row::Binary | Row::None => return Some(false),
+        };
         let search = async {
             if first == newer_first || !is_near {
                 return Some(first == newer_first);
             }
-            Some(has_row(&older, &newer_first, evidence).await? || has_row(&newer, &first, evidence).await?)
+            let as_line = |row: &[u8]| [b"\n", row].concat();
+            Some(
+                has(&older, &as_line(&newer_first), evidence).await?
+                    || has(&newer, &as_line(&first), evidence).await?,
+            )
         };
         remembered(question, evidence, search).await
     }
+
+    /// Files that are not text share records if one has the other's last in the same place. Two that grew do so too if
+    /// they begin alike, beyond any header.
+    async fn shares_records(
+        &self,
+        older: &Layout,
+        newer: &Layout,
+        is_near: bool,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        let mut samples = vec![last_records(older, evidence).await?];
+        if is_near {
+            samples.push(last_records(newer, evidence).await?);
+        }
+        samples.extend(self.has_grown.then_some(BEYOND_A_HEADER));
+        for range in
+            samples.into_iter().filter(|it| !it.is_empty() && it.end <= older.stat.size.min(newer.stat.size))
+        {
+            let sample = evidence.bytes_of(older, range.clone()).await?;
+            if sample.iter().any(|&byte| byte != 0) && evidence.bytes_of(newer, range).await? == sample {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+}
+
+/// How a file begins.
+enum Row {
+    /// With this row, after any headings.
+    Text(Vec<u8>),
+    Binary,
+    /// It has no row yet.
+    None,
 }
 
 impl Side {
@@ -216,29 +262,42 @@ fn after_gaps(file: &Layout) -> u64 {
     file.gaps().last().map_or(0, |gap| gap.end)
 }
 
-/// The outer `None` says that it cannot be read now.
-async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Option<Vec<u8>>> {
+async fn first_row(file: &Layout, evidence: &impl Evidence) -> Option<Row> {
     let mut head = Vec::new();
     for range in stretches(file).take_while(|range| range.start < after_gaps(file) + HEAD_BYTES) {
         head.extend(evidence.bytes_of(file, range).await?);
+        if head.iter().any(|&byte| byte < b'\t') {
+            return Some(Row::Binary);
+        }
         if let Some(row) = first_row_in(&head) {
-            return Some(Some(row.to_vec()));
+            return Some(Row::Text(row.to_vec()));
         }
     }
-    Some(None)
+    Some(Row::None)
+}
+
+/// Where a file's last bytes are, before any zeros that are yet to be filled in.
+async fn last_records(file: &Layout, evidence: &impl Evidence) -> Option<Range<u64>> {
+    let (start, mut end, mut len) = (after_gaps(file), file.stat.size, FIRST_STRETCH_BYTES);
+    while start < end {
+        let from = end.saturating_sub(len).max(start);
+        if let Some(last) = evidence.bytes_of(file, from..end).await?.iter().rposition(|&byte| byte != 0) {
+            let end = from + last as u64 + 1;
+            return Some(end.saturating_sub(RECORDS_BYTES).max(start)..end);
+        }
+        (end, len) = (from, LONGEST_STRETCH_BYTES.min(len * 8));
+    }
+    Some(0..0)
 }
 
 /// The first whole line that is no heading, with its ending. Every file of one logger has the same headings.
 fn first_row_in(head: &[u8]) -> Option<&[u8]> {
-    if head.contains(&0) && head.len() >= BINARY_ROW_BYTES {
-        return Some(&head[BINARY_ROW_BYTES / 2..BINARY_ROW_BYTES]);
-    }
     let lines = head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n"));
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.
     let about_logger = if head.starts_with(b"\"TOA5\"") { 4 } else { 0 };
     let is_row = |(index, line): &(usize, &[u8])| *index >= MAX_HEADINGS || has_number(line);
-    lines.enumerate().skip(about_logger).find(is_row).map(|(_, line)| line).filter(|_| !head.contains(&0))
+    lines.enumerate().skip(about_logger).find(is_row).map(|(_, line)| line)
 }
 
 /// Whether a line has digits that are no part of a word, as they are in `temp_2m` or `co2`.
@@ -247,13 +306,11 @@ fn has_number(line: &[u8]) -> bool {
     words.any(|word| !word.is_empty() && word.iter().all(u8::is_ascii_digit))
 }
 
-async fn has_row(file: &Layout, row: &[u8], evidence: &impl Evidence) -> Option<bool> {
-    // A row of text counts only at the start of a line.
-    let needle = if row.ends_with(b"\n") && !row.contains(&0) { [b"\n", row].concat() } else { row.to_vec() };
+async fn has(file: &Layout, needle: &[u8], evidence: &impl Evidence) -> Option<bool> {
     let mut text = b"\n".to_vec();
     for range in stretches(file) {
         text.extend(evidence.bytes_of(file, range).await?);
-        if memmem::find(&text, &needle).is_some() {
+        if memmem::find(&text, needle).is_some() {
             return Some(true);
         }
         text.drain(..text.len().saturating_sub(needle.len()));

@@ -6,11 +6,11 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+use crate::loggers::Sightings;
 use crate::record::{Record, brief};
 
-/// The one name that is not that of a file of lines.
-pub const PHOTO: &str = "photo.raw";
-pub const NAMES: [&str; 5] = ["a.csv", "a.csv.1", "b.csv", "state.txt", PHOTO];
+pub const NAMES: [&str; 5] = ["a.csv", "a.csv.1", "b.csv", "state.txt", "photo.raw"];
+const SUBFOLDERS: [&str; 2] = ["incoming", "done"];
 /// Every new file of rows begins alike, and every row is as wide as every other: the worst case for stitching.
 const HEADER: &[u8] = b"header\n";
 
@@ -20,6 +20,9 @@ pub struct LoggedFile {
     written_at: u64,
     /// When it was last written, or given its name.
     pub changed_at: u64,
+    /// The rest of a row that is half written.
+    pub rest: Option<Vec<u8>>,
+    pub sightings: Sightings,
 }
 
 pub type Files = BTreeMap<&'static str, LoggedFile>;
@@ -32,7 +35,7 @@ pub struct Logger {
 impl Logger {
     /// A new folder with faithful copies of these files.
     pub fn with(folder: PathBuf, files: Files) -> io::Result<Self> {
-        fs::create_dir(&folder)?;
+        SUBFOLDERS.iter().try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
         let logger = Self { folder, files };
         logger.files.keys().try_for_each(|name| logger.write_out(name))?;
         Ok(logger)
@@ -60,40 +63,50 @@ impl Logger {
         self.append(name, &[header, &rows(count, record)].concat(), record)
     }
 
-    fn append(&mut self, name: &'static str, more: &[u8], record: &mut Record) -> io::Result<()> {
+    pub fn append(&mut self, name: &'static str, more: &[u8], record: &mut Record) -> io::Result<()> {
         let before = self.files.get(name).map_or(&[][..], |file| &file.bytes);
         self.rewrite(name, [before, more].concat(), record)
     }
 
     /// In place, so that the file keeps its inode.
-    fn rewrite(&mut self, name: &'static str, bytes: Vec<u8>, record: &mut Record) -> io::Result<()> {
+    pub fn rewrite(&mut self, name: &'static str, bytes: Vec<u8>, record: &mut Record) -> io::Result<()> {
         let now = record.next_moment();
         record.tell(format_args!("{name} is now {}", brief(&bytes)));
-        record.note_contents(name, &bytes, now);
-        self.files.insert(name, LoggedFile { bytes, written_at: now, changed_at: now });
+        record.note_contents(name, &bytes);
+        let sightings = self.files.remove(name).map(|file| file.sightings).unwrap_or_default();
+        self.files
+            .insert(name, LoggedFile { bytes, written_at: now, changed_at: now, rest: None, sightings });
         self.write_out(name)
     }
 
     fn copy_and_truncate(&mut self, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get("a.csv") else { return Ok(()) };
-        record.note_passed_on("a.csv", "a.csv.1");
         self.rewrite("a.csv.1", file.bytes.clone(), record)?;
         self.rewrite("a.csv", HEADER.to_vec(), record)
     }
 
-    fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
+    pub fn rename(&mut self, from: &'static str, to: &'static str, record: &mut Record) -> io::Result<()> {
         let Some(file) = self.files.get(from).filter(|_| from != to).cloned() else { return Ok(()) };
         self.files.remove(from);
-        record.note_passed_on(from, to);
-        record.note_contents(to, &file.bytes, file.written_at);
+        record.note_contents(to, &file.bytes);
         self.files.insert(to, LoggedFile { changed_at: record.next_moment(), ..file });
         record.tell(format_args!("{from} is renamed to {to}"));
         fs::rename(self.folder.join(from), self.folder.join(to))
     }
 
-    fn delete(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
+    pub fn delete(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
         record.tell(format_args!("{name} is deleted"));
         self.files.remove(name).map_or(Ok(()), |_| fs::remove_file(self.folder.join(name)))
+    }
+
+    /// As logrotate does with `olddir`.
+    pub fn move_out(&mut self, name: &'static str, record: &mut Record) -> io::Result<()> {
+        record.tell(format_args!("{name} is moved out of the folder"));
+        self.files.remove(name);
+        fs::rename(
+            self.folder.join(name),
+            self.folder.with_file_name(format!("old-{}", record.next_moment())),
+        )
     }
 
     /// A scan finds the files, and the one before had found them as in `seen`.

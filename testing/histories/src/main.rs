@@ -9,13 +9,16 @@
 //!
 //! - `logger` writes the files, `gateway` saves them, and `publish` signs batches into the `record`.
 //! - `history` chooses what happens, and `oracle` judges the reads.
+//! - With `--rows`, `loggers` writes as real loggers do, and `rows` checks that a listing has each of their rows once.
 
 mod gateway;
 mod history;
 mod logger;
+mod loggers;
 mod oracle;
 mod publish;
 mod record;
+mod rows;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
@@ -30,6 +33,7 @@ use clap::Parser;
 use crate::history::History;
 use crate::oracle::Tally;
 use crate::record::Record;
+use crate::rows::Station;
 
 const LIVE_GATHER_FOR: Duration = Duration::from_secs(20);
 
@@ -59,6 +63,9 @@ struct Args {
     /// The watcher always deletes, and the logger pauses often
     #[arg(long)]
     deleting: bool,
+    /// Loggers as in the field, and all that is listed must have each row once
+    #[arg(long)]
+    rows: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -78,7 +85,9 @@ fn main() -> ExitCode {
         while let Some(seed) = take_seed() {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
-            let played = panic::catch_unwind(AssertUnwindSafe(|| History::play(record)));
+            record.has_real_loggers = args.rows;
+            let play = if args.rows { Station::play } else { History::play };
+            let played = panic::catch_unwind(AssertUnwindSafe(|| play(record)));
             match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {
                 Ok(more) => tally.lock().expect("no player panics").add(&more),
                 Err(error) => {

@@ -71,19 +71,22 @@ impl Folder {
     /// Where the file or folder with this listed name is.
     pub fn place(&self, name: &str) -> Place {
         let path = files::path_of(&self.root, name);
-        let card = self.cards.iter().rfind(|(point, _)| path.starts_with(point)).map(|(_, card)| card.clone());
+        let card =
+            self.cards.iter().rfind(|(point, _)| path.starts_with(point)).map(|(_, card)| card.clone());
         Place { path, card }
     }
 
     /// The folder itself, and each card.
     pub fn mount_points(&self) -> impl Iterator<Item = Place> {
-        let cards = self.cards.iter().map(|(path, card)| Place { path: path.clone(), card: Some(card.clone()) });
+        let cards =
+            self.cards.iter().map(|(path, card)| Place { path: path.clone(), card: Some(card.clone()) });
         cards.chain([self.place("")])
     }
 
     /// Says so if a card has been silent for too long to be only slow.
     pub fn complaint(&self) -> Option<String> {
-        let is_hung = |card: &Card| card.state.lock().busy_since.is_some_and(|it| it.elapsed() >= LEAST_SILENCE);
+        let is_hung =
+            |card: &Card| card.state.lock().busy_since.is_some_and(|it| it.elapsed() >= LEAST_SILENCE);
         let (path, _) = self.cards.iter().find(|(_, card)| is_hung(card))?;
         Some(format!("{}: {Silence}", path.display()))
     }
@@ -103,11 +106,16 @@ impl Place {
 impl Card {
     fn start() -> io::Result<Self> {
         let (calls, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-        thread::Builder::new().name("card".into()).spawn(move || queue.into_iter().for_each(|call| call()))?;
+        thread::Builder::new()
+            .name("card".into())
+            .spawn(move || queue.into_iter().for_each(|call| call()))?;
         Ok(Self { calls, state: Arc::new(Mutex::new(State { busy_since: None, patience: LEAST_PATIENCE })) })
     }
 
-    pub fn run<T: Send + 'static>(&self, work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    pub fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let patience = {
             let mut state = self.state.lock();
             if state.busy_since.is_some() {

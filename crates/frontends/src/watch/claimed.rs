@@ -36,7 +36,11 @@ impl WatchedNames {
 
     /// Call it before other bytes are saved under a name.
     pub fn check_free(&self, name: &str) -> Result<(), NameIsWatched> {
-        if !self.0.is_empty() && self.0.contains(&key_of(hash_name(name))) { Err(NameIsWatched) } else { Ok(()) }
+        if !self.0.is_empty() && self.0.contains(&key_of(hash_name(name))) {
+            Err(NameIsWatched)
+        } else {
+            Ok(())
+        }
     }
 }
 

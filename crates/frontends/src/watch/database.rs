@@ -126,7 +126,8 @@ impl Database<'_> {
             return Ok(false);
         }
         let is_locked = |byte| self.file.with(move |file| Ok(is_locked_to_write(file, byte)));
-        let journal = self.side_file(JOURNAL)?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
+        let journal =
+            self.side_file(JOURNAL)?.map(|it| it.read(0, JOURNAL_MAGIC.len() as u64)).transpose()?;
         let is_overwriting = is_locked(SHARED_BYTE)?;
         Ok(match journal {
             // A writer that has only reserved the file has not touched it. One that has died may have.
@@ -154,7 +155,9 @@ impl Database<'_> {
             block.resize(saturating_usize(size), 0);
             let pages = block.chunks_mut(saturating_usize(page_bytes));
             for (page, number) in pages.zip(start / page_bytes + 1..) {
-                let Some(&offset) = u32::try_from(number).ok().and_then(|it| offsets.get(&it)) else { continue };
+                let Some(&offset) = u32::try_from(number).ok().and_then(|it| offsets.get(&it)) else {
+                    continue;
+                };
                 let newer = wal.file.read(offset, page_bytes)?;
                 if newer.len() != page.len() {
                     return Ok(None);

@@ -56,7 +56,8 @@ impl Stamp {
 
     /// That of a database, which also changes whenever its write-ahead log does.
     pub fn with_wal(self, wal: Self) -> Self {
-        let changed = (self.changed.0.max(wal.changed.0), self.changed.1 ^ wal.changed.1 ^ wal.len.cast_signed());
+        let changed =
+            (self.changed.0.max(wal.changed.0), self.changed.1 ^ wal.changed.1 ^ wal.len.cast_signed());
         Self { changed, written: self.written.max(wal.written), ..self }
     }
 
@@ -112,7 +113,8 @@ pub struct Listed {
 
 /// Shows each file to save to `visit`, by name.
 pub fn list(folder: &Folder, trouble: &mut Trouble, visit: &mut dyn FnMut(&str, Stamp)) -> Listed {
-    let mut listing = Listing { folder, trouble, visit, listed: Listed::default(), folders: vec![String::new()] };
+    let mut listing =
+        Listing { folder, trouble, visit, listed: Listed::default(), folders: vec![String::new()] };
     while let Some(name) = listing.folders.pop() {
         let read = listing.read_folder(&name);
         listing.note(&name, read);
@@ -143,7 +145,8 @@ type Entries = Vec<(String, io::Result<Entry>)>;
 impl Listing<'_> {
     fn read_folder(&mut self, folder: &str) -> io::Result<()> {
         let place = self.folder.place(folder);
-        let (mut rest, is_mounted) = place.run(|path| Ok((Some(fs::read_dir(path)?), is_mount_point(path)?)))?;
+        let (mut rest, is_mounted) =
+            place.run(|path| Ok((Some(fs::read_dir(path)?), is_mount_point(path)?)))?;
         if let Some(name) = folder.strip_suffix('/').filter(|_| is_mounted) {
             self.listed.mounts.push(name.to_owned());
         }
@@ -158,7 +161,13 @@ impl Listing<'_> {
         Ok(())
     }
 
-    fn add(&mut self, parent: &Place, folder: &str, own_name: &str, entry: io::Result<Entry>) -> io::Result<()> {
+    fn add(
+        &mut self,
+        parent: &Place,
+        folder: &str,
+        own_name: &str,
+        entry: io::Result<Entry>,
+    ) -> io::Result<()> {
         if own_name.starts_with(doomed::PREFIX) {
             let own_name = own_name.to_owned();
             for (name, stamp) in parent.run(move |path| doomed::put_back(path, &own_name))? {

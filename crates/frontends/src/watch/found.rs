@@ -108,19 +108,21 @@ impl Found {
         let compared_at = self.compared_at.map(|at| at.as_nanos().max(1));
         let compared_at = compared_at.and_then(|ns| NonZero::new(ns.try_into().ok()?));
         let (stamp_digest, since) = (self.stamp.digest(), self.since);
-        let stillness = Stillness { stamp_digest, since, compared_at, is_unchecked, has_rows: self.has_rows, awaits_finish };
+        let stillness = Stillness {
+            stamp_digest,
+            since,
+            compared_at,
+            is_unchecked,
+            has_rows: self.has_rows,
+            awaits_finish,
+        };
         // One that keeps changing with nothing saved must come to be overdue.
         let has_waited_longer = self.unsaved_since.is_some_and(|unsaved| unsaved < since);
         (self.holds_still() && !has_waited_longer && stillness.lasts(self)).then_some(stillness)
     }
 
     /// A file as this scan finds it, given how the last one did.
-    pub fn new(
-        stamp: Stamp,
-        before: Option<&Self>,
-        now: Instant,
-        finished_after: Duration,
-    ) -> Self {
+    pub fn new(stamp: Stamp, before: Option<&Self>, now: Instant, finished_after: Duration) -> Self {
         let unchanged = before.filter(|before| before.stamp == stamp);
         let (since, compared_at) = unchanged.map_or((now, None), |before| (before.since, before.compared_at));
         let still_for = now - since;

@@ -41,7 +41,8 @@ impl Handles {
     /// Opens the files that a look has found, as far as there is room.
     pub fn keep_open(&mut self, folder: &Folder, found: &BTreeMap<String, Found>) {
         let is_all_a_card = is_mount_point(&folder.root).unwrap_or(false);
-        let mut latest_first = Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
+        let mut latest_first =
+            Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
         latest_first.sort_by_key(|(.., it)| std::cmp::Reverse(it.stamp.changed()));
         for (name, number, found) in latest_first {
             let is_on_a_card = || is_all_a_card || folder.place(name).card.is_some();

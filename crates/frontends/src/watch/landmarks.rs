@@ -170,7 +170,8 @@ impl Rows {
             let has_its_end = |line: &[u8]| {
                 let hash = hash_line(line);
                 let is_repeated = hash == last && before[0] == second;
-                let is_corrected = third != 0 && before == [second, third] && self.lead == Some(lead_of(line));
+                let is_corrected =
+                    third != 0 && before == [second, third] && self.lead == Some(lead_of(line));
                 if hash == last {
                     likeness = Likeness::HasSome;
                 }

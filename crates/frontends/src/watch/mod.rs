@@ -99,7 +99,14 @@ impl Options {
     /// For a folder that is looked at only when asked, and in which no file is ever finished.
     pub fn new(folder: PathBuf) -> Self {
         let (never, policy) = (Duration::MAX, Policy::default());
-        Self { folder, interval: never, gather_for: Duration::ZERO, finished_after: never, delete: false, policy }
+        Self {
+            folder,
+            interval: never,
+            gather_for: Duration::ZERO,
+            finished_after: never,
+            delete: false,
+            policy,
+        }
     }
 }
 

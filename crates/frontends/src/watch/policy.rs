@@ -38,7 +38,8 @@ impl Pattern {
     fn matches(&self, name: &str) -> bool {
         let name = if self.0.as_str().contains('/') { name } else { name.rsplit('/').next().unwrap_or(name) };
         // A FAT card may give a name in either case.
-        let options = MatchOptions { case_sensitive: false, require_literal_separator: true, ..MatchOptions::new() };
+        let options =
+            MatchOptions { case_sensitive: false, require_literal_separator: true, ..MatchOptions::new() };
         self.0.matches_with(name, options)
     }
 }
@@ -46,6 +47,9 @@ impl Pattern {
 impl Policy {
     pub(super) fn kind_of(&self, name: &str) -> Option<Kind> {
         let kinds = [(&self.logs, Kind::Log), (&self.overwritten, Kind::Overwritten)];
-        kinds.into_iter().find(|(patterns, _)| patterns.iter().any(|it| it.matches(name))).map(|(_, kind)| kind)
+        kinds
+            .into_iter()
+            .find(|(patterns, _)| patterns.iter().any(|it| it.matches(name)))
+            .map(|(_, kind)| kind)
     }
 }

@@ -45,7 +45,9 @@ impl Cursor {
 }
 
 pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
-    let likeness = old.landmarks.map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, new.is_in_sight))?;
+    let likeness = old
+        .landmarks
+        .map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, new.is_in_sight))?;
     let displaces = match new.declared {
         Some(Kind::Overwritten) => return Ok(Verdict { displaces: Displaces::Version, likeness }),
         _ if old.is_gone => Displaces::Unknown,

@@ -220,7 +220,8 @@ impl Cursor {
 
     /// Whether a file begins with all that may have been saved. Unless `is_whole`, only the end of that is checked.
     pub fn is_start_of(&self, file: &Source, is_whole: bool) -> io::Result<bool> {
-        let has_saved = if is_whole { self.saved.matches_all(file)? } else { self.saved.matches_end(file)? };
+        let has_saved =
+            if is_whole { self.saved.matches_all(file)? } else { self.saved.matches_end(file)? };
         match self.offered.filter(|it| has_saved && it.len > self.saved.len) {
             Some(offered) => Ok(self.saved.extend(file, offered.len)?.map(Offered::of) == Some(offered)),
             None => Ok(has_saved),

@@ -250,7 +250,8 @@ impl Cursors {
         match number.and_then(|number| Some((number, self.get(number)?))) {
             Some((number, cursor)) => Slot::Cursor(number, cursor.for_the_disk().into()).encode(),
             None if slot == 0 => {
-                Slot::Losses(self.losses.lost, Some(self.losses.unread), Some(self.may_have_forgotten)).encode()
+                Slot::Losses(self.losses.lost, Some(self.losses.unread), Some(self.may_have_forgotten))
+                    .encode()
             }
             None => Ok([0; SLOT_BYTES]),
         }

@@ -47,17 +47,23 @@ impl Allowance {
 impl Scan<'_> {
     /// Says true, and leaves `found` nothing to save, if it is too soon to tell.
     pub(super) fn still_fits(&mut self, number: u64, name: &str, found: &mut Found) -> io::Result<bool> {
-        let (Some(cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else { return Ok(false) };
-        let is_as_gzipped = cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
+        let (Some(cursor), stamp) = (self.cursors.get(number).cloned(), found.stamp) else {
+            return Ok(false);
+        };
+        let is_as_gzipped =
+            cursor.origin == Origin::Gzipped && cursor.is_announced && stamp.len == cursor.saved.len;
         // A short file that is made again may have the same bytes, and yet be another.
-        let is_made_again =
-            cursor.is_gone && cursor.saved.len < LONG_BYTES && !stamp.is_surely_of_the_same_file(cursor.stamp);
+        let is_made_again = cursor.is_gone
+            && cursor.saved.len < LONG_BYTES
+            && !stamp.is_surely_of_the_same_file(cursor.stamp);
         if is_made_again || !cursor.can_go_on() && !is_as_gzipped {
             return Ok(false);
         }
         found.has_rows = cursor.rows().is_some();
-        let needs_a_snapshot = cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
-        if cursor.stamp == stamp && !cursor.is_gone && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
+        let needs_a_snapshot =
+            cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
+        if cursor.stamp == stamp && !cursor.is_gone && !needs_a_snapshot && !found.is_due(cursor.is_unchecked)
+        {
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
             return Ok(true);
         }
@@ -130,7 +136,9 @@ impl Scan<'_> {
     /// Whether the cursor's own file is another than this one, and has gained bytes that this one lacks. Both may begin
     /// with all that was saved, if that was only a header.
     pub(super) fn leaves_rows_behind(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
-        let Some((own, Ok(stat))) = self.handles.get(number).map(|own| (own, own.stat())) else { return Ok(false) };
+        let Some((own, Ok(stat))) = self.handles.get(number).map(|own| (own, own.stat())) else {
+            return Ok(false);
+        };
         let is_overwritten = stat.links == 0 && !cursor.is_log();
         if is_overwritten || stat.len <= cursor.saved.len || stat.id == file.stat()?.id {
             return Ok(false);

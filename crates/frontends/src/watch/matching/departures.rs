@@ -27,7 +27,9 @@ impl Matcher {
     ) -> BTreeMap<String, Found> {
         let mut departed = BTreeMap::new();
         for (number, handle) in scan.handles.iter().filter(|(number, _)| self.unclaimed.contains(number)) {
-            let (Some(cursor), Ok(stamp)) = (scan.cursors.get(number), Stamp::of(&handle.file)) else { continue };
+            let (Some(cursor), Ok(stamp)) = (scan.cursors.get(number), Stamp::of(&handle.file)) else {
+                continue;
+            };
             let has_changed = stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp);
             let is_still_here = found.values().any(|it| it.stamp.is_of_the_same_file(stamp));
             if is_still_here || !(has_changed || cursor.has_unsaved() || !cursor.is_announced) {
@@ -49,7 +51,8 @@ impl Matcher {
     pub(super) fn empty_side_files(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
         let is_database = |it: &Found| it.number.and_then(|it| scan.cursors.get(it)?.snapshot_len).is_some();
         let databases = found.iter().filter(|(_, it)| is_database(it));
-        let sides = databases.flat_map(|(name, it)| SIDE_FILES.map(|ending| (format!("{name}{ending}"), it.stamp)));
+        let sides =
+            databases.flat_map(|(name, it)| SIDE_FILES.map(|ending| (format!("{name}{ending}"), it.stamp)));
         let sides = Vec::from_iter(sides.filter(|(name, _)| !found.contains_key(name)));
         let owners = if sides.is_empty() { return } else { owners(scan.cursors) };
         for (name, mut stamp) in sides {
@@ -70,7 +73,8 @@ impl Matcher {
 
     /// Notes which files have gone, and forgets those that are past hope.
     pub(super) fn retire(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
-        let waiting: HashSet<_> = found.iter().filter(|(_, it)| it.number.is_none()).map(|(it, _)| hash_name(it)).collect();
+        let waiting: HashSet<_> =
+            found.iter().filter(|(_, it)| it.number.is_none()).map(|(it, _)| hash_name(it)).collect();
         let before = std::mem::take(&mut self.missing);
         for number in std::mem::take(&mut self.unclaimed) {
             let Some(cursor) = scan.cursors.get(number) else { continue };
@@ -101,7 +105,8 @@ impl Matcher {
                 scan.cursors.remove(number);
             }
         }
-        let forgotten = Vec::from_iter(scan.handles.iter().map(|(it, _)| it).filter(|&it| !scan.cursors.has(it)));
+        let forgotten =
+            Vec::from_iter(scan.handles.iter().map(|(it, _)| it).filter(|&it| !scan.cursors.has(it)));
         forgotten.into_iter().for_each(|number| scan.handles.close(number));
         forget_the_oldest(scan.cursors);
         if !scan.is_partial && !scan.may_lack_files && scan.trouble.gone.is_none() && !found.is_empty() {
@@ -113,9 +118,12 @@ impl Matcher {
 impl Scan<'_> {
     /// A logger goes on writing to a file that it has open, wherever that is moved. The kernel may not say whether it has.
     fn may_still_be_written(&self, number: u64, is_likely: bool) -> bool {
-        let (Some(file), Some(cursor)) = (self.handles.get(number), self.cursors.get(number)) else { return false };
+        let (Some(file), Some(cursor)) = (self.handles.get(number), self.cursors.get(number)) else {
+            return false;
+        };
         // Its last write may have come since this look read it.
-        file.has_a_writer().unwrap_or(is_likely) || is_likely && file.stat().is_ok_and(|it| it.len > cursor.stamp.len)
+        file.has_a_writer().unwrap_or(is_likely)
+            || is_likely && file.stat().is_ok_and(|it| it.len > cursor.stamp.len)
     }
 }
 

@@ -29,7 +29,10 @@ impl Cursor {
     fn is_distinct(&self) -> bool {
         let has_a_row = self.rows().is_some_and(|rows| rows.has_a_row);
         let len = self.known_len();
-        len >= LONG_BYTES || has_a_row && len >= DISTINCT_BYTES || self.has_grown || self.is_rotated && len > 0
+        len >= LONG_BYTES
+            || has_a_row && len >= DISTINCT_BYTES
+            || self.has_grown
+            || self.is_rotated && len > 0
     }
 }
 
@@ -61,13 +64,15 @@ impl Matcher {
             let is_copied_with_its_time = cursor.stamp.written_ns() == stamp.written_ns();
             // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
             let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
-            let may_be_a_copy = has_just_gone && (cursor.is_distinct() || former.is_none() && !cursor.is_gone && cursor.is_log());
-            (1..=stamp.len).contains(&cursor.known_len()) && (may_be_a_copy || is_copied_with_its_time && has_just_gone)
+            let may_be_a_copy = has_just_gone
+                && (cursor.is_distinct() || former.is_none() && !cursor.is_gone && cursor.is_log());
+            (1..=stamp.len).contains(&cursor.known_len())
+                && (may_be_a_copy || is_copied_with_its_time && has_just_gone)
         };
         let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
-        let mut candidates = Vec::from_iter(
-            lost.filter(|&(number, cursor)| Some(number) != former && cursor.can_go_on() && is_candidate(number, cursor)),
-        );
+        let mut candidates = Vec::from_iter(lost.filter(|&(number, cursor)| {
+            Some(number) != former && cursor.can_go_on() && is_candidate(number, cursor)
+        }));
         candidates.sort_by_key(|&(number, cursor)| {
             let since = self.missing.get(&number).copied().unwrap_or(scan.now);
             Reverse((stamp.is_of_the_same_file(cursor.stamp), since))
@@ -81,10 +86,14 @@ impl Matcher {
     pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
         let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
         for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
-            let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.can_go_on()) else { continue };
+            let Some(cursor) = scan.cursors.get(number).filter(|it| !it.is_gone && it.can_go_on()) else {
+                continue;
+            };
             let Some(at) = scan.copy_of(number, cursor, kept) else { continue };
             let (name, found) = &mut kept[at];
-            let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else { continue };
+            let Some((own, copy)) = found.number.and_then(|own| Some((own, scan.cursors.get(own)?))) else {
+                continue;
+            };
             let displaces = match copy.displaces() {
                 _ if !copy.is_arriving => Displaces::Version,
                 said if copy.known_len() == 0 => said,
@@ -118,8 +127,17 @@ impl Scan<'_> {
     }
 
     /// Whether this is the cursor's own file, changed in place before it was moved, as when a recording is closed.
-    fn has_become(&self, number: u64, cursor: &Cursor, stranger: &Stranger, file: &Source) -> io::Result<bool> {
-        if cursor.is_gone || cursor.origin == Origin::Lost || !self.is_surely_at(number, cursor, stranger.found) {
+    fn has_become(
+        &self,
+        number: u64,
+        cursor: &Cursor,
+        stranger: &Stranger,
+        file: &Source,
+    ) -> io::Result<bool> {
+        if cursor.is_gone
+            || cursor.origin == Origin::Lost
+            || !self.is_surely_at(number, cursor, stranger.found)
+        {
             return Ok(false);
         }
         let verdict = self.judge(number, cursor, stranger.name, file, false)?;
@@ -132,9 +150,12 @@ impl Scan<'_> {
         let may_be_copy = |found: &Found| {
             let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return false };
             let is_begun = copy.saved.len < cursor.known_len().min(LONG_BYTES * 2);
-            found.stamp.len >= cursor.known_len() && copy.earlier.len == 0 && (is_begun || opening(copy) == opening(cursor))
+            found.stamp.len >= cursor.known_len()
+                && copy.earlier.len == 0
+                && (is_begun || opening(copy) == opening(cursor))
         };
-        let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| cursor.is_distinct() && may_be_copy(kept[at].1)));
+        let mut copies =
+            Vec::from_iter((0..kept.len()).filter(|&at| cursor.is_distinct() && may_be_copy(kept[at].1)));
         copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let file = self.open(kept[at].0, kept[at].1);

@@ -76,7 +76,12 @@ struct Stranger<'a> {
 
 impl Matcher {
     /// Adds to `found` the files that have left the folder with something to save. `before` is as the last look had them.
-    pub fn assign(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>, before: &BTreeMap<String, Found>) {
+    pub fn assign(
+        &mut self,
+        scan: &mut Scan,
+        found: &mut BTreeMap<String, Found>,
+        before: &BTreeMap<String, Found>,
+    ) {
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
         let mut departed = self.departed(scan, found, before);
@@ -98,7 +103,8 @@ impl Matcher {
                 None => Ok(true),
             };
             if scan.trouble.attempt(name, is_strange) {
-                let former = owner.and_then(|number| Some((number, scan.cursors.get(number)?.clone().into())));
+                let former =
+                    owner.and_then(|number| Some((number, scan.cursors.get(number)?.clone().into())));
                 strangers.push(Stranger { name, found, former });
             } else {
                 self.claim(owner, found);
@@ -142,7 +148,9 @@ impl Matcher {
         let mover = moved.and_then(|it| scan.cursors.get(it.number));
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
-            Some((number, old)) => scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?,
+            Some((number, old)) => {
+                scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?
+            }
             None => Verdict { displaces: scan.of_a_free_name(name, stranger), likeness: Likeness::Nothing },
         };
         if moved.is_none() && displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict)) {
@@ -186,7 +194,14 @@ impl Scan<'_> {
         found.departed.clone().map_or_else(|| Source::open(&self.folder.place(name)), Ok)
     }
 
-    fn judge(&self, number: u64, old: &Cursor, name: &str, file: &Source, is_log: bool) -> io::Result<Verdict> {
+    fn judge(
+        &self,
+        number: u64,
+        old: &Cursor,
+        name: &str,
+        file: &Source,
+        is_log: bool,
+    ) -> io::Result<Verdict> {
         let (new, handle) = (file.stat()?, self.handles.get(number).and_then(|it| it.stat().ok()));
         let successor = Successor {
             file,
@@ -204,7 +219,9 @@ impl Scan<'_> {
         match &stranger.former {
             _ if self.options.policy.kind_of(name) == Some(Kind::Overwritten) => Displaces::Version,
             // It moved on before it had said what it displaces.
-            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => Displaces::Unknown,
+            Some((_, former)) if former.is_arriving && former.displaces() != Displaces::Log => {
+                Displaces::Unknown
+            }
             None if self.cursors.may_have_forgotten() => Displaces::Unknown,
             _ => Displaces::Log,
         }
@@ -228,7 +245,8 @@ impl Scan<'_> {
         self.cursors.update(moved.number, |cursor| {
             cursor.is_rotated |= displaces != Displaces::Version;
             (cursor.name, cursor.displaces) = (Some(hash_name(name)), Some(displaces));
-            (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) = (true, false, false, true);
+            (cursor.is_arriving, cursor.is_announced, cursor.is_gone, cursor.is_unchecked) =
+                (true, false, false, true);
         });
         self.cursors.sync_soon();
         found.to_save = ToSave::OnlyItsName;

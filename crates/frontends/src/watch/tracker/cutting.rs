@@ -62,7 +62,8 @@ struct Cut {
 
 impl WallClock {
     fn seconds(&mut self, now: Instant) -> u32 {
-        let (then, since_1970) = *self.0.get_or_insert_with(|| (now, UNIX_EPOCH.elapsed().unwrap_or_default()));
+        let (then, since_1970) =
+            *self.0.get_or_insert_with(|| (now, UNIX_EPOCH.elapsed().unwrap_or_default()));
         (since_1970 + (now - then)).as_secs().try_into().unwrap_or(u32::MAX)
     }
 }
@@ -73,7 +74,9 @@ impl Tracker {
         self.has_backlog = false;
         let mut all = std::mem::take(&mut self.found);
         for (name, found) in &mut all {
-            let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else { continue };
+            let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
+                continue;
+            };
             let cursor = cursor.clone();
             // A move is a part of its own, so that retracting a row does not take it back.
             let has_moved = cursor.is_arriving && cursor.saved.len > 0 && cursor.origin != Origin::Lost;
@@ -132,7 +135,14 @@ impl Tracker {
     }
 
     /// The piece that has its next bytes, if any can be saved yet.
-    fn cut(&mut self, name: &str, number: u64, cursor: &Cursor, found: &mut Found, now_s: u32) -> io::Result<Option<Piece>> {
+    fn cut(
+        &mut self,
+        name: &str,
+        number: u64,
+        cursor: &Cursor,
+        found: &mut Found,
+        now_s: u32,
+    ) -> io::Result<Option<Piece>> {
         let (from, len) = (cursor.next_from().0, found.stamp.len);
         if from.len >= len && from.len > 0 {
             return Ok(None);
@@ -149,13 +159,16 @@ impl Tracker {
             tail: Tail::of(cursor, &file, len)?,
             declared: self.options.policy.kind_of(name),
             // Both ends of that were rounded down.
-            has_waited: Duration::from_secs(waited_s.saturating_sub(1).into()) >= self.options.finished_after.max(Duration::from_secs(1)),
+            has_waited: Duration::from_secs(waited_s.saturating_sub(1).into())
+                >= self.options.finished_after.max(Duration::from_secs(1)),
             has_allowance: self.allowance.is_left(),
         };
         let (Cut { end, is_rows, only_grows }, Uncut { shape, tail, .. }) = (uncut.cut()?, &uncut);
         let is_all_one_line = !shape.has_a_line();
         let since_s = match cursor.unended {
-            Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => it.since_s.min(now_s),
+            Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => {
+                it.since_s.min(now_s)
+            }
             _ => now_s,
         };
         let left = len - end.unwrap_or(from.len);
@@ -171,7 +184,11 @@ impl Tracker {
         // are worth saving even if it fails.
         let _ = file.with(File::sync_data);
         let to = from.extend(&file, end)?;
-        let landmarks = if is_rows { Landmarks::of_rows(&file, end.min(used)) } else { Landmarks::of_bytes(&file, used) }?;
+        let landmarks = if is_rows {
+            Landmarks::of_rows(&file, end.min(used))
+        } else {
+            Landmarks::of_bytes(&file, used)
+        }?;
         let now = Stamp::of(&file)?;
         let has_only_grown = only_grows && now.inode == found.stamp.inode && now.len >= len;
         let Some(to) = to.filter(|_| now == found.stamp || has_only_grown) else { return Ok(None) };
@@ -213,7 +230,8 @@ impl Tracker {
                 piece.after = random(&mut *self.entropy);
             }
             // Once a log has a row of its own, a power cut that takes this note back changes no verdict.
-            is_first_of_its_kind = !cursor.has_grown || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
+            is_first_of_its_kind = !cursor.has_grown
+                || cursor.rows().is_some_and(|rows| !rows.has_a_row && cursor.saved.len < SAMPLE_BYTES);
             let adds_to_it = cursor.saved.len > 0 && piece.to.len > cursor.saved.len;
             cursor.has_grown |= adds_to_it;
             (cursor.offered, cursor.landmarks) = (Some(Offered::of(piece.to)), Some(landmarks));
@@ -242,10 +260,14 @@ impl Uncut<'_> {
         let (found, len) = (self.found, self.found.stamp.len);
         let is_growing = self.start > 0 || self.tail == Tail::Grown;
         let has_lines = self.shape.has_a_line() && (is_growing || self.declared == Some(Kind::Log));
-        let is_rows = self.shape.is_text() && (is_named_for_rows(self.name) || has_lines || self.shape.looks_like_rows());
+        let is_rows = self.shape.is_text()
+            && (is_named_for_rows(self.name) || has_lines || self.shape.looks_like_rows());
         let end = if len == 0 {
             // It may be in the midst of being written again.
-            let is_empty = found.has_paused() || found.is_finished() || found.is_overdue() || !is_rows && found.holds_still();
+            let is_empty = found.has_paused()
+                || found.is_finished()
+                || found.is_overdue()
+                || !is_rows && found.holds_still();
             is_empty.then_some(0)
         } else if is_rows {
             self.end_of_rows()?
@@ -253,13 +275,17 @@ impl Uncut<'_> {
             let grows_by_rewriting = self.cursor.has_grown && self.has_allowance;
             (found.holds_still() || is_growing || grows_by_rewriting || found.is_overdue()).then_some(len)
         };
-        let ends_a_line = is_rows && end.is_some_and(|end| self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end)));
+        let ends_a_line = is_rows
+            && end.is_some_and(|end| {
+                self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end))
+            });
         Ok(Cut { end, is_rows, only_grows: ends_a_line || is_growing })
     }
 
     fn end_of_rows(&self) -> io::Result<Option<u64>> {
         let (len, most) = (self.found.stamp.len, self.start + MAX_PART_BYTES);
-        let whole = self.shape.end_of_lines(self.file, self.start, len.min(most))?.filter(|&end| end > self.start);
+        let whole =
+            self.shape.end_of_lines(self.file, self.start, len.min(most))?.filter(|&end| end > self.start);
         Ok(match whole {
             Some(end) if end == len || len > most => Some(end),
             _ if self.has_no_more_to_come(whole.unwrap_or(self.start))? => Some(len.min(most)),
@@ -272,8 +298,11 @@ impl Uncut<'_> {
     /// Whether what follows the last line that has ended, at `start`, is whole as it is.
     fn has_no_more_to_come(&self, start: u64) -> io::Result<bool> {
         let (found, cursor) = (self.found, self.cursor);
-        let is_overwritten = cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == found.stamp.len;
-        if self.declared == Some(Kind::Overwritten) || is_overwritten && !cursor.has_grown && !cursor.follows_a_log {
+        let is_overwritten =
+            cursor.ends_open || self.tail == Tail::Overwritten && self.shape.used == found.stamp.len;
+        if self.declared == Some(Kind::Overwritten)
+            || is_overwritten && !cursor.has_grown && !cursor.follows_a_log
+        {
             return Ok(found.holds_still() || found.is_overdue());
         }
         if found.holds_still() && self.shape.is_closed_from(self.file, start)? {

@@ -52,7 +52,8 @@ impl Tracker {
         self.trouble.attempt(CURSORS, checked);
         // A cursor is marked only once its file has gone. After a crash in between, the next scan finds it missing.
         for name in names {
-            let Some(number) = self.found.get(name).and_then(|it| it.number).filter(|_| self.is_done_with(name))
+            let Some(number) =
+                self.found.get(name).and_then(|it| it.number).filter(|_| self.is_done_with(name))
             else {
                 continue;
             };
@@ -74,7 +75,9 @@ impl Tracker {
 
     /// Deletes a file if nothing has it open, and every byte of it has been saved. Says whether it did.
     fn delete(&mut self, name: &str, number: u64) -> io::Result<bool> {
-        let (Some(lease), Some(cursor)) = (self.lease(name)?, self.cursors.get(number)) else { return Ok(false) };
+        let (Some(lease), Some(cursor)) = (self.lease(name)?, self.cursors.get(number)) else {
+            return Ok(false);
+        };
         let (place, stamp) = (self.folder.place(name), cursor.stamp);
         // A database's last commits may be only in its log, which must go with it.
         if self.wals.contains(name) {
@@ -90,7 +93,9 @@ impl Tracker {
             return Ok(false);
         }
         place.run(move |path| {
-            Ok(Stamp::at(path)? == stamp && lease.is_unbroken() && doomed::delete_unless_wanted(path, &lease)?)
+            Ok(Stamp::at(path)? == stamp
+                && lease.is_unbroken()
+                && doomed::delete_unless_wanted(path, &lease)?)
         })
     }
 

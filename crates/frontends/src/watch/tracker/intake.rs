@@ -48,7 +48,11 @@ impl Tracker {
         let mut listed = files::list(&folder, &mut trouble, &mut |name, stamp| {
             // Its log may be listed after it, so this goes by the last listing to say that it has one.
             let wal = self.wals.contains(name).then(|| folder.place(&format!("{name}{WAL}")).run(Stamp::at));
-            self.consider(&mut intake, name, wal.and_then(Result::ok).map_or(stamp, |wal| stamp.with_wal(wal)))
+            self.consider(
+                &mut intake,
+                name,
+                wal.and_then(Result::ok).map_or(stamp, |wal| stamp.with_wal(wal)),
+            )
         });
         self.trouble = trouble;
         self.wals = std::mem::take(&mut listed.wals).into_iter().collect();

@@ -297,7 +297,10 @@ impl Tracker {
         let cards = self.presence.check_below(root, &mounts, &mut self.trouble);
         self.trouble.gone = self.folder.complaint().or(cards.err().filter(|_| !has_failed).map(complaint));
         if left_alone > self.left_alone * 2 {
-            tracing::info!(count = left_alone, "the watched folder has hidden or unfinished files, which are not saved");
+            tracing::info!(
+                count = left_alone,
+                "the watched folder has hidden or unfinished files, which are not saved"
+            );
             self.left_alone = left_alone;
         }
         self.allowance.refill(now, self.options.finished_after);
@@ -333,7 +336,9 @@ impl Tracker {
 
     /// Where the bytes of a file are. Its handle has them even if it is moved before they are read.
     fn bytes_of(&self, name: &str, number: u64) -> Bytes {
-        self.handles.get(number).map_or_else(|| Bytes::At(self.folder.place(name)), |it| Bytes::In(it.clone()))
+        self.handles
+            .get(number)
+            .map_or_else(|| Bytes::At(self.folder.place(name)), |it| Bytes::In(it.clone()))
     }
 
     /// The name, number and cursor of each file that was listed.
