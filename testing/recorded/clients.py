@@ -269,6 +269,8 @@ class Clients:
             absent=answer.code == 1 and "not found" in answer.said,
             **answer.facts,
         )
+        if answer.code == 3 and not stale and "add --stale" in answer.said:
+            self.get(m, dice, name, True, id, span)
 
     def ls(self, m, dice, prefix=None, view=None):
         prefix, view = (
@@ -314,9 +316,9 @@ class Clients:
             if dice.random() < 0.6:  # The laptop is shut, or its battery dies, before it is opened on the train.
                 with m.switched_off():
                     if m.disk:
-                        m.cut_power()
+                        m.disk.cut_power()
             self.mirror(m, dice, prefix, True, ["--stale"], pinned=pin.t0)
-            del self.fleet.links.cuts["train"]
+            self.fleet.links.mend("train")
 
     def s3_read(self, m, dice):
         (station, name), s3, t0, luck = self.pick(dice), self.s3(m), self.record.now(), dice.random()

@@ -9,17 +9,20 @@ use futures_util::future::{join, join_all};
 use crate::catalog::{Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, Lookup, fingerprint};
+use crate::naming::Files;
 use crate::object::{Located, Opened};
 use crate::own::Unsent;
-use crate::resolve::{Resolved, Which, resolve};
+use crate::resolve::{Reading, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
-use crate::{Absence, Answer, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target};
+use crate::{
+    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target,
+};
 
 const FILES_AT_ONCE: usize = 256;
 const PIECES_AT_ONCE: usize = 4096;
 
-type Found = Resolved<Answer<Layout>>;
+type Found = Resolved<Answer<Reading>>;
 
 impl Reader {
     /// Finds a name or an id. A node that cannot be sure that it is missing says that it is behind.
@@ -40,10 +43,18 @@ impl Reader {
             Target::Name(name) => (name, Which::Latest),
             Target::Version(name, id) => (name, Which::Version(*id)),
         };
-        match self.open_unsent(name, which).await? {
-            Some(file) => Ok(file),
-            None => self.open_checked(name, which, self.check(name).await?).await,
+        if let Some(file) = self.open_unsent(name, which).await? {
+            // Its bytes are in this machine's outbox, so it reads with no archive in reach.
+            self.accept(which, file.doubts.only(|doubt| !doubt.is_cut_off()))?;
+            return Ok(file);
         }
+        let file = self.open_checked(name, which, self.check(name).await?).await?;
+        Ok(Answer { value: file.value, doubts: self.accept(which, file.doubts)? })
+    }
+
+    /// Whoever names a version has chosen it, and is refused nothing.
+    fn accept(&self, which: Which, doubts: Doubts) -> Result<Doubts> {
+        if which == Which::Latest { self.demand().accept(doubts) } else { Ok(doubts) }
     }
 
     /// Opens a file, and starts to read whichever range of it `choose` gives.
@@ -89,7 +100,7 @@ impl Reader {
             for name in wanted.iter() {
                 let found = reader.find(name, Which::Latest, &doubts, snapshot, visibility)?;
                 if let Resolved::Found(layout) = &found {
-                    pieces += layout.value.pieces.len();
+                    pieces += layout.value.layout.pieces.len();
                 }
                 all.push(found);
                 if pieces >= PIECES_AT_ONCE {
@@ -102,8 +113,11 @@ impl Reader {
             Ok(found) => found,
             Err(error) => return vec![Err(error)],
         };
-        join_all(names.iter().zip(found).map(|(name, found)| self.judge(name, Which::Latest, found, known)))
-            .await
+        let open = async |(name, found): (&String, _)| {
+            let file = self.judge(name, Which::Latest, found, known).await?;
+            Ok(Answer { value: file.value, doubts: self.demand().accept(file.doubts)? })
+        };
+        join_all(names.iter().zip(found).map(open)).await
     }
 
     async fn judge(&self, name: &str, which: Which, found: Found, known: &Doubts) -> Result<Answer<File>> {
@@ -112,7 +126,7 @@ impl Reader {
             let mut doubts = known.about(name);
             doubts.extend(rotten);
             return Err(match (found, which) {
-                (Resolved::Hidden, _) => match self.demand().accept(doubts) {
+                (Resolved::Hidden { .. }, _) => match self.demand().accept(doubts) {
                     Err(error) => error,
                     Ok(doubts) if which == Which::Latest && doubts.may_hide_replicated() => {
                         self.demand().not_found(name.to_owned(), doubts, Hint::List)
@@ -130,21 +144,22 @@ impl Reader {
         let mut answer = answer.without_repeats(self).await;
         if which == Which::Latest {
             answer.doubts.extend(rotten);
-            answer.doubts = self.demand().accept(answer.doubts)?;
         }
         Ok(answer.map(|layout| File::new(self, layout)))
     }
 
     /// A listing takes every version that could conflict for one that does. This looks closer, as a read would.
     pub(crate) async fn confirm_conflicts(&self, name: &str, doubts: &mut Doubts) {
-        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_))) {
+        let is_confirmed =
+            |doubt: &Doubt| matches!(doubt, Doubt::Conflict(it) if it.cause == Cause::SharedRows);
+        if !doubts.iter().any(|doubt| matches!(doubt, Doubt::Conflict(_)) && !is_confirmed(doubt)) {
             return;
         }
         // If the name cannot be opened now, they all stand.
         if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
-            let losses = doubts.written_off();
+            let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
             *doubts = answer.doubts;
-            doubts.extend(losses);
+            doubts.extend(losses.into_iter().chain(confirmed));
         }
     }
 
@@ -153,6 +168,15 @@ impl Reader {
         let folder = format!("{}/", name.trim_end_matches('/'));
         if producers_under(&self.parts.store.roster(), &folder).is_empty() {
             return Ok(Hint::NoStation);
+        }
+        let wanted = name.to_owned();
+        let moved_to = self.query(move |snapshot, visibility| {
+            let files = Files { snapshot, visibility };
+            let Some(last) = files.last_of_each_era(&wanted)?.into_iter().next() else { return Ok(None) };
+            files.follow(last).map(|(end, place)| place.name(&end))
+        });
+        if let Some(name) = moved_to.await? {
+            return Ok(Hint::Moved(name));
         }
         Ok(if self.next_name(&folder, None).await?.is_some() { Hint::Folder } else { Hint::List })
     }
@@ -173,9 +197,12 @@ impl Reader {
         }
         let doubts = self.check(name).await?;
         let Some(mut answer) = self.open_if_unsent(name, which).await? else { return Ok(None) };
-        let is_unheard =
-            |doubt: &Doubt| doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack();
-        answer.doubts.extend(doubts.only(is_unheard));
+        answer.doubts.extend(doubts.into_iter().filter_map(|doubt| match doubt {
+            // So the one analyst of a new mesh reads what it has saved.
+            Doubt::NoArchives => Some(Doubt::Offline),
+            _ if doubt.is_cut_off() || doubt.may_hide_replicated() && !doubt.is_lack() => Some(doubt),
+            _ => None,
+        }));
         Ok(Some(answer))
     }
 
@@ -191,7 +218,9 @@ impl Reader {
         // After a failure the name is opened in the usual way, which tells of it.
         let Ok((found, known)) = found.await else { return Ok(None) };
         let answer = self.judge(name, which, found, &known).await.ok();
-        Ok(answer.filter(|answer| answer.value.is_unsent()))
+        let is_short =
+            |answer: &Answer<File>| !self.demand().takes_what_is_at_hand() && answer.doubts.any_lack();
+        Ok(answer.filter(|answer| answer.value.is_unsent() && !is_short(answer)))
     }
 
     /// An id stands for the same bytes for ever, so it is read with no archive in reach. But only they can say whether
@@ -263,7 +292,7 @@ impl Reader {
             return Ok(found);
         }
         match find(&Visibility::new(&*self.parts.store).among(&|object| self.parts.pins.is_kept(object)))? {
-            Resolved::Found(mut kept) if kept.value.pieces != latest.value.pieces => {
+            Resolved::Found(mut kept) if kept.value.layout.pieces != latest.value.layout.pieces => {
                 kept.doubts.extend([Doubt::Flaw(name.to_owned(), Flaw::LaterNotKept)]);
                 Ok(Resolved::Found(kept))
             }

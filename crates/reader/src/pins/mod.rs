@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_seal::{BatchRef, MachineId, name_before_aside};
 use blindmesh_store::files;
 use blindmesh_sync::Reach;
 use blindmesh_sync::limits::COPIES;
@@ -119,10 +119,9 @@ impl Reader {
         pins.scope()?;
         let (doubts, missed) =
             self.fetch_until_intact(&[prefix.to_owned()], || self.fetch_pinned(prefix)).await?;
-        // What never left its gateway cannot be kept, and waiting will not bring it. So it only warns.
-        let of_archives = self.demand().accept(doubts.without(&Absence::UNSENT))?;
-        let mut doubts = doubts.for_listing();
-        doubts.extend(pins.without_copy(missed, !of_archives.may_hide_replicated())?);
+        let mut doubts = self.demand().accept(doubts.for_listing())?;
+        let has_heard_all_holders = !doubts.without(&Absence::UNSENT).may_hide_replicated();
+        doubts.extend(pins.without_copy(missed, has_heard_all_holders)?);
         Ok(Answer { value: (), doubts })
     }
 
@@ -332,10 +331,11 @@ impl Pins {
 
     /// Whether this machine is meant to read a name with no link.
     pub fn is_meant_to_keep(&self, name: &str) -> Result<bool> {
+        let former = name_before_aside(name).map_or_else(|| name.to_owned(), |(former, _)| former);
         let is_pinned = match self.prefixes() {
             // What was fetched is still here, and is not to be withheld from someone who has no link.
             Err(Error::PinsDamaged) => true,
-            prefixes => prefixes?.iter().any(|prefix| name.starts_with(prefix)),
+            prefixes => prefixes?.iter().any(|prefix| name.starts_with(prefix) || former.starts_with(prefix)),
         };
         Ok(self.locker.exists() && (is_pinned || self.store.keeps_all()))
     }

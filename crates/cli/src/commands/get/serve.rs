@@ -6,17 +6,17 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use blindmesh_node::{Answer, Browse, Doubts, Entry, File, Node, ReadError, Reader, Step, Warn};
+use blindmesh_node::{
+    Answer, Browse, Doubt, Doubts, Entry, File, Node, ReadError, Reader, Stat, Step, Warn, Whereabouts,
+};
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
 
-use super::folder::{Heading, Mirror, Offer, Reply, Wanted};
+use super::folder::{Heading, Mirror, Offer, PAGE_FILES, Reply, Wanted};
 use super::{length, ranges_to_read};
 use crate::destination::{Stamp, Stamper};
 use crate::local::{Call, Caller, Output};
 use crate::selection::Selection;
-
-const PAGE_FILES: usize = 4096;
 
 /// Under `--follow`, the pause after a pass is this long, or as many times longer than the pass took.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -30,6 +30,8 @@ struct Source {
     selection: Selection,
     stamper: Stamper,
     warnings: Warnings,
+    /// The first doubt of this pass that spoils the listing, about a name that is not fetched.
+    spoilers: Doubts,
 }
 
 /// Says each thing once for as long as it stays true, though the listing and the read of a file both come on it.
@@ -56,10 +58,12 @@ impl Call for Mirror {
             selection: Selection::new(&self.pattern, self.period)?,
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
+            spoilers: Doubts::default(),
         };
         let mut changes = node.changes();
         loop {
             changes.mark_unchanged();
+            source.spoilers = Doubts::default();
             let doubts = source.selection.check(&source.reader).await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.for_listing());
@@ -67,7 +71,7 @@ impl Call for Mirror {
                 // The failure at the end says these.
                 source.warnings.unsaid.clear();
             }
-            let can_list = verdict.is_ok() || !doubts.is_cut_off();
+            let can_list = !source.reader.demand().refuses_any(&doubts.of_the_mesh());
             let selected = if can_list { source.send_changes(&doubts, caller).await? } else { 0 };
             caller.output.message(&Reply::Passed).await?;
             source.warnings.add(source.selection.take_warning());
@@ -75,6 +79,7 @@ impl Call for Mirror {
             source.warnings.end_pass();
             if !self.follow {
                 verdict?;
+                source.reader.demand().accept(source.spoilers)?;
                 if selected == 0 && self.period.is_all_time() {
                     source.reader.demand().accept_absence(&self.pattern, &doubts)?;
                 }
@@ -99,17 +104,38 @@ impl Source {
                 let page = page.tell(&mut self.warnings);
                 for entry in page.files {
                     let Some((name, offer)) = self.offer(entry).await? else { continue };
-                    selected += usize::from(matches!(offer, Offer::Selected(_)));
+                    selected += usize::from(matches!(offer, Offer::Selected(_) | Offer::Doubtful));
                     offers.push((name, offer));
                 }
-                if offers.len() >= PAGE_FILES {
-                    self.send_page(mem::take(&mut offers), doubts, caller).await?;
-                }
+                self.warnings.say(&mut caller.output).await?;
+                caller.output.message(&Reply::Page(mem::take(&mut offers))).await?;
                 request = page.next.map(|last| Browse { after: Some(last), ..asked });
             }
         }
-        self.send_page(offers, doubts, caller).await?;
+        let mut question = Reply::Listed(self.selection.prefixes(&self.reader));
+        while let Some(copies) = ask(&question, caller).await? {
+            question = Reply::Traced(self.trace(copies).await?);
+        }
+        while let Some(wanted) = ask(&Reply::Ready, caller).await? {
+            self.send_files(wanted, doubts, &mut caller.output).await?;
+        }
         Ok(selected)
+    }
+
+    /// Says which of these copies are of files that have left their names.
+    async fn trace(&self, copies: Vec<Wanted>) -> Result<Vec<(String, Whereabouts)>> {
+        let mut moved = Vec::new();
+        for Wanted { name, stamp } in copies {
+            let Some(copy) = stamp.filter(|_| self.selection.has_name(&name)) else { continue };
+            let stamper = self.stamper;
+            let is_it = move |file: &Stat| copy.matches(stamper.stamp(file));
+            match self.reader.whereabouts(&name, (copy.size, copy.time_ns), is_it).await? {
+                Whereabouts::Unknown => {}
+                Whereabouts::Listed(listed) if listed == name => {}
+                found => moved.push((name, found)),
+            }
+        }
+        Ok(moved)
     }
 
     /// A name of another date is offered too: the folder may have a copy from when its date was different.
@@ -117,26 +143,26 @@ impl Source {
         if !self.selection.has_name(&name) {
             return Ok(None);
         }
-        let offer = match answer.tell(&mut self.warnings) {
+        let mut doubts = Doubts::default();
+        let offer = match answer.tell(&mut doubts) {
             Some(file) if self.selection.has_file(&self.reader, &file).await? => {
+                if self.reader.demand().refuses_any(&doubts) {
+                    // Its read tells of them.
+                    return Ok(Some((name, Offer::Doubtful)));
+                }
                 Offer::Selected(self.stamper.stamp(&file))
             }
             Some(file) => Offer::OtherDate(self.stamper.stamp(&file)),
             None => Offer::Hidden,
         };
+        self.warnings.warn_of(&doubts);
+        if self.spoilers.is_empty() {
+            self.spoilers = doubts.only(Doubt::spoils_listing);
+        }
         Ok(Some((name, offer)))
     }
 
-    async fn send_page(
-        &mut self,
-        offers: Vec<(String, Offer)>,
-        doubts: &Doubts,
-        Caller { input, output, .. }: &mut Caller,
-    ) -> Result<()> {
-        self.warnings.say(output).await?;
-        output.message(&Reply::Page(offers)).await?;
-        output.flush().await?;
-        let wanted: Vec<Wanted> = input.message().await?.unwrap_or_default();
+    async fn send_files(&mut self, wanted: Vec<Wanted>, doubts: &Doubts, output: &mut Output) -> Result<()> {
         let (mut steps, mut is_open) = (self.reader.read_many(self.open_all(wanted, doubts.clone())), false);
         while let Some(step) = output.flush_unless_ready(steps.next()).await? {
             match step {
@@ -170,6 +196,13 @@ impl Source {
         });
         some.flatten()
     }
+}
+
+/// The command's answer, unless that is empty.
+async fn ask(question: &Reply, Caller { input, output, .. }: &mut Caller) -> Result<Option<Vec<Wanted>>> {
+    output.message(question).await?;
+    output.flush().await?;
+    Ok(input.message::<Vec<Wanted>>().await?.filter(|answer| !answer.is_empty()))
 }
 
 async fn plan(
