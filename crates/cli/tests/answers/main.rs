@@ -12,6 +12,7 @@ mod pins;
 mod proof;
 mod reported;
 mod slow_links;
+mod superseded;
 mod times;
 mod tools;
 mod watching;

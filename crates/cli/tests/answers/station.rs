@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use blindmesh_lab::harness::files_under;
+use blindmesh_seal::name_before_aside;
 use serde::Deserialize;
 
 use crate::field::*;
@@ -97,6 +99,38 @@ impl Station {
             Ok(attempt(self.analyst(), &["get", &format!("gateway-0/{name}")])?.stdout == text.as_bytes())
         })?;
         self.read(name)
+    }
+
+    /// Syncs the gateway until a new mirror of the station has just these files. A file that is aside has `~` after
+    /// the name that it had. Returns how many are warned of, as having rows that another may have too.
+    pub fn wait_to_list(&self, expected: &[(&str, &str)]) -> Result<usize> {
+        let mut expected =
+            Vec::from_iter(expected.iter().map(|&(name, text)| (name.to_owned(), text.to_owned())));
+        expected.sort();
+        let (mut files, mut said) = (Vec::new(), String::new());
+        let waited = wait_until("the station's files", || {
+            self.gateway().sync()?;
+            let mirror = tempfile::tempdir_in(self.mesh.root())?;
+            let got = attempt(
+                self.analyst(),
+                &["get", "-r", "gateway-0/", "-o", &mirror.path().to_string_lossy()],
+            )?;
+            let folder = mirror.path().join("gateway-0");
+            files.clear();
+            for path in files_under(&folder) {
+                let name = path.strip_prefix(&folder).expect("it is in there").to_string_lossy().into_owned();
+                files.push((
+                    name_before_aside(&name).map_or(name, |(name, _)| name + "~"),
+                    text(fs::read(path)?),
+                ));
+            }
+            files.sort();
+            said = text(got.stderr);
+            Ok(got.status.success() && files == expected)
+        });
+        assert!(waited.is_ok(), "{waited:?}: it has {files:.80?}, and says {said}");
+        assert!(said.lines().all(|line| line.contains("may have rows that")), "{said}");
+        Ok(said.lines().count())
     }
 
     pub fn versions(&self, name: &str) -> Result<Vec<Version>> {

@@ -52,6 +52,33 @@ fn a_name_that_cannot_be_saved_and_a_folder_that_is_gone_are_alerts_that_reach_t
 }
 
 #[test]
+fn a_linked_folder_is_an_alert_that_names_it() -> Result<()> {
+    let station = Station::new()?;
+    std::os::unix::fs::symlink(station.mesh.root(), station.logger.join("camera"))?;
+    station.watch(&[])?;
+    assert!(wait_for_alert(station.gateway(), "watch_unsaved")?.contains("camera: it is a link"));
+    fs::rename(station.logger.join("camera"), station.logger.join(".camera"))?;
+    wait_for_no_alert(station.gateway(), "watch_unsaved")
+}
+
+#[test]
+fn a_folder_that_the_node_may_not_enter_is_an_alert_that_says_how_to_let_it() -> Result<()> {
+    const REFUSE: &str = "#include <errno.h>
+#include <string.h>
+#include <dlfcn.h>
+void *opendir(const char *path) {
+    if (strstr(path, \"/logger\")) { errno = EACCES; return 0; }
+    return ((void *(*)(const char *))dlsym((void *)-1, \"opendir\"))(path);
+}";
+    let station = Station::new()?;
+    preload(station.gateway(), REFUSE)?;
+    station.watch(&[])?;
+    let alert = wait_for_alert(station.gateway(), "watch_gone")?;
+    assert!(alert.contains("ProtectHome") && alert.contains("`blindmesh`"), "{alert}");
+    Ok(())
+}
+
+#[test]
 fn a_gateway_whose_folder_is_missing_at_its_start_sends_its_backlog_and_says_so() -> Result<()> {
     let station = Station::new()?;
     station.gateway().put("backlog", b"1")?;
@@ -153,23 +180,56 @@ fn a_card_inside_the_folder_that_hangs_is_an_alert_and_the_rest_is_still_saved()
     Ok(())
 }
 
-#[test]
-fn a_card_that_is_swapped_between_two_looks_is_not_taken_for_the_loggers_doing() -> Result<()> {
-    let station = Station::new()?;
-    let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
-    station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.wait_to_read("level.csv", "1\n2\n")?;
-    // A blank card takes its place in one step, so that no look finds none.
-    let blank = station.mesh.root().join("blank");
-    let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
-    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
-    let read = station.log("level.csv", "3\n").and_then(|()| station.wait_to_read("level.csv", "3\n"));
+/// A picture of 4 kB, which only another card can have brought under the name of the last.
+fn picture(card: &str) -> String {
+    format!("\0\x01{card}").repeat(2048)
+}
+
+/// Has the gateway save a log and a picture in `folder`, and writes others of those names in `blank`.
+fn fill_two_cards(station: &Station, folder: &str, blank: &Path) -> Result<()> {
+    fs::write(station.logger.join(format!("{folder}0001.jpg")), picture("a"))?;
+    station.wait_to_read(&format!("{folder}0001.jpg"), &picture("a"))?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log(&format!("{folder}level.csv"), row))?;
+    station.wait_to_read(&format!("{folder}level.csv"), "1\n2\n")?;
+    fs::write(blank.join("0001.jpg"), picture("b"))?;
+    Ok(fs::write(blank.join("level.csv"), "3\n")?)
+}
+
+/// Mounts `blank` on `folder` in one step, so that no look finds none. The files of both must then be listed.
+fn swap_cards(
+    station: &Station,
+    folder: &str,
+    blank: &Path,
+    more: &[(&str, &str)],
+    go_on: impl Fn(),
+) -> Result<()> {
+    let place = station.logger.join(folder);
+    assert!(Command::new("mount").arg("--bind").args([blank, &place]).status()?.success());
+    let _mounted = CoarseCard(place);
+    go_on();
+    let files = [
+        ("0001.jpg~", picture("a")),
+        ("0001.jpg", picture("b")),
+        ("level.csv~", "1\n2\n".into()),
+        ("level.csv", "3\n".into()),
+    ];
+    let files = files.map(|(name, text)| (format!("{folder}{name}"), text));
+    let files =
+        Vec::from_iter(files.iter().map(|(name, text)| (&**name, &**text)).chain(more.iter().copied()));
+    assert_eq!(station.wait_to_list(&files)?, 0);
     station.gateway().kill();
-    Command::new("umount").arg(&station.logger).status()?;
-    drop((other, card));
-    assert_eq!(read?.rivals, ["1\n2\n"]);
     Ok(())
+}
+
+#[test]
+fn a_card_that_is_swapped_between_two_looks_hides_no_file_of_the_last() -> Result<()> {
+    let station = Station::new()?;
+    let blank = station.mesh.root().join("blank");
+    let Some(_card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    let Some(_other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    station.watch(&[])?;
+    fill_two_cards(&station, "", &blank)?;
+    swap_cards(&station, "", &blank, &[], || ())
 }
 
 /// Holds up a look as it reads a file for which `CUES` has a cue. That is renamed, and the look goes on once it has gone.
@@ -203,35 +263,28 @@ ssize_t pread64(int fd, void *bytes, size_t len, off64_t at) {
 fn swap_in_mid_look(folder: &str, moment: &str, grown: &[&str]) -> Result<()> {
     let station = Station::new()?;
     let (cues, blank) = (station.mesh.root(), station.mesh.root().join("blank"));
-    let Some(card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
-    let Some(other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
-    let (place, level) = (station.logger.join(folder), &format!("{folder}level.csv"));
-    fs::create_dir_all(&place)?;
+    let Some(_card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    let Some(_other) = own_disk(&blank, 16 * MIB) else { return Ok(()) };
+    fs::create_dir_all(station.logger.join(folder))?;
     preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
     station.watch(&[])?;
     station.log("a.csv", "0\n")?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log(level, row))?;
-    station.wait_to_read(level, "1\n2\n")?;
+    fill_two_cards(&station, folder, &blank)?;
     let cue = |name: &str| fs::write(cues.join(format!("{name}.cue")), "");
     let held = |name: &str| cues.join(format!("{name}.held"));
     // A look reads this before it lists the folder.
     cue("mounted")?;
     wait_until("a look to begin", || Ok(held("mounted").exists()))?;
+    // Each stays open, so that its row is not taken to have ended when its card goes.
+    let mut writers = Vec::new();
     for name in grown {
-        File::options().append(true).open(station.logger.join(name))?.write_all(b"9")?;
+        writers.push(File::options().append(true).open(station.logger.join(name))?);
+        writers.last_mut().expect("it was just added").write_all(b"9")?;
     }
     cue(moment)?;
     fs::remove_file(held("mounted"))?;
     wait_until("the look to go on", || Ok(held(moment).exists()))?;
-    fs::write(blank.join("level.csv"), "3\n")?;
-    assert!(Command::new("mount").arg("--bind").args([&blank, &place]).status()?.success());
-    fs::remove_file(held(moment))?;
-    let read = station.wait_to_read(level, "3\n");
-    station.gateway().kill();
-    Command::new("umount").arg(&place).status()?;
-    drop((other, card));
-    assert_eq!(read?.rivals, ["1\n2\n"]);
-    Ok(())
+    swap_cards(&station, folder, &blank, &[("a.csv", "0\n")], || fs::remove_file(held(moment)).unwrap())
 }
 
 #[test]
@@ -279,16 +332,44 @@ fn a_card_that_is_mounted_again_is_noticed_though_the_kernel_gives_it_the_same_n
     let Some(_card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
     preload(station.gateway(), OLD_KERNEL)?;
     station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.wait_to_read("level.csv", "1\n2\n")?;
-    // An empty folder of the same disk stands for a blank card that gives no id of its own.
+    // Another folder of the same disk stands for a card that gives no id of its own.
     let blank = station.logger.join(".blank");
     fs::create_dir(&blank)?;
-    assert!(Command::new("mount").arg("--bind").args([&blank, &station.logger]).status()?.success());
-    let read = station.log("level.csv", "3\n").and_then(|()| station.wait_to_read("level.csv", "3\n"));
+    fill_two_cards(&station, "", &blank)?;
+    swap_cards(&station, "", &blank, &[], || ())
+}
+
+#[test]
+fn another_mount_as_a_log_is_deleted_warns_of_nothing_though_the_kernel_cannot_tell_it_from_a_card()
+-> Result<()> {
+    let station = Station::new()?;
+    let Some(_card) = own_disk(&station.logger, 16 * MIB) else { return Ok(()) };
+    preload(station.gateway(), OLD_KERNEL)?;
+    station.watch(&[])?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    fs::remove_file(station.logger.join("level.csv"))?;
+    let _stick = own_disk(&station.mesh.root().join("stick"), 16 * MIB);
+    station.log("level.csv", "3\n")?;
+    assert_eq!(station.wait_to_list(&[("level.csv~", "1\n2\n"), ("level.csv", "3\n")])?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_card_that_hangs_once_it_has_been_read_keeps_no_other_file_from_being_saved() -> Result<()> {
+    let station = Station::new()?;
+    let inside = station.logger.join("card");
+    let Some(_card) = own_disk(&inside, 16 * MIB) else { return Ok(()) };
+    let cues = station.mesh.root();
+    preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
+    station.watch(&[])?;
+    station.log("card/a.csv", "1\n")?;
+    fs::write(cues.join("a.csv.cue"), "")?;
+    File::options().append(true).open(inside.join("a.csv"))?.write_all(b"2\n")?;
+    wait_until("a read to hang", || Ok(cues.join("a.csv.held").exists()))?;
+    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    fs::remove_file(cues.join("a.csv.held"))?;
+    assert_eq!(station.wait_to_list(&[("card/a.csv", "1\n2\n"), ("level.csv", "1\n2\n")])?, 0);
     station.gateway().kill();
-    Command::new("umount").arg(&station.logger).status()?;
-    assert_eq!(read?.rivals, ["1\n2\n"]);
     Ok(())
 }
 
@@ -319,35 +400,44 @@ fn a_file_that_a_look_could_not_list_goes_on_as_itself() -> Result<()> {
 }
 
 #[test]
-fn a_file_that_was_away_while_its_name_was_put_is_the_latest_once_it_is_back() -> Result<()> {
+fn a_watched_name_cannot_be_put_until_its_file_has_gone_and_that_is_the_latest_once_it_is_back() -> Result<()>
+{
     let station = Station::new()?;
     let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));
+    let put = || station.gateway().put("level.csv", b"other\n").map_err(|error| error.to_string());
     station.watch(&[])?;
     station.log("level.csv", "1\n")?;
+    assert!(put().unwrap_err().contains("the watched folder has a file of that name"));
     station.gateway().stop();
     fs::rename(&path, &aside)?;
-    station.gateway().put_replicated("level.csv", b"other\n")?;
-    fs::rename(aside, path)?;
+    assert!(put().is_err(), "the gateway has not seen it go");
     station.watch(&[])?;
+    wait_until("the name to be free", || Ok(put().is_ok()))?;
+    station.wait_to_read("level.csv", "other\n")?;
+    fs::rename(aside, path)?;
     assert_eq!(station.wait_to_read("level.csv", "1\n")?, Read::plainly("1\n"));
     Ok(())
 }
 
 #[test]
-fn a_file_that_was_away_while_its_name_was_uploaded_is_the_latest_once_it_is_back() -> Result<()> {
+fn a_watched_name_cannot_be_uploaded_until_the_node_is_run_without_its_folder() -> Result<()> {
+    const PUT: &str = "try: s3.put_object(**file, Body=b'other')
+except s3.exceptions.ClientError as refusal: print(refusal.response['Error']['Code'])";
     let station = Station::new()?;
-    let (path, aside) = (station.logger.join("level.csv"), station.mesh.root().join("aside"));
-    station.watch(&[])?;
+    station.watch(&["--s3=0"])?;
     station.log("level.csv", "1\n")?;
+    assert_eq!(with_s3(station.gateway(), PUT)?, "AccessDenied\n");
     station.gateway().stop();
-    fs::rename(&path, &aside)?;
     station.gateway().set_flags(["--s3=0"]);
     station.gateway().start()?;
-    with_s3(station.gateway(), "s3.put_object(**file, Body=b'other')")?;
+    assert_eq!(with_s3(station.gateway(), PUT)?, "");
     station.wait_to_read("level.csv", "other")?;
-    fs::rename(aside, path)?;
+
+    // Its logger writes the same bytes again.
     station.watch(&[])?;
+    File::options().write(true).open(station.logger.join("level.csv"))?.write_all(b"1\n")?;
     assert_eq!(station.wait_to_read("level.csv", "1\n")?, Read::plainly("1\n"));
+    assert!(station.gateway().put("level.csv", b"other\n").is_err());
     Ok(())
 }
 
@@ -366,18 +456,6 @@ file = {'Bucket': keys['bucket'], 'Key': 'gateway-0/level.csv'}";
         .output()?;
     assert!(output.status.success(), "{output:?}");
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
-}
-
-#[test]
-fn a_logger_that_writes_the_same_bytes_again_replaces_what_was_put_under_their_name() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    station.log("state.txt", "OK\n")?;
-    station.gateway().put("state.txt", b"being serviced\n")?;
-    station.wait_to_read("state.txt", "being serviced\n")?;
-    File::options().write(true).open(station.logger.join("state.txt"))?.write_all(b"OK\n")?;
-    assert_eq!(station.wait_to_read("state.txt", "OK\n")?, Read::plainly("OK\n"));
-    Ok(())
 }
 
 /// The kernel dates a write before it adds the bytes, and a scan can come in between.
@@ -461,410 +539,6 @@ fn a_row_is_on_the_loggers_card_before_it_is_saved() -> Result<()> {
 }
 
 #[test]
-fn rows_that_a_file_lost_while_the_gateway_was_off_are_warned_of_until_an_admin_ends_that() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.sync_and_kill()?;
-    fs::write(station.logger.join("level.csv"), "1\n")?;
-    station.watch(&[])?;
-    station.wait_to_read("level.csv", "1\n")?;
-    station.log("level.csv", "3\n")?;
-    assert_eq!(station.wait_to_read("level.csv", "1\n3\n")?, Read::against("1\n3\n", &["1\n2\n"]));
-
-    assert_eq!(exit_code(station.analyst(), &["retract", &station.versions("level.csv")?[1].id])?, 0);
-    assert_eq!(station.read("level.csv")?, Read::plainly("1\n3\n"));
-    Ok(())
-}
-
-#[test]
-fn the_warning_of_lost_rows_follows_a_file_that_is_rotated() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.sync_and_kill()?;
-    fs::write(station.logger.join("level.csv"), "1\n3\n")?;
-    station.watch(&[])?;
-    station.wait_to_read("level.csv", "1\n3\n")?;
-    fs::rename(station.logger.join("level.csv"), station.logger.join("old.csv"))?;
-    assert_eq!(station.wait_to_read("old.csv", "1\n3\n")?, Read::against("1\n3\n", &["1\n2\n"]));
-    Ok(())
-}
-
-#[test]
-fn the_warning_of_lost_rows_follows_a_file_that_is_rotated_onto_the_name_of_a_deleted_one() -> Result<()> {
-    let station = Station::new()?;
-    let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
-    station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.sync_and_kill()?;
-    fs::write(&log, "1\n3\n")?;
-    fs::write(&rotated, "0\n")?;
-    // An open file is not deleted.
-    let _open = fs::File::open(&log)?;
-    station.watch(&["--watch-delete", "--watch-finished-after", "1s"])?;
-    station.wait_to_read("level.csv", "1\n3\n")?;
-    wait_until("the rotated file to be deleted", || Ok(!rotated.exists()))?;
-    fs::rename(log, rotated)?;
-    assert_eq!(station.wait_to_read("level.csv.1", "1\n3\n")?, Read::against("1\n3\n", &["0\n", "1\n2\n"]));
-    Ok(())
-}
-
-#[test]
-fn a_card_that_goes_back_to_before_a_rotation_has_lost_rows_and_a_rotation_in_a_stop_has_not() -> Result<()> {
-    let station = Station::new()?;
-    let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
-    let rotate_and_log = |day: u64| {
-        station.gateway().stop();
-        if log.exists() {
-            fs::rename(&log, &rotated)?;
-        }
-        station.watch(&[])?;
-        ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", &format!("{day},{row}")))?;
-        station.wait_to_read("level.csv", &format!("{day},1\n{day},2\n"))
-    };
-    (0..3).try_for_each(|day| rotate_and_log(day).map(drop))?;
-    assert_eq!(station.wait_to_read("level.csv.1", "1,1\n1,2\n")?, Read::plainly("1,1\n1,2\n"));
-
-    station.sync_and_kill()?;
-    fs::rename(&rotated, &log)?;
-    station.watch(&[])?;
-    assert_eq!(
-        station.wait_to_read("level.csv", "1,1\n1,2\n")?,
-        Read::against("1,1\n1,2\n", &["2,1\n2,2\n"])
-    );
-    Ok(())
-}
-
-#[test]
-fn a_card_from_before_a_rotation_has_lost_rows_though_they_came_in_one_go_or_the_clock_went_back()
--> Result<()> {
-    for is_clock_back in [false, true] {
-        let station = Station::new()?;
-        let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
-        station.watch(&[])?;
-        ["1,1\n", "1,2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-        station.gateway().stop();
-        fs::rename(&log, &rotated)?;
-        fs::write(&log, "2,1\n")?;
-        if is_clock_back {
-            fs::File::open(&log)?.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1_000_000_000))?;
-        }
-        station.watch(&[])?;
-        assert_eq!(station.wait_to_read("level.csv", "2,1\n")?, Read::plainly("2,1\n"));
-        station.wait_to_read("level.csv.1", "1,1\n1,2\n")?;
-
-        station.sync_and_kill()?;
-        fs::rename(&rotated, &log)?;
-        station.watch(&[])?;
-        let read = station.wait_to_read("level.csv", "1,1\n1,2\n")?;
-        assert_eq!(read, Read::against("1,1\n1,2\n", &["2,1\n"]), "{is_clock_back}");
-    }
-    Ok(())
-}
-
-#[test]
-fn a_gateways_own_card_from_before_a_rotation_has_lost_rows_only_if_the_loggers_folder_is_on_it() -> Result<()>
-{
-    for is_on_it in [true, false] {
-        let station = Station::new()?;
-        let (log, rotated) = (station.logger.join("level.csv"), station.logger.join("level.csv.1"));
-        station.watch(&[])?;
-        ["1,1\n", "1,2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-        station.sync_and_kill()?;
-        let image = Image::of(station.gateway())?;
-        fs::rename(&log, &rotated)?;
-        fs::write(&log, "2,1\n")?;
-        station.watch(&[])?;
-        station.wait_to_read("level.csv", "2,1\n")?;
-        station.wait_to_read("level.csv.1", "1,1\n1,2\n")?;
-        station.sync_and_kill()?;
-
-        image.restore(station.gateway())?;
-        station.gateway().set_flags([""; 0]);
-        station.gateway().sync()?;
-        station.gateway().stop();
-        let (rows, lost) = if is_on_it { ("1,1\n1,2\n3\n", &["2,1\n"][..]) } else { ("2,1\n3\n", &[][..]) };
-        if is_on_it {
-            fs::rename(&rotated, &log)?;
-        }
-        fs::write(&log, rows)?;
-        station.watch(&[])?;
-        assert_eq!(station.wait_to_read("level.csv", rows)?, Read::against(rows, lost));
-        assert_eq!(station.read("level.csv.1")?, Read::plainly("1,1\n1,2\n"));
-    }
-    Ok(())
-}
-
-/// A station whose card is put back, after `later` has been done to its log and sent. The log was [`OLD_ROWS`].
-fn put_back_after(later: impl Fn(&Station) -> Result<()>, has_the_folder: bool) -> Result<Station> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    OLD_ROWS.split_inclusive('\n').try_for_each(|row| station.log("level.csv", row))?;
-    station.sync_and_kill()?;
-    let (image, log) = (Image::of(station.gateway())?, station.logger.join("level.csv"));
-    let written = fs::metadata(&log)?.modified()?;
-    station.watch(&[])?;
-    later(&station)?;
-    station.sync_and_kill()?;
-
-    image.restore(station.gateway())?;
-    station.gateway().set_flags([""; 0]);
-    station.gateway().sync()?;
-    station.gateway().stop();
-    if has_the_folder {
-        files_under(&station.logger).iter().try_for_each(fs::remove_file)?;
-        fs::write(&log, OLD_ROWS)?;
-        fs::File::open(&log)?.set_modified(written)?;
-    }
-    Ok(station)
-}
-
-const OLD_ROWS: &str = "1,1\n1,2\n";
-
-/// Renames the log while the gateway watches, and begins the next with this row.
-fn rotate_in_view(station: &Station, to: &str, row: &str) -> Result<Read> {
-    let rows = fs::read_to_string(station.logger.join("level.csv"))?;
-    fs::rename(station.logger.join("level.csv"), station.logger.join(to))?;
-    station.wait_to_read(to, &rows)?;
-    station.log("level.csv", row)?;
-    station.wait_to_read("level.csv", row)
-}
-
-#[test]
-fn the_rows_that_a_card_which_was_put_back_lacks_are_named_behind_any_rotations() -> Result<()> {
-    let rotate = |station: &Station| rotate_in_view(station, "level.csv.1", "2,1\n").map(drop);
-    let add = |station: &Station| station.log("level.csv", "1,3\n");
-    for (later, lost) in [(rotate as fn(&Station) -> Result<()>, "2,1\n"), (add, "1,1\n1,2\n1,3\n")] {
-        for (has_the_folder, adds_a_row) in [(true, true), (true, false), (false, true)] {
-            let station = put_back_after(later, has_the_folder)?;
-            fs::write(station.logger.join("seen.csv"), "seen\n")?;
-            station.watch(&[])?;
-            station.wait_to_read("seen.csv", "seen\n")?;
-            if adds_a_row {
-                station.log("level.csv", "3,1\n")?;
-            }
-            let lost = if has_the_folder { &[lost][..] } else { &[] };
-            for (to, row) in [("level.csv.8", "4,1\n"), ("level.csv.9", "5,1\n")] {
-                let case = (has_the_folder, adds_a_row);
-                assert_eq!(rotate_in_view(&station, to, row)?, Read::against(row, lost), "{case:?}");
-            }
-        }
-    }
-    Ok(())
-}
-
-const DELETING: [&str; 3] = ["--watch-delete", "--watch-finished-after", "1s"];
-
-/// A station whose watcher has saved these rows one by one, and then deleted their file.
-fn having_deleted(name: &str, rows: &[&str]) -> Result<Station> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    rows.iter().try_for_each(|row| station.log(name, row))?;
-    station.gateway().stop();
-    station.watch(&DELETING)?;
-    wait_until("the file to be deleted", || Ok(!station.logger.join(name).exists()))?;
-    station.wait_to_read(name, &rows.concat())?;
-    Ok(station)
-}
-
-/// A new file, which is not deleted until this is dropped.
-fn held_open(station: &Station, name: &str, text: &str) -> Result<File> {
-    let mut file = File::create(station.logger.join(name))?;
-    file.write_all(text.as_bytes())?;
-    Ok(file)
-}
-
-#[test]
-fn the_warning_of_deleted_rows_outlasts_whatever_the_logger_does_until_it_is_settled() -> Result<()> {
-    let station = having_deleted("level.csv", &["1\n", "2\n"])?;
-    let (path, away) = (station.logger.join("level.csv"), station.logger.join(".away"));
-    let _open = held_open(&station, "level.csv", "3\n")?;
-    station.wait_to_read("level.csv", "1\n2\n3\n")?;
-    for text in ["4\n", "5\n", "6\n"] {
-        fs::write(&path, text)?;
-        assert_eq!(station.wait_to_read("level.csv", text)?, Read::against(text, &["1\n2\n3\n"]));
-    }
-    fs::rename(&path, &away)?;
-    station.log("other.csv", "the gateway has looked\n")?;
-    fs::write(&away, "6\n7\n")?;
-    fs::rename(&away, &path)?;
-    assert_eq!(station.wait_to_read("level.csv", "6\n7\n")?, Read::against("6\n7\n", &["1\n2\n3\n"]));
-
-    let first = station.versions("level.csv")?.pop().expect("there are several").id;
-    assert_eq!(exit_code(station.analyst(), &["settle", &first])?, 0);
-    assert_eq!(station.read("level.csv")?, Read::plainly("6\n7\n"));
-    Ok(())
-}
-
-#[test]
-fn a_gateway_that_has_lost_its_cursors_hides_no_deleted_rows_and_warns_of_none_that_it_still_has()
--> Result<()> {
-    let station = having_deleted("level.csv.1", &["1\n"])?;
-    let _open = [held_open(&station, "level.csv", "2\n")?, held_open(&station, "rain.csv", "2\n")?];
-    ["level.csv", "rain.csv"].iter().try_for_each(|name| station.wait_to_read(name, "2\n").map(drop))?;
-    station.gateway().stop();
-    fs::remove_dir_all(station.gateway().data_dir().join("watch"))?;
-    for name in ["level.csv", "rain.csv"] {
-        fs::write(station.logger.join(name), "2\n3\n")?;
-    }
-    station.watch(&DELETING)?;
-    ["level.csv", "rain.csv"].iter().try_for_each(|name| station.wait_to_read(name, "2\n3\n").map(drop))?;
-    fs::rename(station.logger.join("level.csv"), station.logger.join("level.csv.1"))?;
-    assert_eq!(station.wait_to_read("level.csv.1", "2\n3\n")?, Read::against("2\n3\n", &["1\n"]));
-    fs::write(station.logger.join("rain.csv"), "4\n")?;
-    assert_eq!(station.wait_to_read("rain.csv", "4\n")?, Read::plainly("4\n"));
-    Ok(())
-}
-
-#[test]
-fn a_log_that_is_rotated_onto_deleted_rows_during_a_stop_has_lost_none_of_its_own() -> Result<()> {
-    let station = having_deleted("level.csv.1", &["1\n"])?;
-    let _open = held_open(&station, "level.csv", "2\n")?;
-    station.wait_to_read("level.csv", "2\n")?;
-    station.log("level.csv", "3\n")?;
-    station.gateway().stop();
-    fs::rename(station.logger.join("level.csv"), station.logger.join("level.csv.1"))?;
-    let _next = held_open(&station, "level.csv", "4\n")?;
-    station.watch(&DELETING)?;
-    assert_eq!(station.wait_to_read("level.csv.1", "2\n3\n")?, Read::against("2\n3\n", &["1\n"]));
-    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::plainly("4\n"));
-    Ok(())
-}
-
-#[test]
-fn a_wiped_gateway_warns_of_any_file_that_had_been_growing_and_of_no_photograph() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    for (name, bytes) in [("gps.nmea", "a;"), ("gps.nmea", "b;"), ("camera.jpg", "old")] {
-        station.log(name, bytes)?;
-    }
-    station.sync_and_kill()?;
-    station.gateway().wipe()?;
-    station.gateway().sync()?;
-    ["gps.nmea", "camera.jpg"].iter().try_for_each(|name| fs::write(station.logger.join(name), "new"))?;
-    station.watch(&[])?;
-    assert_eq!(station.wait_to_read("gps.nmea", "new")?, Read::against("new", &["a;b;"]));
-    assert_eq!(station.wait_to_read("camera.jpg", "new")?, Read::plainly("new"));
-    Ok(())
-}
-
-#[test]
-fn a_file_that_is_rotated_while_the_gateway_is_off_has_lost_no_rows() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    ["1\n", "2\n", "3\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.gateway().stop();
-    fs::rename(station.logger.join("level.csv"), station.logger.join("old.csv"))?;
-    fs::write(station.logger.join("level.csv"), "4\n")?;
-    station.watch(&[])?;
-    station.wait_to_read("old.csv", "1\n2\n3\n")?;
-    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::plainly("4\n"));
-    Ok(())
-}
-
-#[test]
-fn a_file_that_was_deleted_in_a_loggers_pause_reads_whole_and_says_where_it_was_joined() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
-    for row in ["1\n", "22\n", "333\n"] {
-        fs::write(station.logger.join("level.csv"), row)?;
-        wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
-    }
-    station.sync_and_kill()?;
-    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
-    assert_eq!((read.status.code(), &*read.stdout), (Some(0), &b"1\n22\n333\n"[..]));
-
-    // A logger that replaces the file would have left just the same.
-    let mirror = station.mesh.root().join("mirror");
-    let mirrored = attempt(station.analyst(), &["get", "-r", "gateway-0/", "-o", &mirror.to_string_lossy()])?;
-    for said in [&read.stderr, &mirrored.stderr].map(|it| String::from_utf8_lossy(it)) {
-        assert_eq!(said.matches("`get gateway-0/level.csv --range 5-`").count(), 1, "{said}");
-    }
-    station.analyst().add_flags(["--s3=0"]);
-    station.analyst().start()?;
-    assert_eq!(served(station.analyst())?, "DoubtfulFile");
-
-    assert_eq!(exit_code(station.analyst(), &["settle", &station.versions("level.csv")?[0].id])?, 0);
-    assert_eq!(station.read("level.csv")?, Read::plainly("1\n22\n333\n"));
-    assert_eq!(served(station.analyst())?, "1\n22\n333");
-    Ok(())
-}
-
-/// Waits for a read to give this text, and returns the id that its warning of a join says to settle.
-fn join_in(station: &Station, text: &str) -> Result<Option<String>> {
-    let read = || attempt(station.analyst(), &["get", "gateway-0/level.csv"]);
-    wait_until("the files to be joined", || {
-        station.gateway().sync()?;
-        Ok(read()?.stdout == text.as_bytes())
-    })?;
-    let said = String::from_utf8_lossy(&read()?.stderr).into_owned();
-    Ok(said.split_once("accepts the whole with `settle ").map(|(_, rest)| rest[..64].to_owned()))
-}
-
-#[test]
-fn settling_a_join_does_not_end_the_warning_that_its_rows_have_dropped_out() -> Result<()> {
-    for is_settled_in_time in [true, false] {
-        let station = having_deleted("level.csv", &["1\n"])?;
-        let _open = held_open(&station, "level.csv", "2\n")?;
-        let join = join_in(&station, "1\n2\n")?.expect("it warns");
-        if is_settled_in_time {
-            let version = station.versions("level.csv")?.remove(0).id;
-            for id in [&join, &version] {
-                assert_eq!(exit_code(station.analyst(), &["settle", "--undo", id])?, 0);
-                assert_eq!(join_in(&station, "1\n2\n")?.as_ref(), Some(&join));
-                assert_eq!(exit_code(station.analyst(), &["settle", id])?, 0);
-                assert_eq!(station.read("level.csv")?, Read::plainly("1\n2\n"));
-            }
-        }
-        station.sync_and_kill()?;
-        station.gateway().wipe()?;
-        station.gateway().sync()?;
-        fs::write(station.logger.join("level.csv"), "3\n")?;
-        station.watch(&DELETING)?;
-        assert_eq!(station.wait_to_read("level.csv", "3\n")?, Read::against("3\n", &["1\n2\n"]));
-        assert_eq!(exit_code(station.analyst(), &["settle", &join])?, 0);
-        assert_eq!(station.read("level.csv")?, Read::against("3\n", &["1\n2\n"]));
-    }
-    Ok(())
-}
-
-#[test]
-fn settling_a_join_that_ends_with_an_empty_part_does_not_settle_the_next() -> Result<()> {
-    let station = having_deleted("level.csv", &["1\n"])?;
-    let open = held_open(&station, "level.csv", "2\n")?;
-    let first = join_in(&station, "1\n2\n")?;
-    open.set_modified(std::time::SystemTime::now())?;
-    wait_until("the write to be saved", || Ok(join_in(&station, "1\n2\n")? != first))?;
-    let join = join_in(&station, "1\n2\n")?.expect("it warns");
-    assert_eq!(exit_code(station.analyst(), &["settle", &join])?, 0);
-    assert_eq!(station.read("level.csv")?, Read::plainly("1\n2\n"));
-    drop(open);
-    wait_until("the file to be deleted", || Ok(!station.logger.join("level.csv").exists()))?;
-    let _open = held_open(&station, "level.csv", "3\n")?;
-    assert!(join_in(&station, "1\n2\n3\n")?.is_some());
-    Ok(())
-}
-
-#[test]
-fn retracting_a_files_last_row_does_not_end_the_warning_that_the_others_have_dropped_out() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    for rows in ["1\n", "1\n2\n", "1\n2\n-9\n"] {
-        station.log("level.csv", rows.split_inclusive('\n').next_back().unwrap_or_default())?;
-        station.wait_to_read("level.csv", rows)?;
-    }
-    station.sync_and_kill()?;
-    assert_eq!(exit_code(station.analyst(), &["retract", &station.versions("level.csv")?[0].id])?, 0);
-    station.gateway().wipe()?;
-    station.gateway().sync()?;
-    fs::write(station.logger.join("level.csv"), "4\n")?;
-    station.watch(&[])?;
-    assert_eq!(station.wait_to_read("level.csv", "4\n")?, Read::against("4\n", &["1\n2\n"]));
-    Ok(())
-}
-
-#[test]
 fn retracting_the_row_that_came_with_a_files_new_name_leaves_it_its_other_rows() -> Result<()> {
     const NAME: &str = "gateway-0/level.csv.1";
     for has_earlier_file in [true, false] {
@@ -928,47 +602,6 @@ fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> R
     let versions = station.versions("level.csv")?;
     assert!(versions[0].id == bad && versions[1].latest);
     assert_eq!(versions.iter().filter(|it| it.id == versions[1].id).count(), 1);
-    Ok(())
-}
-
-/// The text of `level.csv` as S3 gives it, or the code with which it refuses.
-fn served(node: &Node) -> Result<String> {
-    const GET: &str = "try: print(s3.get_object(**file)['Body'].read().decode())
-except s3.exceptions.ClientError as refusal: print(refusal.response['Error']['Code'])";
-    Ok(with_s3(node, GET)?.trim_end().to_owned())
-}
-
-#[test]
-fn a_log_that_was_seen_to_grow_reads_whole_with_no_warning_after_it_was_deleted() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
-    station.gateway().stop();
-    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
-    wait_until("the file to be deleted", || Ok(fs::read_dir(&station.logger)?.count() == 0))?;
-    station.log("level.csv", "3\n")?;
-    assert_eq!(station.wait_to_read("level.csv", "1\n2\n3\n")?, Read::plainly("1\n2\n3\n"));
-    station.analyst().add_flags(["--s3=0"]);
-    station.analyst().start()?;
-    assert_eq!(served(station.analyst())?, "1\n2\n3");
-    Ok(())
-}
-
-#[test]
-fn a_log_that_its_logger_empties_while_the_gateway_restarts_reads_as_the_new_file() -> Result<()> {
-    let station = Station::new()?;
-    station.watch(&[])?;
-    ["time,level\n1,1\n", "2,1\n"].iter().try_for_each(|rows| station.log("level.csv", rows))?;
-    let restart_with = |text: &str| {
-        fs::write(station.logger.join("level.csv"), text)?;
-        station.watch(&[])?;
-        station.wait_to_read("level.csv", text)
-    };
-    station.gateway().stop();
-    assert_eq!(restart_with("time,level\n3,1\n")?, Read::plainly("time,level\n3,1\n"));
-    // This is just what a power cut leaves of a file on a card that lies, once the logger has gone on.
-    station.gateway().kill();
-    assert_ne!(restart_with("time,level\n4\n")?, Read::plainly("time,level\n4\n"));
     Ok(())
 }
 
@@ -1102,27 +735,6 @@ fn compression_changes_no_name_so_no_file_hides_another() -> Result<()> {
     files.iter().try_for_each(|(name, text)| fs::write(station.logger.join(name), text))?;
     station.watch(&["--compress"])?;
     files.iter().try_for_each(|(name, text)| station.wait_to_read(name, text).map(drop))
-}
-
-#[test]
-fn a_file_renamed_onto_the_name_of_a_later_and_deleted_one_is_the_latest() -> Result<()> {
-    let station = Station::new()?;
-    let (current, event) = (station.logger.join("current.csv"), station.logger.join("event.csv"));
-    let wait_until_deleted = || wait_until("the file to be deleted", || Ok(!event.exists()));
-    let (mut held_open, rows) = (File::create(&current)?, "new,1\n".repeat(1000));
-    held_open.write_all(rows.as_bytes())?;
-    station.watch(&["--watch-delete", "--watch-finished-after=100ms"])?;
-    station.wait_to_read("current.csv", &rows)?;
-    station.log("event.csv", "old,1\n")?;
-    wait_until_deleted()?;
-
-    held_open.write_all(b"new,last\n")?;
-    fs::rename(current, &event)?;
-    drop(held_open);
-    wait_until_deleted()?;
-    station.sync_and_kill()?;
-    assert_eq!(station.read("event.csv")?, Read::against(&(rows + "new,last\n"), &["old,1\n"]));
-    Ok(())
 }
 
 #[test]

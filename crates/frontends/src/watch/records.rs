@@ -108,7 +108,9 @@ impl Encoding {
             plain * 4 + 1 >= characters.len()
         } else {
             let is_all_one_line = plain == characters.len() && plain < LONG_LINE;
-            (characters.iter().any(is_line_end) || is_all_one_line) && plain > 1 && plain * 10 >= characters.len() * 9
+            (characters.iter().any(is_line_end) || is_all_one_line)
+                && plain > 1
+                && plain * 10 >= characters.len() * 9
         }
     }
 

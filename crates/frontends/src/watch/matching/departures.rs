@@ -72,11 +72,16 @@ impl Matcher {
 
     /// Lets the cursors of files that have gone rest, unless a copy of one may be about to turn up.
     pub fn let_gone_rest(&mut self, cursors: &mut Cursors, handles: &Handles) {
-        let is_idle = |number| handles.get(number).is_none() && (cursors.are_many() || !self.missing.contains_key(&number));
-        let gone = Vec::from_iter(cursors.iter().filter(|&(number, it)| it.is_gone && is_idle(number)).map(|it| it.0));
+        let is_idle = |number| {
+            handles.get(number).is_none() && (cursors.are_many() || !self.missing.contains_key(&number))
+        };
+        let gone = Vec::from_iter(
+            cursors.iter().filter(|&(number, it)| it.is_gone && is_idle(number)).map(|it| it.0),
+        );
         for number in gone {
             // Only one that has a name can rest.
-            if cursors.get(number).is_some_and(|it| it.name.is_none()) && !self.missing.contains_key(&number) {
+            if cursors.get(number).is_some_and(|it| it.name.is_none()) && !self.missing.contains_key(&number)
+            {
                 cursors.remove(number);
             } else if cursors.rest(number, None) {
                 self.missing.remove(&number);
@@ -139,4 +144,3 @@ impl Scan<'_> {
             || is_likely && file.stat().is_ok_and(|it| it.len > cursor.stamp.len)
     }
 }
-

@@ -14,7 +14,7 @@ use crate::watch::source::Source;
 /// How many files one is compared with.
 const MAX_CANDIDATES: usize = 16;
 /// A file that has a row, and this many bytes, is like no other by chance.
-const DISTINCT_BYTES: u64 = 32;
+const DISTINCT_BYTES: u64 = 16;
 
 /// A cursor whose file has been found under another name.
 #[derive(Clone, Copy)]
@@ -58,21 +58,19 @@ impl Matcher {
     fn candidates<'a>(&self, scan: &'a Scan, stranger: &Stranger) -> Vec<(u64, &'a Cursor)> {
         let (stamp, former) = (stranger.found.stamp, stranger.former.as_ref().map(|(number, _)| *number));
         let is_candidate = |number: u64, cursor: &Cursor| {
-            if stamp.is_of_the_same_file(cursor.stamp) {
-                return cursor.known_len() > 0 || scan.is_surely_at(number, cursor, stranger.found);
+            if scan.may_be_at(number, cursor, stranger.found) {
+                return true;
             }
-            let is_copied_with_its_time = cursor.stamp.written_ns() == stamp.written_ns();
             // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
             let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
-            let may_be_a_copy = has_just_gone
-                && (cursor.is_distinct() || former.is_none() && !cursor.is_gone && cursor.is_log());
-            (1..=stamp.len).contains(&cursor.known_len())
-                && (may_be_a_copy || is_copied_with_its_time && has_just_gone)
+            let is_rotation = former.is_none() && (cursor.is_log() || self.replaced.contains(&number));
+            let has_its_time = cursor.stamp.written_ns() == stamp.written_ns();
+            let has_room_for_it = (1..=stamp.len).contains(&cursor.known_len());
+            has_just_gone && has_room_for_it && (cursor.is_distinct() || is_rotation || has_its_time)
         };
         let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
-        let mut candidates = Vec::from_iter(lost.filter(|&(number, cursor)| {
-            Some(number) != former && cursor.can_go_on() && is_candidate(number, cursor)
-        }));
+        let others = lost.filter(|&(number, cursor)| Some(number) != former && cursor.can_go_on());
+        let mut candidates = Vec::from_iter(others.filter(|&(number, cursor)| is_candidate(number, cursor)));
         candidates.sort_by_key(|&(number, cursor)| {
             let since = self.missing.get(&number).copied().unwrap_or(scan.now);
             Reverse((stamp.is_of_the_same_file(cursor.stamp), since))
@@ -82,7 +80,8 @@ impl Matcher {
     }
 
     /// A look may come between the copying of a file and its truncation or deletion. The copy then has a cursor of its
-    /// own, and the two would both be listed. So the cursor of the original takes the copy's place.
+    /// own, and the two would both be listed. So the cursor of the original takes the copy's place. It is
+    /// just so if a file is renamed onto one that had only its header.
     pub(super) fn follow_into_copies(&mut self, scan: &mut Scan, kept: &mut [(&str, &mut Found)]) {
         let just_lost = self.unclaimed.iter().copied().filter(|number| !self.missing.contains_key(number));
         for number in Vec::from_iter(just_lost.filter(|_| !scan.may_lack_files)) {
@@ -120,6 +119,12 @@ impl Scan<'_> {
             && !self.leaves_rows_behind(number, cursor, file)?)
     }
 
+    /// Whether a file has the cursor's inode. An empty one has no bytes to confirm that by.
+    fn may_be_at(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
+        let can_be_confirmed = cursor.known_len() > 0 && found.stamp.is_of_the_same_file(cursor.stamp);
+        can_be_confirmed || self.is_surely_at(number, cursor, found)
+    }
+
     /// An inode cannot be given to another file while it is open.
     fn is_surely_at(&self, number: u64, cursor: &Cursor, found: &Found) -> bool {
         let is_open = self.handles.get(number).is_some() && found.stamp.is_of_the_same_file(cursor.stamp);
@@ -134,9 +139,7 @@ impl Scan<'_> {
         stranger: &Stranger,
         file: &Source,
     ) -> io::Result<bool> {
-        if cursor.origin == Origin::Lost
-            || !self.is_surely_at(number, cursor, stranger.found)
-        {
+        if cursor.origin == Origin::Lost || !self.is_surely_at(number, cursor, stranger.found) {
             return Ok(false);
         }
         let verdict = self.judge(number, cursor, stranger.name, file, false)?;
@@ -149,12 +152,11 @@ impl Scan<'_> {
         let may_be_copy = |found: &Found| {
             let Some(copy) = found.number.and_then(|own| self.cursors.get(own)) else { return false };
             let is_begun = copy.saved.len < cursor.known_len().min(LONG_BYTES * 2);
-            found.stamp.len >= cursor.known_len()
-                && copy.earlier.len == 0
-                && (is_begun || opening(copy) == opening(cursor))
+            let is_alike = cursor.is_distinct() && (is_begun || opening(copy) == opening(cursor));
+            let has_room_for_it = found.stamp.len >= cursor.known_len() && copy.earlier.len == 0;
+            has_room_for_it && (is_alike || self.may_be_at(number, cursor, found))
         };
-        let mut copies =
-            Vec::from_iter((0..kept.len()).filter(|&at| cursor.is_distinct() && may_be_copy(kept[at].1)));
+        let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| may_be_copy(kept[at].1)));
         copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
             let file = self.open(kept[at].0, kept[at].1);

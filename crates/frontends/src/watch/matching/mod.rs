@@ -40,6 +40,8 @@ pub struct Matcher {
     missing: BTreeMap<u64, Instant>,
     /// Those that this look has found none for, so far.
     unclaimed: BTreeSet<u64>,
+    /// Those whose names it has found with other files.
+    replaced: BTreeSet<u64>,
 }
 
 /// What one scan works on.
@@ -112,6 +114,7 @@ impl Matcher {
                 kept.push((name.as_str(), found));
             }
         }
+        self.replaced = strangers.iter().filter_map(|it| Some(it.former.as_ref()?.0)).collect();
         // Of two links to one file, the one that had a cursor is to have the next.
         strangers.sort_by_key(|it| it.former.is_none());
         // A file that has moved is displaced by nothing, so all moves are found before any name is taken.

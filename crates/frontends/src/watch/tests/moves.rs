@@ -247,3 +247,32 @@ fn a_log_with_two_links_is_saved_once_and_is_rotated_by_losing_one() {
     assert_eq!(logger.rest(), 2);
     logger.assert_lists(&[("a-monday.csv", "1\n2\n3\n"), ("current.csv", "4\n")]);
 }
+
+#[test]
+fn a_log_that_is_rotated_onto_a_file_with_no_rows_is_listed_once() {
+    for (header, is_restarted) in [("", false), ("", true), ("h\n", false), ("h\n", true)] {
+        let mut logger = Logger::new();
+        logger.append("a.1.csv", header);
+        logger.append("a.csv", &format!("{header}1\n"));
+        logger.rest();
+        logger.rename("a.1.csv", "a.2.csv");
+        logger.rename("a.csv", "a.1.csv");
+        if is_restarted {
+            logger.restart();
+        }
+        logger.rest();
+        let mut listed = logger.listed();
+        listed.sort();
+        assert_eq!(listed, [("a.1.csv".into(), format!("{header}1\n")), ("a.2.csv".into(), header.into())]);
+    }
+}
+
+#[test]
+fn a_short_log_that_is_copied_and_emptied_is_listed_once() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["h\n1\n"]);
+    fs::copy(logger.path("a.csv"), logger.path("a.csv.1")).unwrap();
+    logger.write("a.csv", "");
+    logger.rest();
+    logger.assert_lists(&[("a.csv.1", "h\n1\n"), ("a.csv", "")]);
+}

@@ -169,7 +169,8 @@ impl Tracker {
                 >= self.options.finished_after.max(Duration::from_secs(1)),
             has_allowance: self.allowance.is_left(),
         };
-        let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) = (uncut.cut()?, &uncut);
+        let (Cut { end, is_rows, ends_a_line, only_grows }, Uncut { shape, tail, .. }) =
+            (uncut.cut()?, &uncut);
         let is_all_one_line = !shape.has_a_line();
         let since_s = match cursor.unended {
             Some(it) if *tail == Tail::Unchanged || *tail == Tail::Grown && is_all_one_line => {
