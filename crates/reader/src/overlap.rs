@@ -121,8 +121,12 @@ impl Overlap {
         let first = match first_row(&older, evidence).await? {
             Row::Text(row) => row,
             Row::Binary => {
-                return remembered(question, evidence, self.shares_records(&older, &newer, is_near, evidence))
-                    .await;
+                return remembered(
+                    question,
+                    evidence,
+                    self.shares_records(&older, &newer, is_near, evidence),
+                )
+                .await;
             }
             Row::None => return remembered(question, evidence, async { Some(false) }).await,
         };

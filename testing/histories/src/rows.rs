@@ -213,7 +213,9 @@ impl Station {
         for (name, (rows, _)) in &files {
             rows.iter().for_each(|row| places.entry(row).or_default().push(name));
         }
-        if let Some(row) = ledger.owed.iter().find(|row| !places.contains_key(row)) {
+        // Another card may have saved a later state.
+        let is_excused = |row: &Row| ledger.is_past_unknown && row.starts_with(b"{");
+        if let Some(row) = ledger.owed.iter().find(|row| !places.contains_key(row) && !is_excused(row)) {
             anyhow::bail!("missing: no listed file has the row {:?}", String::from_utf8_lossy(row));
         }
         for (row, names) in places.iter().filter(|(row, names)| names.len() > ledger.written[**row]) {
