@@ -33,7 +33,7 @@ pub(crate) struct Overlap {
     /// Where it is listed.
     pub name: String,
     older: Side,
-    heirs: Vec<(Side, Option<String>, Kinship)>,
+    heirs: Vec<(Side, Heir)>,
     reach: Reach,
     has_grown: bool,
     is_settled: bool,
@@ -65,13 +65,13 @@ impl Overlap {
         if heirs.is_empty() {
             return Ok(None);
         }
-        let side = |Heir { end, name, kind }| {
-            Ok((Side::of(&Parts::new(end, files.snapshot, files.visibility))?, name, kind))
+        let with_side = |heir: Heir| {
+            Ok((Side::of(&Parts::new(heir.end.clone(), files.snapshot, files.visibility))?, heir))
         };
         Ok(Some(Self {
             name,
             older: Side::of(shown)?,
-            heirs: heirs.into_iter().map(side).collect::<Result<_>>()?,
+            heirs: heirs.into_iter().map(with_side).collect::<Result<_>>()?,
             reach,
             has_grown: files.had_grown(end)?,
             is_settled: files.visibility.is_settled(shown.last.key.id),
@@ -81,7 +81,7 @@ impl Overlap {
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
         let mut unsure = None;
-        for (heir, name, _) in self.heirs.iter().filter(|(.., kind)| *kind != Kinship::LaterVersion) {
+        for (heir, Heir { name, .. }) in self.heirs.iter().filter(|(_, it)| it.may_hide) {
             match self.older.is_start_of(heir, evidence).await {
                 Some(true) => return Finding::Repeated(name.clone()),
                 Some(false) => {}
@@ -91,7 +91,7 @@ impl Overlap {
         if self.is_settled {
             return Finding::Apart;
         }
-        for (heir, name, kind) in &self.heirs {
+        for (heir, Heir { name, kind, .. }) in &self.heirs {
             let Some(name) = name else { continue };
             // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
             if *kind == Kinship::Next && self.reach == Reach::Station {
@@ -121,12 +121,8 @@ impl Overlap {
         let first = match first_row(&older, evidence).await? {
             Row::Text(row) => row,
             Row::Binary => {
-                return remembered(
-                    question,
-                    evidence,
-                    self.shares_records(&older, &newer, is_near, evidence),
-                )
-                .await;
+                return remembered(question, evidence, self.shares_records(&older, &newer, kind, evidence))
+                    .await;
             }
             Row::None => return remembered(question, evidence, async { Some(false) }).await,
         };
@@ -148,23 +144,21 @@ impl Overlap {
         remembered(question, evidence, search).await
     }
 
-    /// Files that are not text share records if one has the other's last in the same place. Two that grew do so too if
-    /// they begin alike, beyond any header.
+    /// Files that are not text share records if one has the other's last in the same place, or they begin alike beyond any
+    /// header. That last is not asked of each picture that a camera saves under one name.
     async fn shares_records(
         &self,
         older: &Layout,
         newer: &Layout,
-        is_near: bool,
+        kind: Kinship,
         evidence: &impl Evidence,
     ) -> Option<bool> {
-        let mut samples = vec![last_records(older, evidence).await?];
-        if is_near {
-            samples.push(last_records(newer, evidence).await?);
-        }
-        samples.extend(self.has_grown.then_some(BEYOND_A_HEADER));
-        for range in
-            samples.into_iter().filter(|it| !it.is_empty() && it.end <= older.stat.size.min(newer.stat.size))
-        {
+        let (last, newer_last) = (last_records(older, evidence).await?, last_records(newer, evidence).await?);
+        let first = BEYOND_A_HEADER.start..BEYOND_A_HEADER.end.min(last.end).min(newer_last.end);
+        let asks_first =
+            first.start + RECORDS_BYTES / 2 <= first.end && (self.has_grown || kind != Kinship::Next);
+        let is_in_both = |it: &Range<u64>| !it.is_empty() && it.end <= older.stat.size.min(newer.stat.size);
+        for range in [last, newer_last].into_iter().chain(asks_first.then_some(first)).filter(is_in_both) {
             let sample = evidence.bytes_of(older, range.clone()).await?;
             if sample.iter().any(|&byte| byte != 0) && evidence.bytes_of(newer, range).await? == sample {
                 return Some(true);

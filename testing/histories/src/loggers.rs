@@ -23,7 +23,9 @@ const LOGS: [&str; 5] = [ROTATED[0], COPIED[0], EMPTIED, INCOMING[0], INCOMING[1
 pub const LOG_PATTERNS: [&str; 5] = ["level*.csv", "rain.log*", "flow.csv", "incoming/*", "done/*.csv"];
 
 const WINDOW_ROWS: usize = 6;
-const RECORDING_BYTES: usize = 6000;
+const RECORDING_BYTES: usize = 12_000;
+/// Nothing tells two recordings that share less than a few kilobytes from two that share a header.
+const FIRST_RECORDS: usize = 110;
 
 pub type Row = Vec<u8>;
 
@@ -39,6 +41,8 @@ pub struct Ledger {
     pub are_logs_declared: bool,
     /// Whether the gateway's card may be changed before it has sent what it has saved.
     pub may_lose_its_card: bool,
+    /// Whether a crash may have hidden from the gateway what it had saved last.
+    pub has_crashed: bool,
     /// Whether something has happened after which no gateway could know whether two files share rows.
     pub is_past_unknown: bool,
 }
@@ -247,7 +251,7 @@ impl Loggers<'_> {
     /// The recording has its full length from the start. It is put away now and then.
     fn fill_in_record(&mut self) -> io::Result<()> {
         let mut bytes = rows_of(&self.bytes_of(RECORDING).unwrap_or_default()).concat();
-        bytes.extend(self.rows(2, "\x01\x02"));
+        bytes.extend(self.rows(if bytes.is_empty() { FIRST_RECORDS } else { 2 }, "\x01\x02"));
         bytes.resize(RECORDING_BYTES, 0);
         self.folder.rewrite(RECORDING, bytes, self.record)?;
         let put_away = self.record.pick(&RECORDED);

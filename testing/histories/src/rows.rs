@@ -78,6 +78,7 @@ impl Station {
         self.gateway.now += after;
         self.gateway.watch(self.record.one_in(4), &mut self.record);
         if self.gateway.process.is_none() {
+            self.record.ledger.has_crashed = true;
             self.note_stop();
         }
     }
@@ -134,6 +135,7 @@ impl Station {
         self.record.tell(format_args!("{fault}"));
         self.gateway.process = None;
         if fault == "a power cut" {
+            self.record.ledger.has_crashed = true;
             self.gateway.disk.crash(self.record.dice.u64(..));
             self.gateway.lose_unsynced_cursors()?;
         }
@@ -235,7 +237,7 @@ impl Station {
         let states =
             files.keys().filter(|name| name.starts_with(STATE.split('.').next().unwrap_or(STATE))).count();
         ensure!(
-            states <= 1 || self.deletes || ledger.is_past_unknown,
+            states <= 1 || self.deletes || ledger.has_crashed || ledger.is_past_unknown,
             "{STATE}: cluttered: it is listed {states} times"
         );
         tally.reads += files.len() as u64;

@@ -57,8 +57,8 @@ def main():
     for name, (latest, doubts) in sorted(files.items()):
         for doubt in doubts:
             print(name, doubt, file=sys.stderr)
-        if rivals := dataset.conflicts(latest):
-            print(name, f"has a conflicting version, from another disk or an earlier file: {rivals[-1].id.hex()}", file=sys.stderr)
+        if not dataset.is_aside(name, latest) and (rivals := dataset.conflicts(latest)):
+            print(name, f"has a conflicting version, from another disk: {rivals[-1].id.hex()}", file=sys.stderr)
         try:
             free_name = f"{name}~{latest.id.hex()[:8]}" if name in folder_names else name
             write_whole(arguments.out, free_name, dataset.contents(latest), written)

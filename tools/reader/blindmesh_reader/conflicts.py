@@ -76,7 +76,7 @@ class History:
         def conflicts(other):
             if not other.dot:
                 return False
-            is_own = self._is_in(own, other) and other.dot[:2] not in self._replaced
+            is_own = (other.era != latest.era or self._is_in(own, other)) and other.dot[:2] not in self._replaced
             has_other_rows = _is_same_file(other, latest) and not is_own and not begins_with(other)
             may_be_a_copys = other is greatest and other.era > latest.era and other not in same
             may_be_a_copys = may_be_a_copys and not any(_is_gathered_in(other, it, latest.era) for it in versions)
@@ -89,24 +89,10 @@ class History:
         later = [it for it in old if it and _is_dated_later(it, latest) and not self._is_before_upgrade(it, latest)]
         return list(filter(conflicts, others)) + later
 
-    def last_of_other_disks(self, latest, versions):
-        """The last of `versions` from each disk that the latest's own did not go on from."""
-        dots = [latest.dot]
-        own = self._past(dots, False)
-        for other in sorted(versions, key=lambda it: it.lateness(), reverse=True):
-            if latest.dot and other.dot and other is not latest and not self._is_in(own, other):
-                dots.append(other.dot)
-                own = self._past(dots, False)
-                yield other
-
     def on_the_disk_of(self, version):
         """A test of whether this version reaches another with no heard dot."""
         own = self._past([version.dot], False)
         return lambda other: bool(other.dot) and self._is_in(own, other)
-
-    def share_a_past(self, one, other):
-        ours, theirs = self._past([one.dot], False), self._past([other.dot], False)
-        return any(end and theirs.get(life) for life, end in ours.items())
 
     def is_proved_later(self, one, other):
         if not (one.dot and other.dot):

@@ -13,6 +13,7 @@ from .conflicts import History
 from .conventions import Refused, derive
 from .folder import Place
 from .losses import gaps, signed_losses, unused_spans
+from .places import Evidence, Places, file_of, said
 from .roster import Roster
 
 _LATEST_TIME = 2**63 - 1
@@ -101,30 +102,59 @@ class Dataset:
         self._parts = defaultdict(list)
         for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
-        self._stand_ins = list(filter(None, (self._stand_in(o) for parts in self._parts.values() for o in parts if o.hidden)))
-
-    def _stand_in(self, retracted):
-        """If this part gave its file a new name: the last rows before it that are shown, with its name and place."""
-        at, had_other_name = retracted.label.part, False
-        if at.offset == retracted.end() or derive("blindmesh/2 file", retracted.producer + at.file.to_bytes(8, "little")) in self._retracted:
-            return None
-        for part in sorted(self._parts[retracted.producer, at.file], key=lambda o: (o.label.part.offset, o.end()), reverse=True):
-            if part.end() == at.offset and (part.label.part.after == at.before or None in (part.label.part.after, at.before)):
-                had_other_name |= part.label.name != retracted.label.name
-                if not had_other_name:
-                    return None
-                at = part.label.part
-                if at.offset < part.end() and not part.hidden:
-                    label = part.label._replace(name=retracted.label.name)
-                    return replace(part, label=label, position=retracted.position, era=retracted.era, dot=retracted.dot)
-        return None
+        trusted = sorted((o for o in self.objects if not o.suspect), key=self._lateness)
+        self._places = Places(trusted, Evidence(self._station, self._is_later, self._is_on_disk_of, self._descends_from, self._text))
+        last_retracted = {(file_of(o), o.label.name): o for o in trusted if o.hidden and o.label.part}
+        stand_ins = ((o, self._places.shown_end(o)) for o in last_retracted.values())
+        self._stand_ins = [it for o, it in stand_ins if it and it.position == o.position]
 
     def files(self):
         """Under each full name, the object that it reads as or ends with, and what is doubtful about that."""
-        named = defaultdict(list)
+        named, listed = defaultdict(list), {}
         for found in sorted(self.objects + self._stand_ins, key=self._lateness, reverse=True):
-            named[f"{self.roster.machines[found.producer].station}/{found.label.name}"].append(found)
-        return {name: self._choose(versions) for name, versions in named.items() if not all(o.hidden for o in versions)}
+            named[f"{self._station(found)}/{found.label.name}"].append(found)
+        for name, end in self._places.asides().items():
+            if shown := self._places.shown_end(end):
+                listed[name] = end, *self._choose([end, shown] if end.hidden else [end])
+        for name, versions in named.items():
+            latest, doubts = self._choose(versions) if _has_a_version_to_read(versions) else (None, [])
+            if latest and not (latest.label.part and self._places.has_left_name(latest)):
+                listed[name] = latest, latest, doubts
+        files = {}
+        for name, (end, latest, doubts) in listed.items():
+            overlap = latest.label.part and self._places.overlap(end, latest)
+            if overlap == "shared" and not self._is_settled(latest):
+                doubts.append(f"may have rows that another file has too: {latest.id.hex()}")
+            if overlap != "start":
+                files[name] = latest, doubts
+        return files
+
+    def is_aside(self, name, latest):
+        return name != f"{self._station(latest)}/{latest.label.name}"
+
+    def _station(self, found):
+        return self.roster.machines[found.producer].station
+
+    def _is_later(self, one, other):
+        lesser, greater = sorted([one, other], key=lambda o: self._lateness(o)[:1] + self._lateness(o)[1][:2])
+        is_reversed = one.producer == other.producer and self._histories[one.producer].is_proved_later(lesser, greater)
+        return one is not other and (one is greater) != is_reversed
+
+    def _is_on_disk_of(self, earlier, later):
+        return earlier.producer == later.producer and (not earlier.dot or self._histories[later.producer].on_the_disk_of(later)(earlier))
+
+    def _descends_from(self, later, earlier):
+        joint = earlier.end(), earlier.label.part.after
+        ends = ((o.end(), o.label.part.after) for o in [later, *self._leading_up_to(later)])
+        return not earlier.end() or _has_marks(earlier) and joint in ends
+
+    def _text(self, last, with_retracted):
+        parts = self._parts[last.producer, last.label.part.file]
+        parts = [replace(o, hidden=False) for o in parts] if with_retracted else parts
+        try:
+            return b"".join(_marked(parts, last) if _has_marks(last) else _unmarked(parts, last.end()))
+        except (Refused, Unreadable):
+            return None
 
     def _choose(self, latest_first):
         shown = [o for o in latest_first if not o.hidden]
@@ -140,7 +170,8 @@ class Dataset:
         if gap_end or _is_unfinished(latest):
             doubts.append("has a latest version that is not all here")
             earlier = next((o for o in _tips(shown) if o is not latest and not _is_unfinished(o)), None)
-            if earlier and earlier.size() >= (gap_end or latest.size() + 1) and self._is_whole(earlier):
+            is_version = earlier and (said(latest) != "log" or file_of(earlier) == file_of(latest))
+            if is_version and earlier.size() >= (gap_end or latest.size() + 1) and self._is_whole(earlier):
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
@@ -198,21 +229,11 @@ class Dataset:
             except (Unreadable, Refused):
                 return False
 
-        def has_rows_of(other, one):
-            try:
-                text = b"".join(self.contents(one))
-                parts = self._parts[other.producer, other.label.part.file]
-                return begins_with(other, one) or not self._is_whole(other) and _has_all_that_came(text, parts, other)
-            except (Unreadable, Refused):
-                return False
-
         versions = self._versions[latest.producer, latest.label.name] + [o for o in self._stand_ins if o is latest]
         settled = list(filter(self._is_settled, versions))
         earlier = {part.id for last in [latest, *settled] for part in self._leading_up_to(last)}
         own = self._histories[latest.producer].conflicts(latest, versions, settled, begins_with)
-        lost = [*self._cut_off(latest), *self._taken_over(latest), *self._left_on_other_disks(latest)]
-        cut_off = {other.id: other for other, heir in lost if not any(has_rows_of(other, it) for it in [latest, heir])}.values()
-        found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest), *cut_off]
+        found = [*(other for other in own if other.id not in earlier), *self._of_other_gateways(latest)]
         found += self._saved_again(latest)
         return [other for other in found if not self._is_settled(other)]
 
@@ -223,8 +244,8 @@ class Dataset:
             parts = [o for o in self._parts[last.producer, last.label.part.file] if o.hidden and o.label.part.offset < o.end()]
             file = derive("blindmesh/2 file", last.producer + last.label.part.file.to_bytes(8, "little"))
             retracted += parts[-1:] if file in self._retracted else parts
-            start = last.label.part.file >> 40 == 0xFFFFFF and self._start_of(last)
-            last = start and self._version_before(start, with_retracted=True)
+            start = said(last) == "unknown" and self._start_of(last)
+            last = start and self._version_before(start)
         if not retracted or not _has_marks(latest):
             return []
         parts = self._parts[latest.producer, latest.label.part.file]
@@ -243,82 +264,14 @@ class Dataset:
 
         return list(filter(is_read, retracted))
 
-    def _cut_off(self, last):
-        """The last part of each earlier file of its name that no gateway saw the logger replace, and of the file after that."""
-        while last.label.part and _has_marks(last) and last.label.part.file >> 40 == 0xFFFFFF:
-            for rotated in self._parts.get((last.producer, last.label.part.file - 1), [])[:1]:
-                yield from self._cut_off(rotated)
-            start = self._start_of(last)
-            heir, last = last, start and self._displaced_by(start, last.label.part.file >> 39 & 1)
-            if not last:
-                return
-            yield last, heir
-
-    def _taken_over(self, latest):
-        """The same, for each file from which a part says that it may have taken this name."""
-        for part in self._trusted[self.roster.machines[latest.producer].station, latest.label.name]:
-            takeover = part.label.part and part.label.part.takeover
-            if takeover and (last := self._displaced_by(part, takeover == "if it grew")) and last is not latest:
-                yield last, max(self._parts[part.producer, part.label.part.file], key=Object.end)
-                yield from self._cut_off(last)
-
-    def _left_on_other_disks(self, latest):
-        """The same, for each file that another disk left under this name, and that this one went on without."""
-        history = self._histories[latest.producer]
-        versions = self._versions[latest.producer, latest.label.name] if latest.label.part else []
-        is_ours = history.on_the_disk_of(latest)
-        for other in history.last_of_other_disks(latest, versions):
-            if not other.label.part or other.label.part.file == latest.label.part.file or not self._start_of(other):
-                continue
-            theirs, is_theirs = self._start_of(other), history.on_the_disk_of(other)
-            last = is_ours(theirs) and self._last_of(other, lambda o: is_ours(o) or history.on_the_disk_of(o)(latest))
-            if last and last.label.name != other.label.name:
-                yield other, last
-                continue
-            first = min((o for o in versions if is_ours(o) and not is_theirs(o)), key=self._lateness, default=None)
-            is_since_an_image = history.share_a_past(latest, other) and not is_ours(theirs)
-            for after in filter(None, [first, latest]):
-                if not (after.label.part and after.label.part.file != other.label.part.file and self._start_of(after)):
-                    continue
-                is_unaware = after is first and is_since_an_image and after.label.part.file >> 40 != 0xFFFFFF
-                if is_unaware or self._lateness(theirs) > self._lateness(self._start_of(after)):
-                    heir, before = self._last_of(after), self._version_before(theirs)
-                    is_log = any(o and o.label.part and self._had_grown(o) for o in [heir, before])
-                    if self._has_dropped_out(other, not is_log):
-                        yield other, heir
-                        break
-
-    def _last_of(self, part, is_wanted=bool):
-        parts = self._parts[part.producer, part.label.part.file]
-        shown = (o for o in parts if not o.hidden and is_wanted(o))
-        return max(shown, key=lambda o: (o.end(), self._lateness(o)), default=None)
-
     def _start_of(self, part):
         parts = self._parts[part.producer, part.label.part.file]
         return min((o for o in parts if o.label.part.offset == 0), key=self._lateness, default=None)
 
-    def _had_grown(self, last):
-        return any(0 < o.label.part.offset < o.end() <= last.end() for o in self._parts[last.producer, last.label.part.file])
-
-    def _has_dropped_out(self, last, needs_growth):
-        is_renamed = any(
-            o.label.name != last.label.name and not o.hidden and o.end() >= last.end() and o.lateness() > last.lateness()
-            for o in self._parts[last.producer, last.label.part.file]
-        )
-        return not is_renamed and (not needs_growth or self._had_grown(last))
-
-    def _version_before(self, part, with_retracted=False):
+    def _version_before(self, part):
         versions = self._trusted[self.roster.machines[part.producer].station, part.label.name]
-        earlier = (o for o in versions if (with_retracted or not o.hidden) and self._lateness(o) < self._lateness(part))
+        earlier = (o for o in versions if self._lateness(o) < self._lateness(part))
         return max(earlier, key=self._lateness, default=None)
-
-    def _displaced_by(self, part, needs_growth):
-        """The version of its name before this part, if that is of another file, which has not gone on elsewhere."""
-        last = self._version_before(part)
-        if not last or not last.label.part:
-            return None
-        is_own = (last.producer, last.label.part.file) == (part.producer, part.label.part.file)
-        return last if not is_own and self._has_dropped_out(last, needs_growth) else None
 
     def _of_other_gateways(self, latest):
         ours, history = self.roster.machines[latest.producer], self._histories[latest.producer]
@@ -482,22 +435,18 @@ def _has_marks(part):
 
 
 def _is_joined(last):
-    return bool(last.label.part and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
+    return bool(last.label.part and not last.label.part.displaces and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
 
 
 def _is_unfinished(last):
     return bool(last.label.part and last.label.part.more_follows)
 
 
-def _has_all_that_came(text, parts, last):
-    """Whether a text has the bytes of each part of a file with gaps, and some of those end that file."""
-    shown = [it for it in parts if not it.hidden and it.label.part.offset < min(it.end(), last.end())]
-
-    def has(part):
-        place = part.sound_place()
-        return place and text.startswith(b"".join(part.plaintext(place)), part.label.part.offset)
-
-    return any(it.end() == last.end() for it in shown) and all(map(has, shown))
+def _has_a_version_to_read(latest_first):
+    """A log that is retracted does not give its name back."""
+    shown = next((o for o in latest_first if not o.hidden), None)
+    passed_over = latest_first[: latest_first.index(shown)] if shown else []
+    return shown and not any(not o.suspect and said(o) == "log" and file_of(o) != file_of(shown) for o in passed_over)
 
 
 def _tips(latest_first):

@@ -1,9 +1,9 @@
-"""Parts that disagree, which only a gateway that was restored from an image makes, and files with gaps."""
+"""Parts that disagree, which only a gateway that was restored from an image makes."""
 
 import unittest
 from dataclasses import dataclass
 
-from blindmesh_reader.dataset import _has_all_that_came, _unbroken_line
+from blindmesh_reader.dataset import _unbroken_line
 from blindmesh_reader.labels import Label, Part
 
 
@@ -38,14 +38,3 @@ class TwoLives(unittest.TestCase):
         both = [(0, "ab"), (2, "cd"), (4, "ef"), (2, "1"), (3, "2"), (4, "345")]
         self.assertEqual(read(*both[:5]), "abcdef")
         self.assertEqual(read(*both), "ab12345")
-
-
-class Gaps(unittest.TestCase):
-    def test_a_later_file_must_have_the_rows_on_both_sides(self):
-        torn = save((0, "ab"), (4, "ef"))
-        texts = [b"abcdef", b"abcdefg", b"abcde", b"abcd?fg", b"?bcdefg"]
-        self.assertEqual([_has_all_that_came(text, torn, torn[-1]) for text in texts], [True, True, False, False, False])
-
-    def test_a_file_that_ends_in_one_proves_nothing(self):
-        torn = save((0, "ab"), (4, ""))
-        self.assertFalse(_has_all_that_came(b"abcde", torn, torn[-1]))

@@ -1,4 +1,4 @@
-"""The reader warns of a watched file's rows just where `get` does."""
+"""The reader lists a watched folder's files, and warns of them, just as `get -r` does."""
 
 import contextlib
 import json
@@ -47,7 +47,7 @@ class Watched(unittest.TestCase):
         process.wait()
 
     def get(self):
-        command = [word for word in self.mesh.command("ada", "get", "gauge/level.csv") if word != "--json"]
+        command = [word for word in self.mesh.command("ada", "get", "gauge/level.csv", "--stale") if word != "--json"]
         return subprocess.run(command, capture_output=True, timeout=PATIENCE_S)
 
     def write(self, rows, mode="ab"):
@@ -62,23 +62,27 @@ class Watched(unittest.TestCase):
         shutil.rmtree(self.root / "gauge")
         shutil.copytree(self.root / "image", self.root / "gauge")
 
-    def assert_both_read(self, rows, lost=None):
-        """Each gives these rows, and warns only of the version that has the `lost` ones. Gives that version's id."""
+    def assert_both_read(self, rows, others=(), doubted=None):
+        """Each lists just these rows and the `others`, and warns only of the version that has the `doubted` ones. Gives its id."""
         for machine in ["gauge", "ada", *self.mesh.archives]:
             self.mesh.run(machine, "sync")
-        got = self.get()
+        mirror = Path(tempfile.mkdtemp(dir=self.root))
+        command = [word for word in self.mesh.command("ada", "get", "-r", "gauge/", "-o", mirror, "--stale") if word != "--json"]
+        got = subprocess.run(command, capture_output=True, timeout=PATIENCE_S)
+        copies = {str(path.relative_to(mirror)): path.read_bytes() for path in mirror.rglob("*") if path.is_file()}
         code, complaints, files = read(self.mesh.phrase, *(self.root / archive for archive in self.mesh.archives))
-        self.assertEqual((got.returncode, got.stdout, code, files["gauge/level.csv"]), (0, rows, 0, rows))
+        self.assertEqual((got.returncode, code, files), (0, 0, copies))
+        self.assertEqual((files.pop("gauge/level.csv"), sorted(files.values())), (rows, sorted(others)))
         named = set(re.findall("[0-9a-f]{64}", got.stderr.decode()))
         self.assertEqual(set(re.findall("[0-9a-f]{64}", complaints)), named)
-        self.assertEqual((len(named), bool(complaints), bool(got.stderr)), (int(bool(lost)), bool(lost), bool(lost)))
+        self.assertEqual(len(named), int(bool(doubted)))
         for version in named:
-            command = self.mesh.command("ada", "get", "gauge/level.csv", "--version", version, "-o", self.root / "lost")
+            command = self.mesh.command("ada", "get", "gauge/level.csv", "--version", version, "--stale", "-o", self.root / "doubted")
             subprocess.run(command, capture_output=True, check=True)
-            self.assertEqual((self.root / "lost").read_bytes(), lost)
+            self.assertEqual((self.root / "doubted").read_bytes(), doubted)
             return version
 
-    def test_deleted_rows_are_named_behind_later_files_until_that_is_settled(self):
+    def test_deleted_rows_stay_listed_behind_later_files(self):
         self.start_archives()
         with self.watching():
             self.write(b"1\n")
@@ -88,18 +92,42 @@ class Watched(unittest.TestCase):
         with self.watching("--watch-delete"):
             self.write(b"3\n")
             self.write(b"4\n")
-            for rows in [b"a\n", b"b\n", b"c\n"]:
-                self.write(rows, "wb")
-        version = self.assert_both_read(b"c\n", lost=b"1\n2\n3\n4\n")
-        self.mesh.run("ada", "settle", version)
-        self.assert_both_read(b"c\n")
+            self.write(b"5\n", "wb")
+        self.assert_both_read(b"5\n", [b"1\n2\n", b"3\n4\n"])
+
+    def test_a_file_that_was_cut_back_is_named_until_that_is_settled(self):
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.write(b"2\n")
+        self.log.write_bytes(b"1\n")
+        with self.watching():
+            self.write(b"3\n")
+        self.mesh.run("ada", "settle", self.assert_both_read(b"1\n3\n", [b"1\n2\n"], doubted=b"1\n2\n"))
+        self.assert_both_read(b"1\n3\n", [b"1\n2\n"])
+
+    def test_a_file_that_is_the_start_of_a_wiped_cards_is_left_out_under_any_name(self):
+        self.take_image()
+        self.start_archives()
+        with self.watching():
+            self.write(b"1\n")
+            self.write(b"2\n")
+            self.mesh.run("gauge", "sync")
+        with open(self.log, "ab") as file:
+            file.write(b"3\n")
+        self.log.rename(self.log.with_name("level.csv.1"))
+        self.put_image_back()
+        self.mesh.run("gauge", "sync")
+        with self.watching():
+            self.write(b"4\n")
+        self.assert_both_read(b"4\n", [b"1\n2\n3\n"])
 
     def retract_the_last_row(self):
         self.mesh.run("gauge", "sync")
         listing = subprocess.run(self.mesh.command("ada", "ls", "--versions", "gauge/level.csv"), capture_output=True, check=True)
         self.mesh.run("ada", "retract", json.loads(listing.stdout.splitlines()[0])["id"])
 
-    def test_rows_that_drop_out_are_named_though_the_last_was_retracted(self):
+    def test_rows_that_drop_out_stay_listed_though_the_last_was_retracted(self):
         self.start_archives()
         with self.watching():
             for row in [b"1\n", b"2\n", b"-9\n"]:
@@ -108,7 +136,7 @@ class Watched(unittest.TestCase):
         self.log.write_bytes(b"1\n")
         with self.watching():
             self.write(b"3\n")
-        self.assert_both_read(b"1\n3\n", lost=b"1\n2\n")
+        self.assert_both_read(b"1\n3\n", [b"1\n2\n"], doubted=b"1\n2\n")
 
     def test_a_retracted_row_that_a_restored_card_saves_again_is_named(self):
         self.start_archives()
@@ -123,7 +151,7 @@ class Watched(unittest.TestCase):
         self.mesh.run("gauge", "sync")
         with self.watching():
             self.write(b"3\n")
-        self.assert_both_read(b"1\n-9\n3\n", lost=b"1\n-9\n")
+        self.assert_both_read(b"1\n-9\n3\n", doubted=b"1\n-9\n")
 
     def test_a_file_keeps_its_new_name_though_the_row_that_came_with_that_is_retracted(self):
         self.start_archives()
@@ -155,16 +183,16 @@ class Watched(unittest.TestCase):
         self.log.rename(rotated)
         with self.watching():
             self.write(b"a\n")
-        self.assert_both_read(b"a\n")
+        self.assert_both_read(b"a\n", [b"1\n2\n"])
         rotated.rename(self.log)
         if is_the_gateways_card:
             self.put_image_back()
             self.mesh.run("gauge", "sync")
         with self.watching():
             self.write(b"3\n")
-        self.assert_both_read(b"1\n2\n3\n", lost=b"a\n")
+        self.assert_both_read(b"1\n2\n3\n", [b"a\n"])
         self.rotate_to(b"x\n")
-        self.assert_both_read(b"x\n", lost=b"a\n")
+        self.assert_both_read(b"x\n", [b"a\n", b"1\n2\n3\n4\n"])
 
     def rotate_to(self, rows):
         with self.watching():
@@ -172,13 +200,13 @@ class Watched(unittest.TestCase):
             self.log.rename(self.log.with_name("level.csv.2"))
             self.write(rows)
 
-    def test_so_are_rows_that_a_loggers_card_from_before_a_rotation_lacks(self):
+    def test_rows_stay_listed_that_a_loggers_card_from_before_a_rotation_lacks(self):
         self.rotate_and_go_back(is_the_gateways_card=False)
 
     def test_and_a_gateways(self):
         self.rotate_and_go_back(is_the_gateways_card=True)
 
-    def test_so_are_rows_that_an_old_card_added_to_a_file_that_has_been_rotated_since(self):
+    def test_so_do_rows_that_an_old_card_added_to_a_file_that_has_been_rotated_since(self):
         self.start_archives()
         with self.watching():
             self.write(b"1\n")
@@ -191,7 +219,7 @@ class Watched(unittest.TestCase):
         self.put_image_back()
         self.mesh.run("gauge", "sync")
         self.rotate_to(b"x\n")
-        self.assert_both_read(b"x\n", lost=b"1\n2\n")
+        self.assert_both_read(b"x\n", [b"1\n2\n", b"1\n4\n"], doubted=b"1\n2\n")
 
     def test_rows_that_one_card_gathered_and_its_copy_sent_later_are_no_conflict(self):
         with self.watching():
@@ -206,4 +234,4 @@ class Watched(unittest.TestCase):
             self.write(b"begun again\n", "wb")
             self.mesh.run("gauge", "sync")
         self.put_image_back()
-        self.assert_both_read(b"begun again\n")
+        self.assert_both_read(b"begun again\n", [b"1\n2\n3\n"])

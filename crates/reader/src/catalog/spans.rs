@@ -48,6 +48,9 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
         let keeps = "INSERT OR IGNORE INTO keepers VALUES (?, ?)";
         db.prepare_cached(keeps)?.execute(params![name, file])?;
     }
+    if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
+        db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;
+    }
     if part.offset == 0 {
         let station = name.split('/').next();
         let size = (!part.more_follows).then_some(details.size).map_or(-1, u64::cast_signed);
@@ -82,8 +85,8 @@ fn clamp(number: u64) -> i64 {
 pub(crate) enum Written {
     /// Those with this time, of a file that had this size or was too long for one part.
     Just(u64, u64),
-    /// Those with this time or a later one.
-    Since(u64),
+    /// Those from one time up to another.
+    Between(u64, u64),
 }
 
 impl Snapshot<'_> {
@@ -97,6 +100,21 @@ impl Snapshot<'_> {
         let mut select = self.db.prepare_cached("SELECT file FROM keepers WHERE name = ?")?;
         let files = select.query_map([name], |row| row.get(0).map(i64::cast_unsigned))?;
         Ok(files.collect::<Result<_, _>>()?)
+    }
+
+    /// The key of the first file after this place that began under a name with no knowledge of what that had.
+    pub fn next_unknown(
+        &self,
+        name: &str,
+        Rank { tier, major, minor }: Rank,
+        position: u64,
+    ) -> Result<Option<u64>> {
+        let select =
+            "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, position) > (?, ?, ?, ?)
+            ORDER BY tier, major, minor, position";
+        let (mut select, place) =
+            (self.db.prepare_cached(select)?, params![name, tier, major, minor, position]);
+        Ok(select.query_row(place, |row| row.get(0).map(i64::cast_unsigned)).optional()?)
     }
 
     /// The first start of aside names, such as `gauge/level~`, that is not below `from`.
@@ -131,15 +149,15 @@ impl Snapshot<'_> {
 
     /// The keys of the first few files that a station began in one rank, in order of their own times.
     pub fn files_begun(&self, station: &str, rank: Rank, written: Written, limit: usize) -> Result<Vec<u64>> {
-        let (condition, time_ns, size) = match written {
+        let (condition, time_ns, other) = match written {
             Written::Just(time_ns, size) => ("written = ?5 AND size IN (?6, -1)", time_ns, size),
-            Written::Since(time_ns) => ("written >= ?5", time_ns, 0),
+            Written::Between(first_ns, last_ns) => ("written BETWEEN ?5 AND ?6", first_ns, last_ns),
         };
         let mut select = self.db.prepare_cached(&format!(
             "SELECT file FROM beginnings WHERE station = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4
             AND {condition} ORDER BY written LIMIT ?7"
         ))?;
-        let params = params![station, rank.tier, rank.major, rank.minor, clamp(time_ns), clamp(size), limit];
+        let params = params![station, rank.tier, rank.major, rank.minor, clamp(time_ns), clamp(other), limit];
         let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
         Ok(files.collect::<Result<_, _>>()?)
     }

@@ -4,7 +4,7 @@ use blindmesh_seal::Displaces;
 
 use super::{Files, Place};
 use crate::Result;
-use crate::catalog::{Object, Written};
+use crate::catalog::{Object, Span, Written};
 use crate::versions::{Follow, Past};
 
 /// Of each later disk, no more files than this are compared with one that they may have been moved from.
@@ -12,6 +12,9 @@ const MAX_HEIRS_ELSEWHERE: usize = 64;
 /// A file may have grown unseen if it was among the last objects of its disk: so many if it had been growing, and so many if not.
 const LAST_OBJECTS_IF_GROWN: u64 = 4096;
 const LAST_OBJECTS: u64 = 64;
+
+/// A card that is put back is expected to be no more than a hundred days old.
+const OLDEST_COPY_NS: u64 = 100 * 86_400 * 1_000_000_000;
 
 /// A later file that may have an earlier one's rows.
 #[derive(Clone)]
@@ -21,6 +24,9 @@ pub(crate) struct Heir {
     /// The name under which it is listed. It has none if it has been overwritten.
     pub name: Option<String>,
     pub kind: Kinship,
+    /// Whether the earlier file is left out if it is the start of this one. A version that has overwritten an heir may
+    /// share its rows, and hides nothing.
+    pub may_hide: bool,
 }
 
 /// Why a file is an heir.
@@ -30,10 +36,8 @@ pub(crate) enum Kinship {
     Next,
     /// Another disk saved it next under the name, or went on with the same file differently.
     OfAnotherDisk,
-    /// Another disk found it under another name, with a time that fits.
+    /// It was found later under one of the file's names, or by another disk with a time that fits.
     Elsewhere,
-    /// It has overwritten an heir, and may have kept some of that one's rows.
-    LaterVersion,
 }
 
 /// How far to look for heirs.
@@ -59,12 +63,17 @@ impl Files<'_> {
             let kind = if self.is_on_disk_of(end, &next)? { Kinship::Next } else { Kinship::OfAnotherDisk };
             found.push((next, kind));
         }
-        if reach == Reach::Station {
-            found.extend(self.found_elsewhere(end, is_aside)?.into_iter().map(|it| (it, Kinship::Elsewhere)));
+        if reach == Reach::Station && end.part_end() > Some(0) {
+            let elsewhere = [self.found_under_its_names(end)?, self.found_by_their_times(end, is_aside)?];
+            found.extend(elsewhere.into_iter().flatten().map(|it| (it, Kinship::Elsewhere)));
         }
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {
-            for heir in self.as_heirs(part, kind)? {
+            for mut heir in self.as_heirs(part, kind)? {
+                // Of two files with the same bytes, only the earlier may be left out.
+                if !self.is_later(&heir.end, end)? {
+                    heir.may_hide = false;
+                }
                 if heir.end.key.id != end.key.id && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
                     heirs.push(heir);
                 }
@@ -78,52 +87,95 @@ impl Files<'_> {
         let (last, place) = self.follow(part)?;
         let mut heirs = Vec::from_iter(self.as_heir(&last, &place, kind)?);
         if matches!(place, Place::Overwritten)
-            && kind != Kinship::Elsewhere
             && let Some(latest) = self.last_of_each_era(&last.key.name)?.into_iter().next()
         {
             let (latest, place) = self.follow(latest)?;
-            heirs.extend(self.as_heir(&latest, &place, Kinship::LaterVersion)?);
+            heirs.extend(self.as_heir(&latest, &place, kind)?.map(|it| Heir { may_hide: false, ..it }));
         }
         Ok(heirs)
     }
 
     fn as_heir(&self, last: &Object, place: &Place, kind: Kinship) -> Result<Option<Heir>> {
-        Ok(self.shown_end(last)?.map(|end| Heir { end, name: place.name(last), kind }))
+        Ok(self.shown_end(last)?.map(|end| Heir { end, name: place.name(last), kind, may_hide: true }))
     }
 
-    /// The first parts of the files of later disks that this one may have been moved to, while no gateway saw that.
+    /// Parts of the files that have since come under this file's names from an unknown past. A card that is put back can
+    /// bring an old copy of a file that has long been rotated away.
+    fn found_under_its_names(&self, end: &Object) -> Result<Vec<Object>> {
+        let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
+        spans.dedup_by(|one, other| one.name == other.name);
+        for span in &spans {
+            let unknown = self.snapshot.next_unknown(&span.name, span.rank, span.last)?;
+            for span in self.spans_beside(unknown, end)?.iter().filter(|it| it.name == span.name).take(1) {
+                found.extend(self.first_in(span)?);
+            }
+            // A disk that is put back does not know that it was, so its first word under the name is doubted whatever it is.
+            let (mut above, mut rank) = (Vec::new(), span.rank.top_of_span());
+            while above.len() < MAX_HEIRS_ELSEWHERE
+                && let Some(first) = self.first_above(&span.name, rank)?
+            {
+                rank = first.key.rank.top_of_span();
+                above.push(first);
+            }
+            for first in above {
+                if !self.is_on_disk_of(end, &first)? {
+                    found.push(first);
+                }
+            }
+        }
+        let mut recent = Vec::new();
+        for other in found.into_iter().filter(|it| it.details.part.is_some() && it.file_id() != end.file_id())
+        {
+            let last = self.before(&other, |_| true)?;
+            let age_ns = last.map_or(0, |it| it.details.time_ns.saturating_sub(end.details.time_ns));
+            if age_ns <= OLDEST_COPY_NS {
+                recent.push(other);
+            }
+        }
+        Ok(recent)
+    }
+
+    /// Parts of the files of later disks that this one may have been moved to, while no gateway saw that.
     ///
-    /// A move keeps a file's time and size. But one that was still being written may have grown first.
-    fn found_elsewhere(&self, end: &Object, is_aside: bool) -> Result<Vec<Object>> {
-        let station = end.key.name.split('/').next().unwrap_or_default();
+    /// A move keeps a file's time and size. But one that was still being written may have grown first, and an old copy
+    /// has a time at which the file was growing.
+    fn found_by_their_times(&self, end: &Object, is_aside: bool) -> Result<Vec<Object>> {
+        let station = station_of(&end.key.name);
         let mut later = self.snapshot.next_rank_with_files(station, end.key.rank.of_span())?;
-        let size = end.part_end().unwrap_or_default();
-        if later.is_none() || size == 0 {
+        if later.is_none() {
             return Ok(Vec::new());
         }
-        let time_ns = end.details.time_ns;
-        let is_live = self.was_live(end)? || is_aside && self.is_displaced_by_another_disk(end)?;
-        let written = if is_live { Written::Since(time_ns) } else { Written::Just(time_ns, size) };
+        let (size, last_ns) = (end.part_end().unwrap_or_default(), end.details.time_ns);
+        let mut times = vec![Written::Just(last_ns, size)];
+        if self.was_live(end)? || is_aside && self.is_displaced_by_another_disk(end)? {
+            times.push(Written::Between(last_ns, u64::MAX));
+        }
+        if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
+            times.push(Written::Between(start.details.time_ns, last_ns));
+        }
         let mut found = Vec::new();
         while let Some(rank) = later {
-            for file in self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)? {
-                let spans = self.snapshot.spans_of(file)?;
-                for span in
-                    spans.iter().filter(|it| it.rank == rank && it.name.split('/').next() == Some(station))
-                {
-                    if let Some(other) = self.last_in(span)?
+            for &written in &times {
+                for file in self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)? {
+                    let span = self.spans_beside(Some(file), end)?.into_iter().find(|it| it.rank == rank);
+                    if let Some(other) = span.map(|it| self.last_in(&it)).transpose()?.flatten()
                         && other.file_id() != end.file_id()
-                        && self.is_later(&other, end)?
                         && !self.is_on_disk_of(end, &other)?
                     {
                         found.push(other);
-                        break;
                     }
                 }
             }
             later = self.snapshot.next_rank_with_files(station, rank)?;
         }
         Ok(found)
+    }
+
+    /// The spans of the file with this key, at the station of some object.
+    fn spans_beside(&self, file: Option<u64>, object: &Object) -> Result<Vec<Span>> {
+        let mut spans = file.map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
+        spans.retain(|span| station_of(&span.name) == station_of(&object.key.name));
+        Ok(spans)
     }
 
     fn is_displaced_by_another_disk(&self, end: &Object) -> Result<bool> {
@@ -148,4 +200,8 @@ impl Place {
             Self::GoesOn(_) | Self::Overwritten => None,
         }
     }
+}
+
+fn station_of(name: &str) -> &str {
+    name.split('/').next().unwrap_or(name)
 }

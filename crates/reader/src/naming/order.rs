@@ -41,6 +41,27 @@ impl Files<'_> {
         Ok(found)
     }
 
+    /// The first.
+    pub fn first_in(&self, span: &Span) -> Result<Option<Object>> {
+        let mut found = None;
+        self.each_in(span, |it| {
+            found = Some(it).filter(|it| it.key_of_file() == Some(span.file));
+            Ok(found.is_none())
+        })?;
+        Ok(found)
+    }
+
+    /// The first trusted object of a name that ranks above this.
+    pub fn first_above(&self, name: &str, rank: Rank) -> Result<Option<Object>> {
+        let mut found = None;
+        self.snapshot.scan(&Key { rank, position: i64::MAX, ..Key::before(name) }, |it| {
+            let is_named = it.key.name == name;
+            found = Some(it).filter(|it| is_named && self.is_trusted(it));
+            Ok(is_named && found.is_none())
+        })?;
+        Ok(found)
+    }
+
     /// Visits the trusted objects of a name from the start of a span to its end, for as long as `visit` says.
     pub fn each_in(&self, span: &Span, mut visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
         let from = Key { rank: span.rank, position: span.first.cast_signed(), ..Key::before(&span.name) };

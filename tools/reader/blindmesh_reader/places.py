@@ -1,0 +1,198 @@
+"""FORMAT.md, "Where a file is listed": moves, the files that are aside, and those that only begin another."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import cache
+from typing import Any
+
+# An object of `dataset`, which imports this module.
+Part = Any
+
+_NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
+_MAX_HEADINGS = 8
+
+
+@dataclass
+class Evidence:
+    """What a dataset knows of its objects."""
+
+    station: Callable[[Part], str]
+    is_later: Callable[[Part, Part], bool]
+    is_on_disk_of: Callable[[Part, Part], bool]
+    descends_from: Callable[[Part, Part], bool]
+    #: What a file reads as up to a part, or None if that cannot be read. With True, retracted parts are read too.
+    text: Callable[[Part, bool], bytes | None]
+
+
+def aside_name(name: str, tag: int) -> str:
+    dot = name.find(".", name.rfind("/") + 2)
+    stem, ending = (name, "") if dot < 0 else (name[:dot], name[dot:])
+    return f"{stem}~{tag:016x}{ending}"
+
+
+def said(it: Part) -> str:
+    """What an object says of the file that had its name."""
+    part = it.label.part
+    if not part:
+        return "version"
+    return str(part.displaces or ("unknown" if part.takeover or _is_unvouched(part) else "version"))
+
+
+def file_of(it: Part) -> tuple[bytes, int] | None:
+    return (it.producer, it.label.part.file) if it.label.part else None
+
+
+class Places:
+    """`trusted` are the objects that are not suspect, the earliest first."""
+
+    def __init__(self, trusted: list[Part], evidence: Evidence) -> None:
+        self._is = evidence
+        self._named: dict[tuple[str, str], list[Part]] = defaultdict(list)
+        self._parts: dict[object, list[Part]] = defaultdict(list)
+        self._ends: dict[object, dict[object, Part]] = defaultdict(dict)
+        for it in trusted:
+            self._named[evidence.station(it), it.label.name].append(it)
+            if it.label.part:
+                self._parts[file_of(it)].append(it)
+                self._ends[file_of(it)][it.label.name, it.era] = it
+        self._text = cache(lambda key: evidence.text(self._by_id[key], False))
+        self._by_id: dict[object, Part] = {}
+
+    def has_left_name(self, last: Part) -> bool:
+        later = self._later_ends(last)
+        elsewhere = [it for it in later if it.label.name != last.label.name]
+        if not elsewhere or later[-1].label.name == last.label.name:
+            return False
+        if not last.label.part.displaces and any(not it.label.part.displaces for it in elsewhere):
+            return False
+        return any(self._goes_on(last, it) for it in elsewhere)
+
+    def asides(self) -> dict[str, Part]:
+        """The last part of each file that is aside, by its full name."""
+        ends = (end for ends in self._ends.values() for end in ends.values())
+        return {f"{self._is.station(end)}/{name}": end for end in ends if (name := self._place(end)) not in (None, end.label.name)}
+
+    def shown_end(self, end: Part) -> Part | None:
+        """What a file reads as under the name of its last part, though that be retracted."""
+        if not end.hidden:
+            return end
+        at = end.label.part
+        for it in sorted(self._parts[file_of(end)], key=lambda it: (it.label.part.offset, it.end()), reverse=True):
+            if it.end() == at.offset and (it.label.part.after == at.before or None in (it.label.part.after, at.before)):
+                at = it.label.part
+                if not it.hidden and it.label.name == end.label.name:
+                    return it
+                if not it.hidden:
+                    label = it.label._replace(name=end.label.name)
+                    return replace(it, label=label, position=end.position, era=end.era, dot=end.dot)
+        return None
+
+    def overlap(self, end: Part, shown: Part) -> str | None:
+        """Says "start" if an heir begins with this file, and "shared" if one may have a row of it."""
+        heirs = [(self.shown_end(last), self._place(last), is_near) for last, is_near in self._heirs(end)]
+        readable = [(self._read(it), name, is_near) for it, name, is_near in heirs if it]
+        if not readable:
+            return None
+        ours = self._read(shown)
+        starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
+        if any(text is not None and text.startswith(start) for text, _, _ in readable for start in starts):
+            return "start"
+        shares = (_shares_rows(ours, text, is_near) for text, name, is_near in readable if name)
+        return "shared" if any(shares) else None
+
+    def _read(self, last: Part) -> bytes | None:
+        self._by_id[last.producer, last.id] = last
+        return self._text((last.producer, last.id))
+
+    def _heirs(self, end: Part) -> list[tuple[Part, bool]]:
+        """The last part of each, and whether it has taken this file's name or key."""
+        near = [it for it in self._later_ends(end) if not self._goes_on(end, it)]
+        after, word = self._successor(end)
+        near += [after] if word == "unknown" else []
+        names = {it.label.name for it in self._ends[file_of(end)].values()}
+        far = [
+            first
+            for first, *_ in self._parts.values()
+            if end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
+            if self._is.is_later(first, end)
+            if not self._is.is_on_disk_of(end, first) or first.label.name in names and first.label.part.displaces == "unknown"
+        ]
+        return [(self._follow(it), is_near) for some, is_near in [(near, True), (far, False)] for it in some]
+
+    def _follow(self, part: Part) -> Part:
+        return next((it for it in reversed(self._later_ends(part)) if self._goes_on(part, it)), part)
+
+    def _place(self, end: Part) -> str | None:
+        """The name of the file that ends with this part. It has none if it goes on, or was overwritten."""
+        later, name = self._later_ends(end), str(end.label.name)
+        after, word = self._successor(end)
+        if word == "version" or any(self._goes_on(end, it) for it in later):
+            return None
+        if not after and all(it.label.name != name for it in later):
+            return name
+        era = end.era[0] << 32 | end.era[1] if end.era else 0
+        return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1 if later else 0))
+
+    def _later_ends(self, end: Part) -> list[Part]:
+        ends = [it for it in self._ends.get(file_of(end), {}).values() if self._is.is_later(it, end)]
+        return sorted(ends, key=lambda it: sum(self._is.is_later(it, other) for other in ends))
+
+    def _goes_on(self, end: Part, later: Part) -> bool:
+        is_same_span = (end.label.name, end.era) == (later.label.name, later.era)
+        return is_same_span or self._is.is_on_disk_of(end, later) or self._is.descends_from(later, end)
+
+    def _successor(self, end: Part) -> tuple[Part, str | None]:
+        named = self._named[self._is.station(end), end.label.name]
+        others = [it for it in named if file_of(it) != file_of(end) and self._is.is_later(it, end)]
+        counted = [it for it in others if not it.hidden or said(it) == "log"]
+        if not counted:
+            return None, None
+        first, after = self._earliest(others), self._earliest(counted)
+        word = self._word_on(end, first)
+        return after, self._word_on(end, after) if word == "version" else word
+
+    def _earliest(self, some: list[Part]) -> Part:
+        found = some[0]
+        for it in some:
+            found = it if self._is.is_later(found, it) else found
+        return found
+
+    def _word_on(self, end: Part, after: Part) -> str:
+        part, word = after.label.part, said(after)
+        if not part:
+            return "version"
+        if word != "unknown" and self._is.is_on_disk_of(end, after):
+            return word
+        if word == "version":
+            may_be_state = end.label.part.displaces in (None, "version")
+        else:
+            is_of_rows = part.takeover == "of rows" or _is_unvouched(part) and not part.file >> 39 & 1
+            may_be_state = not part.displaces and not is_of_rows
+        had_grown = any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])
+        return "version" if may_be_state and not had_grown else "unknown"
+
+
+def _is_unvouched(part: Any) -> bool:
+    return not part.displaces and part.after is not None and part.file >> 40 == 0xFFFFFF
+
+
+def _first_row(text: bytes) -> bytes | None:
+    lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
+    about_logger = 4 if text.startswith(b'"TOA5"') else 0
+    rows = (line for at, line in enumerate(lines) if at >= about_logger and (at >= _MAX_HEADINGS or _NUMBER.search(line)))
+    return next(rows, None)
+
+
+def _shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool:
+    if older is None or newer is None:
+        return is_near
+    if min(older[:512], default=9) < 9:
+        ends = [len(text.rstrip(b"\0")) for text in (older, newer)]
+        samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, min(4096, *ends))] * (min(ends) >= 2176)
+        return any(any(older[it]) and it.stop <= min(len(older), len(newer)) and older[it] == newer[it] for it in samples)
+    ours, theirs = _first_row(older), _first_row(newer)
+    if ours is None or theirs is None:
+        return False
+    return ours == theirs or is_near and (theirs in older.split(b"\n") or ours in newer.split(b"\n"))
