@@ -61,6 +61,11 @@ impl Stamp {
         Self { changed, written: self.written.max(wal.written), ..self }
     }
 
+    /// The same, once its inode holds another file's bytes.
+    pub fn of_no_file(self) -> Self {
+        Self { inode: u64::MAX, born: None, ..self }
+    }
+
     /// A deleted file's number is soon given to another, but not with its time of birth.
     pub fn is_of_the_same_file(self, other: Self) -> bool {
         self.inode == other.inode && self.born.zip(other.born).is_none_or(|(one, other)| one == other)

@@ -139,7 +139,7 @@ impl Scan<'_> {
         let Some((own, Ok(stat))) = self.handles.get(number).map(|own| (own, own.stat())) else {
             return Ok(false);
         };
-        let is_overwritten = stat.links == 0 && !cursor.is_log();
+        let is_overwritten = stat.links == 0 && !cursor.is_log() && cursor.rows().is_none();
         if is_overwritten || stat.len <= cursor.saved.len || stat.id == file.stat()?.id {
             return Ok(false);
         }

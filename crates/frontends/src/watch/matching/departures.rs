@@ -117,7 +117,8 @@ impl Matcher {
             if !may_be_written {
                 scan.handles.close(number);
             }
-            if is_recent || may_be_written {
+            let has_room = !is_nameless || !scan.cursors.are_many();
+            if is_recent && has_room || may_be_written {
                 self.missing.insert(number, since);
             } else if is_nameless {
                 scan.cursors.remove(number);

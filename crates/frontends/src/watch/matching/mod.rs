@@ -163,7 +163,7 @@ impl Matcher {
             return Ok(());
         }
         if let Some(&(number, _)) = displaced {
-            self.displace(scan, number, verdict.displaces);
+            self.displace(scan, number, stamp, verdict.displaces);
         }
         let number = match moved {
             Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
@@ -179,14 +179,23 @@ impl Matcher {
         Ok(())
     }
 
-    fn displace(&mut self, scan: &mut Scan, number: u64, displaces: Displaces) {
+    /// Takes a cursor's name for the file with this stamp.
+    fn displace(&mut self, scan: &mut Scan, number: u64, by: Stamp, displaces: Displaces) {
+        let Some(old) = scan.cursors.get(number) else { return };
+        let (is_in_place, was_gone) = (old.stamp.is_of_the_same_file(by), old.is_gone);
         scan.has_displaced = true;
-        if displaces == Displaces::Version {
+        if is_in_place || displaces == Displaces::Version {
             scan.handles.close(number);
         }
-        // It may yet turn up as a copy, or among the files that were left for the next scan.
-        if displaces != Displaces::Version || scan.is_partial {
-            scan.cursors.update(number, |cursor| cursor.name = None);
+        // It may yet be written to, or turn up as a copy, or among the files that were left for the next scan.
+        let may_turn_up = !was_gone && (displaces != Displaces::Version || scan.is_partial);
+        if may_turn_up || scan.handles.get(number).is_some() {
+            scan.cursors.update(number, |cursor| {
+                cursor.name = None;
+                if is_in_place {
+                    cursor.stamp = cursor.stamp.of_no_file();
+                }
+            });
         } else {
             scan.cursors.remove(number);
             self.unclaimed.remove(&number);
