@@ -25,7 +25,7 @@ const MAX_HEADINGS: usize = 8;
 /// In a file that is not text, so many bytes stand for its last records,
 const RECORDS_BYTES: u64 = 256;
 /// and these for its first.
-const BEYOND_A_HEADER: Range<u64> = 2048..4096;
+const BEYOND_A_HEADER: Range<u64> = 2048..2048 + RECORDS_BYTES;
 
 /// A file that has heirs.
 #[derive(Clone)]
@@ -154,11 +154,12 @@ impl Overlap {
         evidence: &impl Evidence,
     ) -> Option<bool> {
         let (last, newer_last) = (last_records(older, evidence).await?, last_records(newer, evidence).await?);
-        let first = BEYOND_A_HEADER.start..BEYOND_A_HEADER.end.min(last.end).min(newer_last.end);
-        let asks_first =
-            first.start + RECORDS_BYTES / 2 <= first.end && (self.has_grown || kind != Kinship::Next);
+        let is_filled = BEYOND_A_HEADER.end <= last.end.min(newer_last.end);
+        let asks_first = is_filled && (self.has_grown || kind != Kinship::Next);
         let is_in_both = |it: &Range<u64>| !it.is_empty() && it.end <= older.stat.size.min(newer.stat.size);
-        for range in [last, newer_last].into_iter().chain(asks_first.then_some(first)).filter(is_in_both) {
+        for range in
+            [last, newer_last].into_iter().chain(asks_first.then_some(BEYOND_A_HEADER)).filter(is_in_both)
+        {
             let sample = evidence.bytes_of(older, range.clone()).await?;
             if sample.iter().any(|&byte| byte != 0) && evidence.bytes_of(newer, range).await? == sample {
                 return Some(true);

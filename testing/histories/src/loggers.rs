@@ -72,8 +72,11 @@ impl Ledger {
     }
 
     /// The watcher has deleted this file, so it must have saved it.
-    pub fn note_deleted(&mut self, file: &LoggedFile) {
-        if !self.may_lose_its_card {
+    pub fn note_deleted(&mut self, name: &str, file: &LoggedFile) {
+        if self.may_lose_its_card {
+            // A card from before knows nothing of that.
+            self.note_leaving(name, file);
+        } else {
             self.owed.extend(rows_of(&file.bytes));
         }
     }
@@ -120,8 +123,7 @@ impl Loggers<'_> {
             27 => self.move_out(log),
             28 => self.delete(log),
             29 => self.copy_aside(),
-            30 => self.correct(log),
-            31..34 => self.overwrite_state(),
+            30..34 => self.overwrite_state(),
             34..37 => self.slide_window(),
             _ => self.fill_in_record(),
         }
@@ -213,17 +215,16 @@ impl Loggers<'_> {
         self.folder.rewrite(INCOMING[2], bytes, self.record)
     }
 
-    /// Writes a log again, with another row in the place of its second.
-    fn correct(&mut self, name: &'static str) -> io::Result<()> {
-        let Some(file) = self.folder.files.get(name) else { return Ok(()) };
-        let (mut rows, seen_bytes) = (rows_of(&file.bytes), file.sightings.len);
+    /// Writes a log again, with another row in the place of its second. The gateway must have seen the rows after that.
+    pub fn correct(&mut self) -> io::Result<()> {
+        let name = self.record.pick(&LOGS);
+        let mut rows = rows_of(&self.bytes_of(name).unwrap_or_default());
         let is_unique = |row: &Row| self.record.ledger.written[row] == 1;
         if rows.len() < 4 || !rows.iter().all(is_unique) {
             return Ok(());
         }
-        // A gateway that last saw that row at the end cannot tell this from a log that was cut back.
-        let is_seen_beyond = seen_bytes.is_some_and(|seen| seen > rows[..2].concat().len());
-        self.record.ledger.is_past_unknown |= !is_seen_beyond || self.record.ledger.are_logs_declared;
+        // Both copies of a declared log stay.
+        self.record.ledger.is_past_unknown |= self.record.ledger.are_logs_declared;
         let wrong = std::mem::replace(&mut rows[1], self.rows(1, ""));
         self.record.ledger.withdraw(vec![wrong]);
         self.folder.rewrite(name, [HEADER, &rows.concat()].concat(), self.record)?;

@@ -40,9 +40,8 @@ impl Station {
         for _ in 0..station.record.dice.u32(STEPS) {
             station.step()?;
         }
-        station.gateway.boot(&mut station.record)?;
         station.loggers().end_rows()?;
-        station.leave_in_peace(true)?;
+        station.look_in_peace(true)?;
         Ok(Tally { histories: 1, gatherings: station.record.gatherings, ..station.oracle.tally })
     }
 
@@ -56,11 +55,8 @@ impl Station {
             30..55 => self.loggers().act().map(|()| self.look(LOOK_INTERVAL))?,
             55..57 => self.rotate_by_a_slow_copy()?,
             57..60 => self.pause()?,
-            60..76 => {
-                let publishes = self.swaps_cards || self.record.one_in(2);
-                self.gateway.boot(&mut self.record)?;
-                self.leave_in_peace(publishes)?;
-            }
+            60..62 => self.correct()?,
+            62..76 => self.leave_in_peace()?,
             76..82 => self.send_some()?,
             82..92 => self.harm()?,
             _ if self.swaps_cards => self.swap_cards()?,
@@ -83,16 +79,28 @@ impl Station {
         }
     }
 
+    /// A look comes between the copying and the truncation.
     fn rotate_by_a_slow_copy(&mut self) -> Result<()> {
-        self.loggers().end_rows()?;
         // The watcher would delete the log while it is copied, which leaves two files.
-        if !self.deletes {
-            self.loggers().copy_log()?;
-            self.gateway.now += LOOK_INTERVAL;
-            self.gateway.watch(false, &mut self.record);
-            self.loggers().empty_copied_log()?;
+        if self.deletes {
+            return Ok(());
         }
-        Ok(())
+        self.loggers().end_rows()?;
+        self.loggers().copy_log()?;
+        self.gateway.now += LOOK_INTERVAL;
+        self.gateway.watch(false, &mut self.record);
+        self.loggers().empty_copied_log()?;
+        if self.record.one_in(3) {
+            self.harm()?;
+        }
+        self.leave_in_peace()
+    }
+
+    fn correct(&mut self) -> Result<()> {
+        self.loggers().end_rows()?;
+        self.leave_in_peace()?;
+        self.loggers().correct()?;
+        self.leave_in_peace()
     }
 
     /// For long enough that every file is finished.
@@ -105,7 +113,14 @@ impl Station {
         Ok(())
     }
 
-    fn leave_in_peace(&mut self, publishes: bool) -> Result<()> {
+    /// What a card has not sent is lost with it, so one that may be changed sends all.
+    fn leave_in_peace(&mut self) -> Result<()> {
+        let publishes = self.swaps_cards || self.record.one_in(2);
+        self.look_in_peace(publishes)
+    }
+
+    fn look_in_peace(&mut self, publishes: bool) -> Result<()> {
+        self.gateway.boot(&mut self.record)?;
         self.record.tell(format_args!("-- peace"));
         self.record.ledger.witness(&mut self.gateway.logger);
         for _ in 0..LOOKS_IN_PEACE {

@@ -72,7 +72,8 @@ class Places:
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
         ends = (end for ends in self._ends.values() for end in ends.values())
-        return {f"{self._is.station(end)}/{name}": end for end in ends if (name := self._place(end)) not in (None, end.label.name)}
+        places = ((self._place(end), end) for end in ends)
+        return {f"{self._is.station(end)}/{name}": end for name, end in places if name not in (None, end.label.name)}
 
     def shown_end(self, end: Part) -> Part | None:
         """What a file reads as under the name of its last part, though that be retracted."""
@@ -80,7 +81,8 @@ class Places:
             return end
         at = end.label.part
         for it in sorted(self._parts[file_of(end)], key=lambda it: (it.label.part.offset, it.end()), reverse=True):
-            if it.end() == at.offset and (it.label.part.after == at.before or None in (it.label.part.after, at.before)):
+            marks = it.label.part.after, at.before
+            if it.end() == at.offset and (marks[0] == marks[1] or None in marks):
                 at = it.label.part
                 if not it.hidden and it.label.name == end.label.name:
                     return it
@@ -117,7 +119,7 @@ class Places:
             for first, *_ in self._parts.values()
             if end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
             if self._is.is_later(first, end)
-            if not self._is.is_on_disk_of(end, first) or first.label.name in names and first.label.part.displaces == "unknown"
+            if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
         ]
         return [(self._follow(it), is_near) for some, is_near in [(near, True), (far, False)] for it in some]
 
@@ -181,7 +183,8 @@ def _is_unvouched(part: Any) -> bool:
 def _first_row(text: bytes) -> bytes | None:
     lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
     about_logger = 4 if text.startswith(b'"TOA5"') else 0
-    rows = (line for at, line in enumerate(lines) if at >= about_logger and (at >= _MAX_HEADINGS or _NUMBER.search(line)))
+    numbered = list(enumerate(lines))[about_logger:]
+    rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line))
     return next(rows, None)
 
 
@@ -190,8 +193,9 @@ def _shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> boo
         return is_near
     if min(older[:512], default=9) < 9:
         ends = [len(text.rstrip(b"\0")) for text in (older, newer)]
-        samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, min(4096, *ends))] * (min(ends) >= 2176)
-        return any(any(older[it]) and it.stop <= min(len(older), len(newer)) and older[it] == newer[it] for it in samples)
+        samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, 2304)] * (min(ends) >= 2304)
+        in_both = (it for it in samples if it.stop <= min(len(older), len(newer)))
+        return any(any(older[it]) and older[it] == newer[it] for it in in_both)
     ours, theirs = _first_row(older), _first_row(newer)
     if ours is None or theirs is None:
         return False

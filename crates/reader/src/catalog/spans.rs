@@ -87,6 +87,8 @@ pub(crate) enum Written {
     Just(u64, u64),
     /// Those from one time up to another.
     Between(u64, u64),
+    /// Those up to a time, the latest first.
+    Before(u64),
 }
 
 impl Snapshot<'_> {
@@ -147,15 +149,18 @@ impl Snapshot<'_> {
             .optional()?)
     }
 
-    /// The keys of the first few files that a station began in one rank, in order of their own times.
+    /// The keys of the first few files that a station began in one rank, with these times of their own.
     pub fn files_begun(&self, station: &str, rank: Rank, written: Written, limit: usize) -> Result<Vec<u64>> {
         let (condition, time_ns, other) = match written {
             Written::Just(time_ns, size) => ("written = ?5 AND size IN (?6, -1)", time_ns, size),
-            Written::Between(first_ns, last_ns) => ("written BETWEEN ?5 AND ?6", first_ns, last_ns),
+            Written::Between(first_ns, last_ns) => {
+                ("written BETWEEN ?5 AND ?6 ORDER BY written", first_ns, last_ns)
+            }
+            Written::Before(time_ns) => ("written BETWEEN ?5 AND ?6 ORDER BY written DESC", 0, time_ns),
         };
         let mut select = self.db.prepare_cached(&format!(
             "SELECT file FROM beginnings WHERE station = ?1 AND tier = ?2 AND major = ?3 AND minor = ?4
-            AND {condition} ORDER BY written LIMIT ?7"
+            AND {condition} LIMIT ?7"
         ))?;
         let params = params![station, rank.tier, rank.major, rank.minor, clamp(time_ns), clamp(other), limit];
         let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;

@@ -69,12 +69,9 @@ impl Files<'_> {
         }
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {
-            for mut heir in self.as_heirs(part, kind)? {
-                // Of two files with the same bytes, only the earlier may be left out.
-                if !self.is_later(&heir.end, end)? {
-                    heir.may_hide = false;
-                }
-                if heir.end.key.id != end.key.id && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
+            for heir in self.as_heirs(part, kind)? {
+                // Of two files, only the earlier is left out, or warns.
+                if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
                     heirs.push(heir);
                 }
             }
@@ -148,9 +145,8 @@ impl Files<'_> {
         let (size, last_ns) = (end.part_end().unwrap_or_default(), end.details.time_ns);
         let mut times = vec![Written::Just(last_ns, size)];
         if self.was_live(end)? || is_aside && self.is_displaced_by_another_disk(end)? {
-            times.push(Written::Between(last_ns, u64::MAX));
-        }
-        if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
+            times.extend([Written::Between(last_ns, u64::MAX), Written::Before(last_ns)]);
+        } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
             times.push(Written::Between(start.details.time_ns, last_ns));
         }
         let mut found = Vec::new();
