@@ -35,6 +35,8 @@ pub struct Ledger {
     pub written: BTreeMap<Row, usize>,
     /// The rows that a gateway has had the chance to save, and that no logger has overwritten.
     pub owed: BTreeSet<Row>,
+    /// The rows that one has. A card that is put back cannot know that, and does not save them again.
+    overwritten: BTreeSet<Row>,
     /// Rows of files that have left the folder, which a gateway that keeps running can still read.
     pub moved_out: Vec<Row>,
     /// Whether the gateway is told which files are logs.
@@ -66,7 +68,8 @@ impl Ledger {
             let Sightings { len: before, has_grown, .. } = file.sightings;
             file.sightings =
                 Sightings { len, has_grown: has_grown || before.is_some() && before < len, is_open: true };
-            self.owed.extend(rows);
+            let may_be_owed = |row: &Row| !self.is_past_unknown || !self.overwritten.contains(row);
+            self.owed.extend(rows.into_iter().filter(may_be_owed));
         }
         self.owed.extend(self.moved_out.drain(..));
     }
@@ -92,6 +95,7 @@ impl Ledger {
     fn withdraw(&mut self, rows: Vec<Row>) {
         self.moved_out.retain(|row| !rows.contains(row));
         rows.iter().for_each(|row| _ = self.owed.remove(row));
+        self.overwritten.extend(rows);
     }
 }
 

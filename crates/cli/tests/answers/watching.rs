@@ -596,7 +596,7 @@ fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> R
     let bad = station.versions("level.csv")?.remove(0).id;
 
     assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
-    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    let read = doubted(station.analyst(), &["get", "gateway-0/level.csv"])?;
     assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
     assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
     let versions = station.versions("level.csv")?;
@@ -618,7 +618,7 @@ fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_confl
     fs::rename(draft, station.logger.join("level.csv"))?;
     let mut said = String::new();
     wait_until("the start to arrive", || {
-        let read = attempt(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
+        let read = insisting(&station.mesh["analyst-0"], &["get", "gateway-0/level.csv"])?;
         said = String::from_utf8_lossy(&read.stderr).into_owned();
         Ok(said.contains("has not all arrived") && read.stdout == old.as_bytes())
     })?;

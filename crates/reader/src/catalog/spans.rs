@@ -40,7 +40,8 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
     let span = params![file, name, tier, major, minor, key.position];
     let widen = "UPDATE spans SET first = min(first, ?6), last = max(last, ?6)
         WHERE file = ?1 AND name = ?2 AND tier = ?3 AND major = ?4 AND minor = ?5";
-    if db.prepare_cached(widen)?.execute(span)? == 0 {
+    let is_new = db.prepare_cached(widen)?.execute(span)? == 0;
+    if is_new {
         note_family(db, name)?;
         db.prepare_cached("INSERT INTO spans VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6)")?.execute(span)?;
     }
@@ -51,9 +52,9 @@ pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> 
     if part.offset == 0 && part.displaces == Some(Displaces::Unknown) {
         db.prepare_cached("INSERT OR IGNORE INTO unknowns VALUES (?2, ?3, ?4, ?5, ?6, ?1)")?.execute(span)?;
     }
-    if part.offset == 0 {
+    if is_new || part.offset == 0 {
         let station = name.split('/').next();
-        let size = (!part.more_follows).then_some(details.size).map_or(-1, u64::cast_signed);
+        let size = (!part.more_follows).then_some(part.offset.saturating_add(details.size)).map_or(-1, clamp);
         let beginning = params![station, tier, major, minor, clamp(details.time_ns), size, file];
         db.prepare_cached("INSERT OR IGNORE INTO beginnings VALUES (?, ?, ?, ?, ?, ?, ?)")?
             .execute(beginning)?;
@@ -132,7 +133,7 @@ impl Snapshot<'_> {
         Ok(select.query_map([start], |row| row.get(0))?.collect::<Result<_, _>>()?)
     }
 
-    /// The least rank above this one in which a station has begun a file.
+    /// The least rank above this one in which a station has a file.
     pub fn next_rank_with_files(
         &self,
         station: &str,
@@ -149,7 +150,7 @@ impl Snapshot<'_> {
             .optional()?)
     }
 
-    /// The keys of the first few files that a station began in one rank, with these times of their own.
+    /// The keys of the first few files that a station began or took up in one rank, with these times of their own.
     pub fn files_begun(&self, station: &str, rank: Rank, written: Written, limit: usize) -> Result<Vec<u64>> {
         let (condition, time_ns, other) = match written {
             Written::Just(time_ns, size) => ("written = ?5 AND size IN (?6, -1)", time_ns, size),

@@ -47,7 +47,9 @@ impl Doubt {
             | Self::Damaged(_) => Weight::Lack,
             // No row is missing, and the user is told which may be there twice.
             Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
-            Self::NoArchives | Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
+            // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
+            Self::NoArchives => Weight::Accepted,
+            Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
             Self::Dark(_) => Weight::Note,
             // A gateway that names an object as lost has confirmed that it had saved it.
