@@ -93,7 +93,8 @@ class Lies:
         about = {"name": last["name"], "size": size, "id": None}
         self.events.append({"k": "write", "who": "logger1", "way": "watch", "key": key, "unsure": True, **about})
         self.events[-1].update(t0=end, t1=end)
-        self.events.append({**self.quiet_read("get"), **about, "sha": digest(key, size), "t0": end + 1, "t1": end + 1})
+        folder = {"k": "folder", "who": "ada", "way": "get -r", "prefix": last["name"], "said": "", "code": 0}
+        self.events.append({**folder, "files": {last["name"]: [size, digest(key, size)]}, "t0": end + 1, "t1": end + 1})
 
     def b3_no_archive_has_a_replicated_object(self):
         self.take_an_object_from(7, "end")

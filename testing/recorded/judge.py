@@ -20,7 +20,7 @@ from .content import MARK, ROW, body, sha
 SCAN_S = 4  # A watched row counts as saved once its gateway has run undisturbed for this long: twenty scans.
 MILD = "You still have all that was replicated"
 # None of these says that an answer may be old or short.
-NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files")
+NO_EXCUSE = re.compile(rf"{MILD}|^! Left out \d+|was replaced by a version|is joined from several files|may have rows that")
 # Without `--stale`, a read that exits 0 may lack only what an admin has accepted, or what a gap that it names leaves out.
 ACCEPTED = re.compile(r"and written off|has retracted parts|has a gap|has suspect parts")
 # These doubts are about one file, and stay in a healed mesh until an admin decides. S3 answers 409 for them.
@@ -28,6 +28,8 @@ LASTING = re.compile(
     r"has a conflicting version|is joined from|that is suspect|has only suspect|has since been removed"
     r"|has not all arrived|an earlier disk damaged|suspect, and|known to an archive|said to be lost"
 )
+# What the name of a file that is aside has before its ending.
+KEY = re.compile(r"~[0-9a-f]{16}")
 HARMLESS = ("cut", "partition", "clock", "busy", "thin")  # To a machine's own work.
 MIB = {"gateway": 32, "archive": 256, "analyst": 512}
 
@@ -152,7 +154,7 @@ class Judge:
     def matches(self, name, got, read):
         """The writes that these bytes could be, each with the file's size."""
         found, span = [], got.get("span") or [None, None]
-        for w in self.writes[name]:
+        for w in self.writes[KEY.sub("", name)]:
             if w["t0"] > read["t1"]:
                 continue
             if w["way"] != "watch":
@@ -176,15 +178,32 @@ class Judge:
         """A write that was replicated before the read began, and is later than what it gave."""
         for new in self.writes[name]:
             if new["safe"] < read.get("pinned", read["t0"]) and self.hidden(new, read) is False:
+                if match is None and self.has_moved(new, read):
+                    continue
                 if match is None or (
                     new["size"] > match[1] if new["key"] == match[0]["key"] else match[0]["end"] < new["t0"]
                 ):
                     return new
-                if self.was_cut_off(new, match[0]["key"]):
+                if "files" in read and self.was_cut_off(new, match[0]["key"]) and not self.is_listed(new, read):
                     return new
 
+    def has_moved(self, write, read):
+        """Whether the logger has renamed this file, which then leaves its name."""
+        others = (writes[0] for name, writes in self.writes.items() if writes and "-old-" in name != write["name"])
+        return write["way"] == "watch" and any(w["key"] == write["key"] and w["t0"] <= read["t1"] for w in others)
+
+    def is_listed(self, write, read):
+        """Whether some file of a folder begins with what this write left, under whatever name."""
+        wanted, size = digest(write["key"], write["size"]), write["size"]
+        return any(
+            length >= size and digest(w["key"], size) == wanted
+            for name, got in read["files"].items()
+            if name.split("/")[0] == write["name"].split("/")[0]
+            for w, length in self.matches(name, {"size": got[0], "sha": got[1]}, read)
+        )
+
     def was_cut_off(self, write, key):
-        """Whether `key` is of a file that lost these rows in a fault. Only the logger's own rewriting may drop rows."""
+        """Whether `key` is of a file that lost these rows in a fault. They must then be in a file that is aside."""
         return any(
             key.startswith(cut["key"]) and write["size"] > cut["size"] for cut in self.cuts[write["name"], write["key"]]
         )
@@ -209,7 +228,7 @@ class Judge:
         """Judges what one read, listing or folder said of one name. `got` is None if it said that there is no "
         "such file."""
         station, doubts = name.split("/")[0], self.doubts(read, name)
-        is_watched = any(w["way"] == "watch" for w in self.writes[name][:1])
+        is_watched = any(w["way"] == "watch" for w in self.writes[KEY.sub("", name)][:1])
         found = self.matches(name, got, read) if got else [None]
         if got and not (read.get("stale") and "gap" in read["said"]):
             truth = (
@@ -348,7 +367,7 @@ class Judge:
             if read["view"] == "--names":
                 lines = {
                     name: {"size": size}
-                    if self.writes[name][:1] and self.writes[name][0]["way"] == "watch"
+                    if any(w["way"] == "watch" for w in self.writes[KEY.sub("", name)][:1])
                     else {"size": size, "id": id}
                     for name, id, size, _ in read["lines"]
                 }

@@ -24,10 +24,8 @@ UNORDERED = Cause("two disks wrote the name, and neither had heard of the other"
 COPIED = Cause("the same, and one was restored or cloned, so the guess may be wrong", may_be_older=True)
 LATE = Cause("a replaced gateway's write came too late for its replacement to have heard of it")
 OTHER_ROWS = Cause("another disk's file had rows that this one lacks")
-# WATCHING.md, "A file that has lost rows"
-BEGUN_AGAIN = Cause("a file lacks rows of an earlier one, and its gateway did not see the logger replace that")
-# WATCHING.md, "Deleting files"
-JOINED = Cause("the gateway deleted the file, and the logger made it again")
+# WATCHING.md, "Where the gateway cannot know"
+SHARED = Cause("a later file has some of this one's rows, or cannot be compared with it")
 # DESIGN.md, "The roster", rule 6
 SUSPECT = Cause("a later version is suspect")
 LAPSED = Cause("a removed admin had retracted it")
@@ -57,8 +55,7 @@ WORDS = {
     "An older blindmesh saved it too": [UNORDERED, COPIED],
     "Another disk of its machine went on with this file": [OTHER_ROWS, COPIED],
     "gateway of its station saved it too": [LATE],
-    "cut back or begun again": [BEGUN_AGAIN, OTHER_ROWS],
-    "is joined from several files": [JOINED],
+    "may have rows that": [SHARED],
     "has a later version that is suspect": [SUSPECT, GAP],
     "suspect, and cannot be opened here yet": [SUSPECT, GAP, LEFT_OUT],
     "beyond what this laptop takes": [],
@@ -76,6 +73,7 @@ ONLY_WARN = {
     "has a gap",
     "has suspect parts",
     "has retracted parts",
+    "may have rows that",
 }
 # The same for the codes in S3's header, and in JSON.
 CODES = {
@@ -87,8 +85,7 @@ CODES = {
     "gap": [GAP],
     "retracted": [GAP],
     "unfinished": [GAP],
-    "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, BEGUN_AGAIN],
-    "joined": [JOINED],
+    "conflict": [UNORDERED, COPIED, LATE, OTHER_ROWS, SHARED],
     "suspect": [SUSPECT, GAP],
     "lapsed": [LAPSED],
     "hidden": [LEFT_OUT],

@@ -91,14 +91,10 @@ def _play_on(mesh, plan):
         if step == SETTLE:
             settle(mesh)
             compare_all_ways(mesh, reads, dice)
-            for gateway in mesh.gateways:
-                gateway.disk.note_scan()
         else:
             _take_step(mesh, features, step, dice)
         for machine in mesh.machines:
             machine.check_alive()
-        for feature in features.values():
-            feature.after_each_step()
     if plan.steps and plan.steps[-1][1] == SETTLE:
         ways.copy_to_an_analyst(mesh, random.Random(f"{plan.seed} copy"))
 

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from ..fleet import machine
 from ..fleet.machine import json_lines, was_killed
-from .model import now
 from .story import PATIENCE_S, Failure, wait_until
 
 S3_PORT = 7434
@@ -134,11 +133,6 @@ class Gateway(Machine):
         self.card.mkdir()
         self.use_proxy_and_serve_s3()
         self.settings.update({"watch": str(self.card), "watch-interval": "100ms"})
-
-    def start(self):
-        if not self.is_running and self.disk:
-            self.station.breaks.append(now())
-        super().start()
 
     @property
     def station(self):

@@ -12,7 +12,7 @@ from ..fleet.samples import rows
 from ..fleet.streams import StreamLinks
 from .machine import Gateway, Machine
 from .model import Disk, Producer, Station
-from .oracle import Name
+from .oracle import Aside, Name, name_before_aside
 from .story import PATIENCE_S, Failure, only_if, wait_until
 
 ARCHIVE_PORT = 7433
@@ -115,7 +115,7 @@ class Mesh:
 
     def name(self, name, causes=()):
         station = next(station for station in self.stations if name.startswith(f"{station.name}/"))
-        return Name(station, name, {*self.causes, *causes})
+        return (Aside if name_before_aside(name) else Name)(station, name, {*self.causes, *causes})
 
     def replicated_ids(self):
         writes = (write for station in self.stations for write in station.all_writes())

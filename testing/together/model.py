@@ -39,11 +39,6 @@ class Station:
     first_tick_at: float = inf
     # Whether an object has ever rotted on its gateway.
     has_rotted: bool = False
-    # The moments at which its gateway took up a folder that it had not been watching, or a file went back in time.
-    breaks: list = field(default_factory=list)
-    # The names of files that their logger never replaces, and of those that it made again after `--watch-delete`.
-    only_added_to: set = field(default_factory=set)
-    joined: set = field(default_factory=set)
 
     @property
     def may_have_a_backlog(self):
@@ -83,10 +78,8 @@ class Write:
     # The times that a listing may give it.
     times_s: list
     id: str = None
-    # The last write to its watched file under the name before, if that has been renamed.
-    renamed_from: "Write" = None
-    # When its disk's watcher was last known to have a file of this name in view. No earlier break bears on it.
-    name_seen_at: int = 0
+    # Whether the logger went on to rename its file, which then leaves this name.
+    has_moved: bool = False
     # Writes to one watched file share this. Others have none.
     file: object = None
     # Of rows that were appended, a scan may find only the first few. This is where they begin.
@@ -138,8 +131,6 @@ class Disk:
         self.files = {}
         # Of those, the ones that the watcher must yet save.
         self.unscanned = {}
-        # For each name, when the watcher was last known to have its file in view.
-        self.seen_at = {}
         # Whether it has files to save whose bytes the archives may have already, so that no read can show it done.
         self.is_saving_again = False
 
@@ -157,8 +148,7 @@ class Disk:
 
     def write_file(self, name, data, times_s, like=None):
         """A watched file is new or rewritten. It is `like` an earlier write if it has been renamed, or is saved again."""
-        write = self._add(name, data, times_s, file=object(), name_seen_at=self.seen_at.get(name, 0))
-        write.renamed_from = like and (like.renamed_from if like.name == name else like)
+        write = self._add(name, data, times_s, file=object())
         if like and like.retracted != Known.NO:
             write.retracted = Known.PERHAPS
         self.files[name] = self.unscanned[name] = write
@@ -168,7 +158,6 @@ class Disk:
         last = self.files[name]
         grown = {"file": last.file, "appended_at": len(last.data), "retracted": last.retracted}
         self.files[name] = self.unscanned[name] = self._add(name, last.data + rows, times_s, **grown)
-        self.files[name].renamed_from = last.renamed_from
         return self.files[name]
 
     def delete_file(self, name):
@@ -208,10 +197,6 @@ class Disk:
             write.is_replicated = True
         self.unscanned, self.is_saving_again = {}, False
         self._stop_saving()
-
-    def note_scan(self):
-        """The watcher has looked at the card since the last break."""
-        self.seen_at.update({name: now() for name in self.files.keys() - self.unscanned.keys()})
 
     def lose(self):
         self.producer.station.abandoned.update(self.outbox, self.unscanned.values(), self._unsaved())

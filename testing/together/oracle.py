@@ -3,20 +3,22 @@
 The only excuses are in causes.py. A warning is excused by the cause that it names, and excuses only what that cause does.
 """
 
+import re
+from collections import Counter
 from dataclasses import dataclass
 
 from .causes import (
     ABANDONED,
-    BEGUN_AGAIN,
     COPIED,
     GAP,
-    JOINED,
     LAPSED,
     LATE,
     LEFT_OUT,
+    OFFLINE,
     OTHER_ROWS,
     PARTED,
     SENDING,
+    SHARED,
     SUSPECT,
     UNORDERED,
     is_warning,
@@ -26,6 +28,28 @@ from .causes import (
 )
 from .model import Known
 from .story import Failure
+
+# What the name of a file that is aside has before its ending.
+KEY = r"~[0-9a-f]{16}"
+
+
+def name_before_aside(name):
+    before, count = re.subn(KEY, "", name)
+    return before if count else None
+
+
+def judge_rows(files, word, kept=b""):
+    """`files` are all that a station lists. Each row is in them once, and those of `kept` are all there."""
+    counts = Counter(row for name, data in files.items() if name.endswith((".csv", ".dat")) for row in _rows(data))
+    if lost := [row for row in _rows(kept) if row not in counts]:
+        raise Failure("rows lost", f"{len(lost)}, such as {lost[0]}, are in none of {sorted(files)}")
+    if "may have rows that" not in word and (twice := [row for row, count in counts.items() if count > 1]):
+        names = [name for name, data in files.items() if twice[0] in data]
+        raise Failure("rows twice without a word", f"{len(twice)}, such as {twice[0]}, in {names}")
+
+
+def _rows(data):
+    return [line for line in data.splitlines() if not line.startswith(b"#")]
 
 
 @dataclass
@@ -66,17 +90,27 @@ class Name:
     """What the model allows one name to read as. `causes` are those that concern the reader, or the whole mesh."""
 
     def __init__(self, station, name, causes=()):
-        self.station, self.name, self.writes = station, name, station.writes.get(name, [])
-        self._sure = [write for write in self.writes if write.must_show]
+        self.station, self.name = station, name
+        self.writes, self._sure = self._writes_and_sure()
         shown = [write for write in self.writes if write.may_show]
         self.latest = [write for write in shown if not any(sure.is_later_than(write) for sure in self._sure)]
         self.causes = {*causes, *self._own_causes()}
+        if self._may_share_rows():
+            self.causes.add(SHARED)
         if COPIED in self.causes and any(write.is_undecided for write in shown):
             self.causes.add(LAPSED)  # The guess may fall on that write, though it is not the latest.
 
+    def _writes_and_sure(self):
+        writes = self.station.writes.get(self.name, [])
+        return writes, [write for write in writes if write.must_show]
+
     @property
     def may_be_absent(self):
-        return not self._sure or self.may_be_older
+        return not self._sure or self.may_be_older or self._may_have_moved
+
+    @property
+    def _may_have_moved(self):
+        return any(write.has_moved for write in self.latest)
 
     @property
     def may_be_hidden(self):
@@ -124,6 +158,8 @@ class Name:
         return any(it.may_refuse for it in self.told(word)) or bool(named(real_doubts(word), self.grounds))
 
     def is_rightly_absent(self, word):
+        if self._may_have_moved:
+            return True
         return not self._sure or any(it.may_be_older and it.may_refuse for it in self.told(word))
 
     def fail(self, kind, detail):
@@ -141,8 +177,6 @@ class Name:
             self._require(told & {SUSPECT, GAP} or not is_hiding, "suspect version left out without a word", answer)
             is_undecided = all(write.is_undecided for write in latest)
             self._require(LAPSED in told or not is_undecided, "lapsed retraction without a word", answer)
-            is_told = told & {BEGUN_AGAIN, OTHER_ROWS, UNORDERED, COPIED, LATE, GAP}
-            self._require(is_told or not self._lacks_rows(answer), "rows lost without a word", answer)
         elif shown and not self._is_a_beginning(answer):
             self._require(answer.word, "older version without a word", answer)
             self._require(any(it.may_be_older for it in told), "older version", answer)
@@ -160,11 +194,6 @@ class Name:
             is_cut = any(words in answer.word for words in ("has a gap", "has suspect parts", "has retracted parts"))
             has_gap = is_cut and answer.is_stale and self.may_refuse and self._has_only_true_lines(answer.data)
             self._require(has_gap, "short file" if is_short else "wrong bytes", answer)
-
-    def _lacks_rows(self, answer):
-        """Whether replicated rows have gone from a file that its logger never replaces."""
-        kept = (sure for sure in self._sure if sure.name in self.station.only_added_to)
-        return not answer.part and any(not answer.data.startswith(sure.data) for sure in kept)
 
     def _is_a_beginning(self, answer):
         """Whether it is as much as has come of a latest file, and no less than could be read before."""
@@ -204,10 +233,6 @@ class Name:
             yield LAPSED
         if write.file and not write.must_show:
             yield GAP
-        if write.name in self.station.joined:
-            yield JOINED
-        if write.file and self._may_follow_a_break(write):
-            yield BEGUN_AGAIN
         if any(
             lost.disk.producer.place >= producer.place for lost in self.station.abandoned - write.known_past - {write}
         ):
@@ -227,17 +252,25 @@ class Name:
             if other.file and write.file and other not in write.own_past and not write.data.startswith(other.data):
                 yield OTHER_ROWS
 
-    def _may_follow_a_break(self, write):
-        if write.renamed_from and self._may_follow_a_break(write.renamed_from):
-            return True
-        writes = self.station.writes[write.name]
-        first = next(other for other in writes if other.file is write.file)
-        earlier = [other for other in writes if other.file and other.made < first.made]
-        seen_at = max((other.made for other in earlier if other.is_replicated and other.saved_by < first.made), default=0)
-        seen_at = max(seen_at, first.name_seen_at)
-        is_break = any(seen_at < moment < first.saved_by for moment in self.station.breaks)
-        return is_break and any(other.may_show and not write.data.startswith(other.data) for other in earlier)
+    def _may_share_rows(self):
+        """Whether a file of this name has the first row of another, or another that may have it cannot be read."""
+        watched = [write for write in self.station.all_writes() if write.file]
+        is_unreadable = {PARTED, OFFLINE} & self.causes or any(not write.must_show for write in watched)
+        for write in (write for write in self.latest if write.file):
+            others = [it for it in watched if it.file is not write.file and it.made > write.made or it.disk is not write.disk]
+            first_row = write.data.partition(b"\n")[0]
+            rivals = (it for it in others if it.data.startswith(first_row) and not it.data.startswith(write.data))
+            if others and is_unreadable or any(rivals):
+                return True
+        return False
 
     def _require(self, condition, kind, answer):
         if not condition:
             self.fail(kind, answer)
+
+
+class Aside(Name):
+    """A file that stays listed though another has taken its name. It may be any that the logger wrote under that."""
+
+    def _writes_and_sure(self):
+        return [write for write in self.station.writes.get(name_before_aside(self.name), []) if write.file], []

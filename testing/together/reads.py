@@ -1,5 +1,6 @@
 """Reading in every way, and holding each answer against the model."""
 
+import re
 import shutil
 import time
 from collections import defaultdict
@@ -8,7 +9,7 @@ from dataclasses import replace
 from . import ways
 from .causes import ABANDONED, LEFT_OUT, PARTED, SENDING, is_warning, named, real_doubts, unfounded
 from .model import Known
-from .oracle import Answer
+from .oracle import KEY, Answer, judge_rows, name_before_aside
 from .story import Failure
 
 DRAWS = [
@@ -62,7 +63,7 @@ class Reads:
     def listing(self, reader, station, dice):
         """Gives the size of each name. Sizes and dates must be those of a version that a read could give."""
         reply = reader.ask("ls", "--names", f"{station.name}/")
-        names = self._names(station)
+        names = self._names(station, reply.error, *(line["name"] for line in reply.lines()))
         self._judge_summary("ls", reply, station, names.values())
         listed = {line["name"]: line for line in reply.lines()}
         self._reject_strangers(station, listed)
@@ -79,13 +80,16 @@ class Reads:
         """`get -r` into a folder that is kept from one call to the next."""
         folder, held = self._mirrors[reader]
         reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
-        self._reject_strangers(station, (str(path.relative_to(folder)) for path in _files(folder / station.name)))
+        copies = _contents(folder, station)
+        self._reject_strangers(station, copies)
         replaced = {line["name"] for line in reply.lines() if line.get("replaced")}
-        names, answers, has_own_cause = self._names(station), {}, False
+        names, answers, has_own_cause = self._names(station, reply.error, *copies), {}, False
         for name, expected in names.items():
             before, after = held.get(name), _read(folder / name)
             held[name], is_named = after, name in reply.error
             is_left = before == after and (is_named or reply.code == 3)
+            if before is not None and any(other != name and data.startswith(before) for other, data in copies.items()):
+                before = before if before == after else None  # The copy has followed its file to another name.
             has_own_cause |= _judge_change(expected, before, after, is_named, name in replaced)
             said = _about(name, reply.error, names)
             is_refused = reply.code == 3 and (expected.may_refuse or expected.is_rightly_refused(said))
@@ -105,6 +109,19 @@ class Reads:
             self._judge_summary("get -r", reply, station, names.values(), losses)
         return answers
 
+    def rows(self, reader, station, kept=b""):
+        """A new mirror has each row once, and all of `kept`. Gives what was said of it."""
+        folder = self._mesh.scratch("rows")
+        reply = reader.ask("get", "--recursive", f"{station.name}/", "--output", folder)
+        files = {name: data for name, data in _contents(folder, station).items() if self._is_watched(station, name)}
+        if not reply.code:
+            judge_rows(files, reply.error, kept)
+        shutil.rmtree(folder, ignore_errors=True)
+        return reply.error
+
+    def _is_watched(self, station, name):
+        return any(write.file for write in station.writes.get(name_before_aside(name) or name, []))
+
     def rescue(self, archive, station):
         """`recover read`, from the folder of an archive that has caught up."""
         mesh, folder = self._mesh, self._mesh.scratch("rescued")
@@ -112,7 +129,7 @@ class Reads:
         reply = archive.ask("recover", "read", *flags, f"{station.name}/")
         doubts = {line["name"]: line["doubts"] for line in reply.lines()}
         self._reject_strangers(station, doubts)
-        names, answers = self._names(station), {}
+        names, answers = self._names(station, reply.error, *doubts), {}
         for name, expected in names.items():
             # It always says how many earlier versions it left out, which warns of nothing.
             said = _about(name, reply.error, names) if reply.code or name in reply.error else ""
@@ -141,8 +158,10 @@ class Reads:
                 mesh.name(write.name).fail("replicated object lost", f"`recover read --versions` lacks {write}")
         shutil.rmtree(folder, ignore_errors=True)  # There is none if the station has saved nothing.
 
-    def _names(self, station):
-        return {name: self._mesh.name(name) for name in station.writes}
+    def _names(self, station, *texts):
+        """Those that were written, and those of files that are aside which these texts have."""
+        asides = {name for text in texts for name in re.findall(rf"{station.name}/[^\s`]*{KEY}(?:\.\w+)*", text)}
+        return {name: self._mesh.name(name) for name in [*station.writes, *sorted(asides)]}
 
     def _judge_summary(self, way, reply, station, names, more=frozenset()):
         standing = self._causes_in_folder(reply, station, names) | more
@@ -177,7 +196,8 @@ class Reads:
 
     def _reject_strangers(self, station, names):
         for name in names:
-            if name not in station.writes and not name.startswith(f"{station.name}/{TICKS}/"):
+            is_known = name in station.writes or self._is_watched(station, name)
+            if not is_known and not name.startswith(f"{station.name}/{TICKS}/"):
                 raise Failure("name that nobody wrote", name)
 
     def _list_by_date(self, reader, station, listed, around):
@@ -233,6 +253,10 @@ def _subjects(line, names):
 def _about(name, error, names):
     """The lines that name this file, or no file at all."""
     return "\n".join(line for line in error.splitlines() if name in line or not any(other in line for other in names))
+
+
+def _contents(folder, station):
+    return {str(path.relative_to(folder)): path.read_bytes() for path in _files(folder / station.name)}
 
 
 def _read(path):

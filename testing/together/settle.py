@@ -104,6 +104,7 @@ def _compare(mesh, reads, dice, reader, station):
     sizes = reads.listing(reader, station, dice)
     # The first two archives may have rotted, and `recover read` rightly says so even after a repair.
     folders = [reads.mirror(mesh.admin, station), reads.rescue(dice.choice(mesh.archives[2:]), station)]
+    reads.rows(reader, station)
     # Those that were written most often come first.
     names = sorted(station.writes, key=lambda name: -len(station.writes[name]))
     for name in names[:NAMES_READ]:

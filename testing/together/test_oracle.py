@@ -3,14 +3,14 @@
 import unittest
 
 from .causes import DARK, OFFLINE, PARTED, real_doubts
-from .model import Disk, Known, Producer, Station, now
-from .oracle import Answer, Name
+from .model import Disk, Known, Producer, Station
+from .oracle import Answer, Aside, Name, judge_rows
 from .story import Failure
 
 SAYS_DARK, SAYS_PARTED = "You still have all that was replicated", "3 archives are dark"
 SAYS_OFFLINE, SAYS_SENDING = "There is no archive in reach", "1 object is still on the way from it"
 SAYS_SUSPECT, SAYS_LAPSED = "has a later version that is suspect", "by an admin who has since been removed"
-SAYS_CONFLICT, SAYS_CUT = "Another disk of its machine saved it too", "The file was cut back or begun again"
+SAYS_CONFLICT, SAYS_SHARED = "Another disk of its machine saved it too", "may have rows that b has too"
 
 
 class Oracle(unittest.TestCase):
@@ -89,26 +89,35 @@ class Oracle(unittest.TestCase):
         self.assertEqual(self.verdict(b"old", SAYS_DARK, [DARK, PARTED]), "older version")
         self.assertEqual(self.verdict(None, "not found", [DARK, PARTED]), "replicated name not found")
 
-    def test_a_break_excuses_a_file_that_is_begun_again_only_until_the_watcher_has_looked(self):
-        self.log(b"1\n")
-        self.station.breaks.append(now())
-        self.disk.write_file("a", b"2\n", [0])
-        self.settle()
-        self.assertEqual(self.verdict(b"2\n", SAYS_CUT), "right")
-        self.station.breaks.append(now())
-        self.disk.note_scan()
+    def test_a_file_that_is_aside_has_bytes_of_its_name_and_warns_only_if_the_next_has_some_of_its_rows(self):
+        def judge(data, word):
+            aside, answer = Aside(self.station, "weir/a~0123456789abcdef"), Answer("get", data, word)
+            aside.judge(answer)
+            aside.judge_word(answer)
+
+        self.log(b"1\n2\n")
         self.disk.write_file("a", b"3\n", [0])
         self.settle()
-        self.assertEqual(self.verdict(b"3\n", SAYS_CUT), "warning with no cause")
-
-    def test_replicated_rows_never_drop_out_in_silence(self):
-        self.station.only_added_to.add("weir/a")
-        self.log(b"1\n2\n")
-        self.station.breaks.append(now())
+        judge(b"1\n2\n", "")
+        self.assertRaisesRegex(Failure, "wrong bytes", judge, b"1\n3\n", "")
+        self.assertRaisesRegex(Failure, "warning with no cause", judge, b"1\n2\n", SAYS_SHARED)
         self.disk.write_file("a", b"1\n3\n", [0])
         self.settle()
-        self.assertEqual(self.verdict(b"1\n3\n", SAYS_DARK, [DARK]), "rows lost without a word")
-        self.assertEqual(self.verdict(b"1\n3\n", SAYS_CUT), "right")
+        judge(b"1\n2\n", SAYS_SHARED)
+        self.assertEqual(self.verdict(b"1\n3\n", SAYS_SHARED), "warning with no cause")
+
+    def test_replicated_rows_never_drop_out_and_are_never_there_twice_in_silence(self):
+        both = {"a~0123456789abcdef.csv": b"1\n2\n", "a.csv": b"1\n3\n"}
+        judge_rows(both, SAYS_SHARED, b"1\n2\n")
+        self.assertRaisesRegex(Failure, "rows twice", judge_rows, both, SAYS_DARK)
+        self.assertRaisesRegex(Failure, "rows lost", judge_rows, {"a.csv": b"1\n3\n"}, SAYS_SHARED, b"1\n2\n")
+
+    def test_a_name_may_be_absent_only_while_its_file_has_moved_and_no_other_has_come(self):
+        self.log(b"1\n").has_moved = True
+        self.assertEqual(self.verdict(None), "right")
+        self.disk.write_file("a", b"2\n", [0])
+        self.settle()
+        self.assertEqual(self.verdict(None), "replicated name not found")
 
     def test_a_warning_excuses_an_older_version_only_if_its_cause_does(self):
         self.put(b"old")

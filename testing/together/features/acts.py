@@ -4,7 +4,6 @@ import os
 import time
 
 from ...fleet.samples import tar
-from ..model import now
 from ..story import Failure
 
 # Few, so that writes meet. No name is both put and watched.
@@ -54,8 +53,6 @@ def write_file(mesh, gateway, name, data, age_s=0, in_place=False):
     os.utime(draft, (written_s, written_s))
     draft.rename(path)
     write = gateway.disk.write_file(name, data, file_times(gateway, written_s))
-    if age_s:
-        gateway.station.breaks.append(now())
     mesh.tell(
         f"the logger of {gateway.name} writes {name}" + (", dated days ago" if age_s else "") + f": {write}", depth=2
     )

@@ -27,6 +27,3 @@ class Feature:
 
     def after_enrolling(self, dice):
         """All the machines are running, and nothing has been written."""
-
-    def after_each_step(self):
-        """It may look at the machines, and tell the model, but must change nothing."""

@@ -1,6 +1,5 @@
 """The logger's card is no longer mounted, or its folder is gone. The node runs on, with an alert, even after a restart."""
 
-from ..model import now
 from ..story import only_if, wait_until
 from .feature import Feature, step
 
@@ -9,17 +8,6 @@ class LostCards(Feature):
     def before_enrolling(self, dice):
         self._gateway = self.mesh.gateways[0]
         self._is_mounted = dice.random() < 0.5 and self.mesh.mount(self._gateway.card)
-        # When each card was put back, until its gateway is known to have found it.
-        self._returns = {}
-
-    def after_each_step(self):
-        """A card's return excuses only what the logger does before the alert ends."""
-        for gateway, moment in list(self._returns.items()):
-            if gateway.station.breaks[-1] != moment or not gateway.is_running or "no card" in gateway.troubles:
-                del self._returns[gateway]
-            elif "watch_gone" not in gateway.alerts():
-                gateway.disk.note_scan()
-                del self._returns[gateway]
 
     @step(2.5)
     def take_it_out(self, dice):
@@ -32,8 +20,6 @@ class LostCards(Feature):
 
         def put_it_back():
             mesh.move_mount(shelf, gateway.card) if is_mounted else shelf.rename(gateway.card)
-            self._returns[gateway] = now()
-            gateway.station.breaks.append(self._returns[gateway])
 
         if is_mounted:
             shelf.mkdir()

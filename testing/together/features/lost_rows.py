@@ -1,12 +1,14 @@
-"""Loggers that only ever append, and whose files lose rows all the same: to a power cut, or to `--watch-delete`."""
+"""Loggers that only ever append, and whose files lose rows all the same: to a power cut, or to `--watch-delete`.
+
+Those rows must stay listed.
+"""
 
 import re
 
-from .. import ways
 from ..model import Disk, Producer, Station
 from ..settle import catch_up
-from ..story import only_if, wait_until
-from .acts import append_rows, log, write_file
+from ..story import Failure, only_if, wait_until
+from .acts import log, write_file
 from .feature import Feature, step
 
 NAME = "flow.csv"
@@ -31,7 +33,6 @@ class LostRows(Feature):
         """The logger goes on from what is left, before its gateway is back."""
         mesh, gateway = self.mesh, self.mesh.pick_gateway(dice, without=["no card"])
         only_if(mesh.can_replicate(gateway) and gateway.is_running)
-        gateway.station.only_added_to.add(f"{gateway.station.name}/{NAME}")
         for _ in range(2):
             log(mesh, gateway, NAME, mesh.rows(dice, dice.choice([2, 5, 400])))
             catch_up(mesh, gateway)
@@ -39,7 +40,7 @@ class LostRows(Feature):
         kept = b"".join(rows[: dice.randrange(len(rows))])
         with mesh.stopped(gateway, kill=True):
             write_file(mesh, gateway, NAME, kept + mesh.rows(dice, dice.choice([1, 5, 400])), in_place=True)
-        self._read(gateway, NAME, dice)
+        self._read(gateway, NAME, b"".join(rows), dice)
 
     @step(1.5)
     def pause_until_the_file_is_deleted(self, dice):
@@ -48,24 +49,31 @@ class LostRows(Feature):
         log(mesh, gateway, name, mesh.rows(dice, dice.choice([2, 400])))
         wait_until("stands still", lambda: (gateway.card / name).exists() and f"{name} is not deleted")
         catch_up(mesh, gateway)
-        write = append_rows(mesh, gateway, name, mesh.rows(dice, 3))
-        gateway.station.only_added_to.add(write.name)
-        gateway.station.joined.add(write.name)
+        first, second = gateway.disk.delete_file(name).data, mesh.rows(dice, 3)
+        log(mesh, gateway, name, second)
         wait_until("stands still", lambda: (gateway.card / name).exists() and f"{name} is not deleted again")
         mesh.sync(gateway)
         gateway.disk.confirm_files()
-        self._read(gateway, name, dice)
+        gateway.disk.delete_file(name)
+        self._read(gateway, name, first + second, dice)
 
-    def _read(self, gateway, name, dice):
+    def _read(self, gateway, name, rows, dice):
         catch_up(self.mesh, gateway)
-        reader, name = dice.choice(self.mesh.analysts), f"{gateway.station.name}/{name}"
-        warned = self.reads.every_way(reader, name)[0]
-        if (offer := re.search(r"`settle (\w+)`", warned.word)) and dice.random() < 0.5:
-            self._settle_for_a_while(reader, name, offer[1])
+        reader, station = dice.choice(self.mesh.analysts), gateway.station
+        self.reads.every_way(reader, f"{station.name}/{name}")
+        # An admin may have hidden some of them since.
+        is_all_shown = all(write.must_show for write in station.writes[f"{station.name}/{name}"])
+        word = self.reads.rows(reader, station, rows if is_all_shown else b"")
+        if (offer := re.search(r"`settle (\w+)`", word)) and dice.random() < 0.5:
+            self._settle_for_a_while(reader, station, offer[1])
 
-    def _settle_for_a_while(self, reader, name, id):
+    def _settle_for_a_while(self, reader, station, id):
+        def is_warned_of():
+            return f"`settle {id}`" in reader.ask("get", "-r", f"{station.name}/", "-o", self.mesh.scratch("rows")).error
+
         self.mesh.administer("settle", id)
-        if f"`settle {id}`" in (answer := ways.get(self.mesh, reader, name)).word:
-            self.mesh.name(name).fail("settled, and still warned of", answer)
+        if is_warned_of():
+            raise Failure("settled, and still warned of", id)
         self.mesh.administer("settle", "--undo", id)
-        self.reads.every_way(reader, name)
+        if not is_warned_of():
+            raise Failure("no longer settled, and not warned of", id)

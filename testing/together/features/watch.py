@@ -31,6 +31,7 @@ class Watch(Feature):
         new_name = f"{self.mesh.scratch('rotated').name}.csv"
         (gateway.card / name).rename(gateway.card / new_name)
         old = gateway.disk.delete_file(name)
+        old.has_moved = True
         write = gateway.disk.write_file(new_name, old.data, old.times_s, like=old)
         self.mesh.tell(f"the logger of {gateway.name} renames {name} to {new_name}: {write}", depth=2)
         log(self.mesh, gateway, name, self.mesh.rows(dice, 2))

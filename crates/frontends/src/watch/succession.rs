@@ -59,6 +59,7 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
         Displaces::Version if must_stay => staying(likeness),
         // A crash hid how much of it was saved, so it may be just the start of the new one.
         Displaces::Log if old.offered.is_some() => Displaces::Unknown,
+        Displaces::Log if may_be_an_old_copy(old, new) => Displaces::Unknown,
         displaces => displaces,
     };
     Ok(Verdict { displaces: after(old, displaces), likeness })
@@ -90,6 +91,12 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         Some(_) => staying(likeness),
         None => Displaces::Unknown,
     })
+}
+
+/// A card that is put back may bring a file that was rotated away long ago, of which no cursor is left.
+fn may_be_an_old_copy(old: &Cursor, new: &Successor) -> bool {
+    let is_another_cards = !new.is_in_sight && !new.stamp.is_of_the_same_file(old.stamp);
+    !new.is_log && (is_another_cards || new.stamp.written_ns() < old.stamp.written_ns())
 }
 
 fn staying(likeness: Likeness) -> Displaces {

@@ -55,7 +55,8 @@ fn a_log_that_is_begun_again_stays_listed_and_a_reader_need_not_compare() {
             let new = header.to_owned() + &readings(600..1200);
             logger.supersede(way, "a.csv", &new);
             logger.assert_lists(&[("a.csv~", &old.concat()), ("a.csv", &new)]);
-            assert_eq!(logger.word_of("a.csv"), Displaces::Log);
+            let may_be_another_cards = way == Way::RenamedWhileOff;
+            assert_eq!(logger.word_of("a.csv") == Displaces::Log, !may_be_another_cards);
         }
     }
 }
