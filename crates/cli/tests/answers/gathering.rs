@@ -52,7 +52,7 @@ fn rows_are_gathered_when_the_link_returns_and_then_leave_one_by_one() -> Result
     station.mesh.of(Role::Archive).try_for_each(|archive| archive.start())?;
     station.wait_to_read("level.csv", &level)?;
     station.wait_to_read("rain.csv.1", &rain)?;
-    assert_eq!(station.read("rain.csv")?, Read::plainly(&rain));
+    assert_eq!(station.wait_to_list(&[("level.csv", &level), ("rain.csv.1", &rain)])?, 0);
     assert_eq!(objects(&station)?, 3, "one for each file's rows, and one for the new name");
 
     station.log("level.csv", "live\n")?;
@@ -85,7 +85,7 @@ fn a_put_an_export_and_a_deletion_each_have_the_rows_gathered_first() -> Result<
     let waiting = || Ok::<_, blindmesh_lab::harness::Error>(gateway.status()?.objects.unreplicated);
     station.watch(&OFFLINE)?;
     log_rows(&station, "a.csv", 5)?;
-    gateway.put("a.csv", b"later than its rows")?;
+    gateway.put("notes.txt", b"later than the rows")?;
     assert_eq!(waiting()?, 2);
 
     log_rows(&station, "b.csv", 5)?;
@@ -99,7 +99,7 @@ fn a_put_an_export_and_a_deletion_each_have_the_rows_gathered_first() -> Result<
     gateway.kill();
     gateway.sync()?;
     assert_eq!((objects(&station)?, station.read("c.csv")?.text), (4, rows));
-    assert_eq!(station.read("a.csv")?, Read::plainly("later than its rows"));
+    assert_eq!(station.read("notes.txt")?, Read::plainly("later than the rows"));
     Ok(())
 }
 

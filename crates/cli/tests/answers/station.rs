@@ -128,7 +128,8 @@ impl Station {
             said = text(got.stderr);
             Ok(got.status.success() && files == expected)
         });
-        assert!(waited.is_ok(), "{waited:?}: it has {files:.80?}, and says {said}");
+        let brief = Vec::from_iter(files.iter().map(|(name, text)| format!("{name}: {text:.80}")));
+        assert!(waited.is_ok(), "{waited:?}: it has {brief:?}, and says {said}");
         assert!(said.lines().all(|line| line.contains("may have rows that")), "{said}");
         Ok(said.lines().count())
     }

@@ -357,9 +357,9 @@ fn another_mount_as_a_log_is_deleted_warns_of_nothing_though_the_kernel_cannot_t
 #[test]
 fn a_card_that_hangs_once_it_has_been_read_keeps_no_other_file_from_being_saved() -> Result<()> {
     let station = Station::new()?;
-    let inside = station.logger.join("card");
-    let Some(_card) = own_disk(&inside, 16 * MIB) else { return Ok(()) };
-    let cues = station.mesh.root();
+    let (inside, cues) = (station.logger.join("card"), station.mesh.root());
+    fs::create_dir(&inside)?;
+    let Some(_card) = CoarseCard::mount(&cues.join("card"), &inside) else { return Ok(()) };
     preload(station.gateway(), &HELD_LOOK.replace("CUES", &cues.to_string_lossy()))?;
     station.watch(&[])?;
     station.log("card/a.csv", "1\n")?;
@@ -607,14 +607,14 @@ fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> R
 
 #[test]
 fn a_long_file_of_which_only_the_start_is_saved_again_is_unfinished_and_no_conflict() -> Result<()> {
-    let (station, row) = (Station::new()?, "0000,1.5\n");
-    let old = row.repeat(2_000_000);
+    let rows = |first: u32| String::from_iter((first..1_800_000).map(|row| format!("{row:07},1\n")));
+    let (station, old) = (Station::new()?, rows(0));
     fs::write(station.logger.join("level.csv"), &old)?;
     station.watch(&[])?;
     station.wait_to_read("level.csv", &old)?;
     // Its first part ends before its last line, which waits for its ending.
     let draft = station.logger.with_file_name("draft");
-    fs::write(&draft, format!("head\n{}a row that has not ended", row.repeat((16 << 20) / row.len() - 1)))?;
+    fs::write(&draft, format!("head\n{}a row that has not ended", rows(1_800_001 - (16 << 20) / 10)))?;
     fs::rename(draft, station.logger.join("level.csv"))?;
     let mut said = String::new();
     wait_until("the start to arrive", || {

@@ -91,7 +91,7 @@ faults! {
         "Find the other copy, and run `blindmesh sync` there. Once that has succeeded, delete its folder, and enrol that machine under a new name. Then run `blindmesh sync` and `blindmesh write-off` here, in that order.";
     WatchGone = 2, "watch_gone",
         "the watched folder cannot be read, so new readings are not being saved",
-        "Mount the logger's card again, or correct the `watch` setting.";
+        "Run `blindmesh status` on that machine for the reason. Mount the logger's card again, let the node's user read the folder, or correct the `watch` setting.";
     WatchUnsaved = 3, "watch_unsaved",
         "some files in the watched folder are not being saved",
         "Run `blindmesh status` on that machine, and mend or move the files that it names.";
