@@ -85,6 +85,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
+| [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 | [By hand](by-hand.md) | Six crates, and why our own few lines stayed |

@@ -6,14 +6,36 @@ const HISTORIES: &str = env!("CARGO_BIN_EXE_blindmesh-histories");
 
 /// A bug is planted for a whole process, so each run gets its own.
 fn play(seeds: u32, bug: &str) -> Output {
+    play_with(&[], seeds, bug)
+}
+
+fn play_with(flags: &[&str], seeds: u32, bug: &str) -> Output {
     let program = if bug.is_empty() { HISTORIES.into() } else { blindmesh_plant::planted(HISTORIES) };
     let mut histories = Command::new(program);
-    histories.arg(format!("--seeds={seeds}")).arg("--fail-fast").env("BLINDMESH_PLANT", bug).output().unwrap()
+    histories
+        .args(flags)
+        .arg(format!("--seeds={seeds}"))
+        .arg("--fail-fast")
+        .env("BLINDMESH_PLANT", bug)
+        .output()
+        .unwrap()
 }
 
 #[test]
 fn every_read_agrees_with_the_model() {
     let played = play(500, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+#[test]
+fn all_that_is_listed_has_each_of_the_loggers_rows_once() {
+    let played = play_with(&["--rows"], 300, "");
+    assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+}
+
+#[test]
+fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
+    let played = play_with(&["--live", "--from=10155"], 1, "");
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
@@ -88,6 +110,32 @@ fn a_renamed_file_that_is_saved_again_after_rot_casts_no_doubt_on_its_new_name()
 #[test]
 fn a_renamed_file_warns_neither_of_what_came_after_it_nor_of_what_another_name_still_reads_as() {
     assert_pass(&[972, 1222, 4676, 5940]);
+}
+
+/// The first history of real loggers that fails with this bug must fail in this way.
+fn assert_rows_show(bug: &str, fault: &str) {
+    let said = String::from_utf8_lossy(&play_with(&["--rows"], 300, bug).stdout).into_owned();
+    assert!(said.starts_with("seed ") && said.lines().next().is_some_and(|it| it.contains(fault)), "{said}");
+}
+
+#[test]
+fn a_moved_file_that_is_counted_twice_is_caught() {
+    assert_rows_show("moved-file-stays", "twice");
+}
+
+#[test]
+fn a_rotation_that_hides_older_rows_is_caught() {
+    assert_rows_show("superseded-log-goes", "missing");
+}
+
+#[test]
+fn half_a_row_is_caught() {
+    assert_rows_show("half-row-saved", "torn");
+}
+
+#[test]
+fn rows_that_are_lost_when_a_log_is_moved_out_are_caught() {
+    assert_rows_show("moved-out-undrained", "missing");
 }
 
 macro_rules! caught {

@@ -1,12 +1,16 @@
 //! `get -r` never loses rows, or keeps a thief's, without naming the file.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::SystemTime;
 
 use crate::field::*;
+use crate::pins::{succeed, with_no_link};
 use crate::station::Station;
+use crate::whole::rescue;
 
 /// Brings a folder up to date, and returns what it printed and what it warned of.
 fn mirror(analyst: &Node, folder: &Path, flags: &[&str]) -> Result<(String, String)> {
@@ -77,10 +81,10 @@ fn a_copy_that_is_current_is_no_success_once_its_file_has_a_conflict() -> Result
 }
 
 #[test]
-fn a_watched_file_that_begins_afresh_is_named_and_one_that_grows_is_not() -> Result<()> {
+fn a_watched_file_that_is_overwritten_is_named_and_one_that_grows_is_not() -> Result<()> {
     let station = Station::new()?;
     let folder = station.mesh.root().join("copy");
-    station.watch(&[])?;
+    station.watch(&["--watch-overwritten", "level.csv"])?;
     for (rows, all) in [("1,old\n", "1,old\n"), ("2,old\n", "1,old\n2,old\n")] {
         station.log("level.csv", rows)?;
         station.wait_to_read("level.csv", all)?;
@@ -95,6 +99,125 @@ fn a_watched_file_that_begins_afresh_is_named_and_one_that_grows_is_not() -> Res
     assert!(has_line(&warned, "gateway-0/level.csv", "replaced"), "{warned}");
     assert_eq!(mirror(station.analyst(), &folder, &[])?.1, "");
     Ok(())
+}
+
+/// Brings a folder up to date with no warning. Gives how many bytes that fetched, and each copy's inode, by its text.
+fn update(station: &Station, folder: &Path) -> Result<(u64, BTreeMap<String, (PathBuf, u64)>)> {
+    let (printed, warned) = mirror(station.analyst(), folder, &["--json"])?;
+    assert_eq!(warned, "");
+    let lines = printed.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let mut copies = BTreeMap::new();
+    for path in files_under(folder) {
+        let name = path.strip_prefix(folder.join("gateway-0")).unwrap().to_owned();
+        assert!(copies.insert(fs::read_to_string(&path)?, (name, fs::metadata(&path)?.ino())).is_none());
+    }
+    Ok((lines.map(|line| line["fetched"].as_u64().unwrap()).sum(), copies))
+}
+
+#[test]
+fn a_copy_follows_its_file_through_rotations_and_aside_and_is_never_fetched_again() -> Result<()> {
+    let station = Station::new()?;
+    let (folder, mut inodes) = (station.mesh.root().join("copy"), BTreeMap::new());
+    station.watch(&[])?;
+    for day in 0..5 {
+        for (old, new) in [("level.1.csv", "level.2.csv"), ("level.csv", "level.1.csv")] {
+            if station.logger.join(old).exists() {
+                fs::rename(station.logger.join(old), station.logger.join(new))?;
+            }
+        }
+        ["1\n", "2\n"].iter().try_for_each(|row| station.log("level.csv", &format!("{day},{row}")))?;
+        let rows = format!("{day},1\n{day},2\n");
+        station.wait_to_read("level.csv", &rows)?;
+        let (fetched, copies) = update(&station, &folder)?;
+        inodes.insert(rows.clone(), copies[&rows].1);
+        assert_eq!(fetched, rows.len() as u64);
+        assert_eq!(BTreeMap::from_iter(copies.into_iter().map(|(text, (_, inode))| (text, inode))), inodes);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_was_moved_goes_on_growing_and_its_old_name_says_where_it_is() -> Result<()> {
+    let station = Station::new()?;
+    let folder = station.mesh.root().join("copy");
+    ["incoming", "done"].iter().try_for_each(|name| fs::create_dir(station.logger.join(name)))?;
+    station.watch(&[])?;
+    station.log("incoming/4.csv", "1,1.42\n")?;
+    station.wait_to_read("incoming/4.csv", "1,1.42\n")?;
+    let inode = update(&station, &folder)?.1["1,1.42\n"].1;
+    let users_own = folder.join("gateway-0/incoming/notes.txt");
+    fs::write(&users_own, "mine")?;
+
+    fs::rename(station.logger.join("incoming/4.csv"), station.logger.join("done/4.csv"))?;
+    station.wait_to_read("done/4.csv", "1,1.42\n")?;
+    assert_eq!(update(&station, &folder)?.0, 0);
+    station.log("done/4.csv", "2,1.43\n")?;
+    station.wait_to_read("done/4.csv", "1,1.42\n2,1.43\n")?;
+    let (fetched, copies) = update(&station, &folder)?;
+    assert_eq!((fetched, copies.len(), users_own.exists()), (7, 2, true));
+    assert_eq!(copies["1,1.42\n2,1.43\n"], ("done/4.csv".into(), inode));
+
+    let old = attempt(station.analyst(), &["get", "gateway-0/incoming/4.csv"])?;
+    let said = String::from_utf8_lossy(&old.stderr);
+    assert!(
+        !old.status.success() && has_line(&said, "not found", "moved it to gateway-0/done/4.csv"),
+        "{said}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_copy_leaves_a_name_that_its_file_left_while_the_gateway_was_wiped() -> Result<()> {
+    let station = Station::new()?;
+    let folder = station.mesh.root().join("copy");
+    station.watch(&[])?;
+    station.log("level.csv", "1,1.42\n")?;
+    station.wait_to_read("level.csv", "1,1.42\n")?;
+    update(&station, &folder)?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    fs::write(station.logger.join("level.csv"), "1,1.42\n2,1.43\n")?;
+    fs::rename(station.logger.join("level.csv"), station.logger.join("january.csv"))?;
+    station.watch(&[])?;
+    station.wait_to_read("january.csv", "1,1.42\n2,1.43\n")?;
+    assert_eq!(
+        Vec::from_iter(update(&station, &folder)?.1.into_values().map(|it| it.0)),
+        [Path::new("january.csv")]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_log_that_is_aside_is_pinned_rescued_and_retracted_by_its_own_name() -> Result<()> {
+    let station = Station::new()?;
+    let analyst = station.analyst();
+    station.watch(&[])?;
+    ["1,old\n", "2,old\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    fs::write(station.logger.join("level.csv"), "3,new\n")?;
+    station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?;
+    let mut names = Vec::new();
+    analyst.each_line(&["ls", "--names", "gateway-0/*.csv"], |line: serde_json::Value| {
+        names.push(line["name"].as_str().unwrap().to_owned());
+    })?;
+    let [_, aside] = &names[..] else { panic!("a pattern finds {names:?}") };
+    let own_name = aside.trim_start_matches("gateway-0/");
+    let [version] = &station.versions(own_name)?[..] else { panic!("it has one version") };
+    assert_eq!(attempt(analyst, &["get", aside, "--version", &version.id])?.stdout, b"1,old\n2,old\n");
+
+    let (code, files, said) = rescue(&station.mesh, &[])?;
+    assert_eq!((code, files.len(), files[own_name].as_str()), (0, 2, "1,old\n2,old\n"), "{said}");
+
+    succeed(analyst, &["retract", aside])?;
+    assert_eq!(rescue_names(&station)?, ["level.csv"]);
+    succeed(analyst, &["retract", "--undo", aside])?;
+    succeed(analyst, &["pin", aside])?;
+    assert_eq!(with_no_link(&station.mesh, analyst, aside).as_deref(), Some(&b"1,old\n2,old\n"[..]));
+    Ok(())
+}
+
+fn rescue_names(station: &Station) -> Result<Vec<String>> {
+    station.mesh["archive-0"].sync()?;
+    Ok(rescue(&station.mesh, &[])?.1.into_keys().collect())
 }
 
 #[test]
