@@ -18,6 +18,11 @@ pub fn mount_of(folder: &Path) -> io::Result<[u64; 3]> {
     Ok([Stat::at(folder)?.id.device, 0, 0])
 }
 
+/// On Windows, a program that wants a file to itself cannot open it while another has it open.
+pub fn open_files_hinder_none(_: &Path) -> io::Result<bool> {
+    Ok(cfg!(unix))
+}
+
 /// Only a read can tell, and that might wait.
 pub fn read_if_cached(_: &File, _offset: u64, _len: usize) -> Option<Vec<u8>> {
     None

@@ -46,6 +46,14 @@ fn mounts_changed() -> u64 {
     CHANGES.fetch_add(has_changed.into(), Relaxed) + u64::from(has_changed)
 }
 
+/// Whether this file can be kept open with no harm to its writer. On a share of Windows's, a program that wants a file to
+/// itself cannot open it meanwhile.
+pub fn open_files_hinder_none(path: &Path) -> io::Result<bool> {
+    /// The numbers of CIFS, SMB2, 9P and VirtualBox's shares.
+    const SHARES: [u32; 4] = [0xff53_4d42, 0xfe53_4d42, 0x0102_1997, 0x786f_4256];
+    Ok(!SHARES.contains(&(rustix::fs::statfs(path)?.f_type as u32)))
+}
+
 /// Exactly `len` bytes, if they can be had without waiting for the medium.
 pub fn read_if_cached(file: &File, offset: u64, len: usize) -> Option<Vec<u8>> {
     let mut buffer = vec![0; len];

@@ -782,6 +782,67 @@ fn a_backup_whose_cursors_are_later_than_its_outbox_loses_no_row() -> Result<()>
     Ok(())
 }
 
+/// A station whose laptop, gateway and logger's folder an earlier build left, with new archives.
+fn thawed(archive: &str) -> Result<Station> {
+    let mut mesh = Fleet::empty(Launcher::new(BINARY)?, &std::env::temp_dir())?;
+    let (analyst, gateway, root) = (mesh.add(Role::Analyst), mesh.add(Role::Gateway), mesh.root().to_owned());
+    let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/answers").join(archive);
+    assert!(Command::new("tar").arg("-xf").arg(frozen).arg("-C").arg(&root).status()?.success());
+    mesh.enrol(Role::Archive, 3)?.iter().try_for_each(|archive| archive.start())?;
+    for (node, verb) in [(analyst, "export"), (gateway, "import")] {
+        node.output(node.command([verb, &*root.join("roster").to_string_lossy()]))?;
+    }
+    Ok(Station { mesh, logger: root.join("logger") })
+}
+
+/// `freeze-watched.sh` says what that build had saved. Every file here has another inode than it had then.
+#[test]
+fn files_that_the_last_build_to_join_them_had_begun_go_on_with_no_row_lost_or_doubled() -> Result<()> {
+    const COMMIT: &str = "import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], isolation_level=None)
+db.executescript(sys.argv[2])
+print(db.execute('select * from r').fetchall())";
+    let sqlite =
+        |path: PathBuf, sql| Command::new("python3").args(["-c", COMMIT]).arg(path).arg(sql).output();
+    let station = thawed("watched-at-090a275.tar.gz")?;
+    let path = |name: &str| station.logger.join(name);
+    for (name, bytes) in [("joined.csv", &b"5,1\n"[..]), ("half.csv", b"34\n"), ("wide.csv", b"2\0\n\0")] {
+        File::options().append(true).open(path(name))?.write_all(bytes)?;
+    }
+    fs::rename(path("rotated.csv"), path("rotated.1.csv"))?;
+    for (name, text) in [
+        ("rotated.csv", "1001,1.5\n"),
+        ("deleted.csv", "3,1\n"),
+        ("emptied.csv", "3,2\n"),
+        ("state.txt", "ON\n"),
+    ] {
+        fs::write(path(name), text)?;
+    }
+    assert_eq!(sqlite(path("station.db"), "insert into r values (2)")?.stdout, b"[(1,), (2,)]\n");
+    station.watch(&[])?;
+
+    let rotated = String::from_iter((1..=1000).map(|row| format!("{row},1.5\n")));
+    let [wide, database] = ["wide.csv", "station.db"]
+        .map(|name| String::from_utf8_lossy(&fs::read(path(name)).unwrap()).into_owned());
+    let files = [
+        ("joined.csv", "1,1\n2,1\n3,1\n4,1\n5,1\n"),
+        ("half.csv", "1,1234\n2,1234\n"),
+        ("wide.csv", &wide),
+        ("rotated.1.csv", &rotated),
+        ("rotated.csv", "1001,1.5\n"),
+        ("deleted.csv~", "1,1\n2,1\n"),
+        ("deleted.csv", "3,1\n"),
+        ("emptied.csv~", "1,2\n2,2\n"),
+        ("emptied.csv", "3,2\n"),
+        ("state.txt", "ON\n"),
+        ("station.db", &database),
+        ("station.db-wal", ""),
+        ("station.db-shm", ""),
+    ];
+    assert_eq!(station.wait_to_list(&files)?, 0);
+    Ok(())
+}
+
 /// The first release saved these while it was offline, and wrote the first five objects to `courier`:
 ///
 /// ```text
@@ -792,18 +853,9 @@ fn a_backup_whose_cursors_are_later_than_its_outbox_loses_no_row() -> Result<()>
 /// ```
 #[test]
 fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_again() -> Result<()> {
-    let mut mesh = Fleet::empty(Launcher::new(BINARY)?, &std::env::temp_dir())?;
-    let (analyst, gateway, root) = (mesh.add(Role::Analyst), mesh.add(Role::Gateway), mesh.root().to_owned());
-    let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/answers/first-release.tar.gz");
-    assert!(Command::new("tar").arg("-xf").arg(frozen).arg("-C").arg(&root).status()?.success());
-    mesh.enrol(Role::Archive, 3)?.iter().try_for_each(|archive| archive.start())?;
-    let carry =
-        |node: &Node, verb, file| node.output(node.command([verb, &*root.join(file).to_string_lossy()]));
-    carry(&analyst, "export", "roster")?;
-    carry(&gateway, "import", "roster")?;
-    carry(&analyst, "import", "courier")?;
-
-    let station = Station { mesh, logger: root.join("logger") };
+    let station = thawed("first-release.tar.gz")?;
+    let analyst = station.analyst();
+    analyst.output(analyst.command(["import", &station.mesh.root().join("courier").to_string_lossy()]))?;
     File::options().append(true).open(station.logger.join("level.csv"))?.write_all(b"33\n")?;
     File::options().append(true).open(station.logger.join("wind.csv"))?.write_all(b"more\n")?;
     station.watch(&[])?;

@@ -76,11 +76,10 @@ pub fn is_database(file: &Source) -> io::Result<bool> {
     Ok(file.read(0, MAGIC.len() as u64)? == MAGIC)
 }
 
-/// The name of the database, if this is one of its side files. A database is empty until its first commit.
+/// The name of the database, if this is one of its side files.
 pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
     let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;
-    let start = Source::open(&folder.place(owner)).and_then(|file| file.read(0, MAGIC.len() as u64));
-    start.is_ok_and(|start| MAGIC.starts_with(&start)).then_some(owner)
+    Source::open(&folder.place(owner)).and_then(|file| is_database(&file)).unwrap_or(false).then_some(owner)
 }
 
 impl Database<'_> {
@@ -99,7 +98,7 @@ impl Database<'_> {
 
     /// A commit overwrites pages in place, so none may overlap the copying.
     fn alone(&self, stamp: Stamp, header: &[u8], scratch: &Path) -> io::Result<Option<Snapshot>> {
-        if self.is_in_mid_commit(header)? {
+        if self.is_in_mid_commit(header)? || stamp.len < claimed_len(header) && !self.is_long_still {
             return Ok(None);
         }
         let (mut copy, mut hashes) = (Copy::begin(scratch)?, [[0; 32]; 2]);
@@ -191,6 +190,18 @@ impl Database<'_> {
     fn side_file(&self, ending: &str) -> io::Result<Option<Source>> {
         Source::open(&self.folder.place(&format!("{}{ending}", self.name))).map(Some).or_else(unless_gone)
     }
+}
+
+/// How long a header says that its file is. One that is shorter is still being copied. Old writers left this out.
+fn claimed_len(header: &[u8]) -> u64 {
+    if header.len() as u64 != HEADER_BYTES {
+        return HEADER_BYTES;
+    }
+    let page_bytes = match word(header, 16) >> 16 {
+        1 => BLOCK_BYTES,
+        bytes => bytes.into(),
+    };
+    if word(header, 24) == word(header, 92) { u64::from(word(header, 28)) * page_bytes } else { 0 }
 }
 
 fn uses_a_wal(header: &[u8]) -> bool {

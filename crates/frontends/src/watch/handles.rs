@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindmesh_platform::files::open_files_hinder_none;
+
 use super::cards::Folder;
 use super::files::{Stamp, is_mount_point};
 use super::found::Found;
@@ -63,8 +65,11 @@ impl Handles {
             _ => name.to_owned(),
         };
         let open = || {
-            let file = self.make_room(stamp).then(|| Source::open(&folder.place(&name)))?.ok()?;
-            Stamp::of(&file).is_ok_and(|it| it.is_of_the_same_file(stamp)).then_some(file)
+            let place = folder.place(&name);
+            let may_keep = self.make_room(stamp) && place.run(open_files_hinder_none).unwrap_or(false);
+            let file = may_keep.then(|| Source::open(&place))?.ok()?;
+            let is_it = Stamp::of(&file).is_ok_and(|it| it.is_of_the_same_file(stamp));
+            is_it.then_some(file)
         };
         if let Some(file) = kept.map(|it| it.file).or_else(|| found.departed.clone()).or_else(open) {
             self.0.insert(number, Handle { file, name, stamp });

@@ -130,6 +130,17 @@ impl Landmarks {
         if let Self::Rows(rows) = self { Some(rows) } else { None }
     }
 
+    /// Whether a file has these so fully that it can only be a later state of theirs, whatever its name and inode.
+    pub fn are_all_in(self, new: &Source, len: u64) -> io::Result<bool> {
+        match self {
+            Self::Rows(rows) if rows.has_a_row && rows.opening.is_in(new)? => {
+                Ok(self.compare(new, len, false)? == Likeness::HasItsEnd)
+            }
+            Self::Bytes { last, .. } if u64::from(last.len) == RECORD_BYTES => last.is_in(new),
+            _ => Ok(false),
+        }
+    }
+
     /// `is_in_sight` says that the new file has had no time to gain many rows of its own.
     pub fn compare(self, new: &Source, len: u64, is_in_sight: bool) -> io::Result<Likeness> {
         let at_the_end = match self {

@@ -26,11 +26,19 @@ pub struct Presence {
     /// What the folder, and each card in it, was on as the last look began, and as this one did.
     cards_before: Vec<[u64; 3]>,
     cards: Vec<[u64; 3]>,
+    /// The folders in it that the last listing found on another device, as a subvolume is too.
+    mounts: Vec<String>,
 }
 
 impl Presence {
     pub fn new(state: &Path, own: Vec<PathBuf>) -> Self {
-        Self { mounted_file: state.join(MOUNTED_FILE), own, cards_before: Vec::new(), cards: Vec::new() }
+        Self {
+            mounted_file: state.join(MOUNTED_FILE),
+            own,
+            cards_before: Vec::new(),
+            cards: Vec::new(),
+            mounts: Vec::new(),
+        }
     }
 
     /// Says why the folder is not to be read, if it is not.
@@ -61,7 +69,8 @@ impl Presence {
 
     /// Notes which cards are there as a look begins.
     pub fn begin_look(&mut self, folder: &Folder) {
-        let cards = folder.mount_points().filter_map(|place| place.run(mount_of).ok()).collect();
+        let places = folder.mount_points().chain(self.mounts.iter().map(|name| folder.place(name)));
+        let cards = places.filter_map(|place| place.run(mount_of).ok()).collect();
         self.cards_before = std::mem::replace(&mut self.cards, cards);
     }
 
@@ -72,11 +81,14 @@ impl Presence {
 
     /// Whether this file is on a card that the last look saw too.
     pub fn is_in_sight(&self, folder: &Folder, name: &str) -> bool {
-        folder.place(name).run(mount_of).is_ok_and(|card| self.cards_before.contains(&card))
+        // In a container, a file may give another device than its folder does.
+        let parent = name.rsplit_once('/').map_or("", |(parent, _)| parent);
+        folder.place(parent).run(mount_of).is_ok_and(|card| self.cards_before.contains(&card))
     }
 
     /// Says so if a card that has been seen inside the folder is not among these mounts. The rest can still be read.
-    pub fn check_below(&self, folder: &Path, mounts: &[String], trouble: &mut Trouble) -> io::Result<()> {
+    pub fn check_below(&mut self, folder: &Path, mounts: &[String], trouble: &mut Trouble) -> io::Result<()> {
+        self.mounts = mounts.to_vec();
         let record = self.mounted_file.with_file_name(MOUNTED_BELOW_FILE);
         let (heading, noted) = (hash_name(&folder.to_string_lossy()), fs::read(&record).unwrap_or_default());
         let seen = noted.strip_prefix(&heading[..]).unwrap_or_default().as_chunks::<32>().0;

@@ -87,11 +87,12 @@ impl Scan<'_> {
         let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| !is_whole && it.end > 0);
         if !(opening.map_or(Ok(true), |it| it.is_in(&file))? && cursor.is_start_of(&file, is_whole)?) {
             // What was saved has moved here, and must say so before anything takes its place.
-            let is_on_its_way = cursor.is_arriving && cursor.is_rotated && cursor.origin != Origin::Lost;
-            if is_on_its_way && !cursor.is_gone {
+            let has_moved_here = cursor.is_arriving && cursor.is_rotated && cursor.origin != Origin::Lost;
+            let is_on_its_way = has_moved_here && !cursor.is_gone && stamp.is_of_the_same_file(cursor.stamp);
+            if is_on_its_way {
                 found.to_save = ToSave::OnlyItsName;
             }
-            return Ok(is_on_its_way && !cursor.is_gone);
+            return Ok(is_on_its_way);
         }
         if is_whole {
             found.note_compared();

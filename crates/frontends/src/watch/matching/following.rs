@@ -139,8 +139,11 @@ impl Scan<'_> {
         stranger: &Stranger,
         file: &Source,
     ) -> io::Result<bool> {
-        if cursor.origin == Origin::Lost || !self.is_surely_at(number, cursor, stranger.found) {
+        if cursor.origin == Origin::Lost {
             return Ok(false);
+        }
+        if !self.is_surely_at(number, cursor, stranger.found) {
+            return cursor.landmarks.map_or(Ok(false), |it| it.are_all_in(file, stranger.found.stamp.len));
         }
         let verdict = self.judge(number, cursor, stranger.name, file, false)?;
         Ok(verdict.displaces != Displaces::Log || verdict.likeness != Likeness::Nothing)

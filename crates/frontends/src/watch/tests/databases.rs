@@ -194,3 +194,15 @@ fn a_write_ahead_log_that_was_saved_as_a_file_is_emptied_once_its_database_is_sa
     assert_eq!((logger.read("a.db-wal").as_str(), logger.word_of("a.db-wal")), ("", Displaces::Version));
     assert_eq!(logger.saved.iter().filter(|it| it.0 == "a.db-wal").count(), 2);
 }
+
+#[test]
+fn a_database_that_is_copied_in_is_saved_only_once_all_of_it_is_there() {
+    let mut logger = Logger::new();
+    drop(logger.database(MODES[2]));
+    let bytes = fs::read(logger.path("a.db")).unwrap();
+    for len in [50, 8192, bytes.len()] {
+        logger.write("copy.db", &bytes[..len]);
+        logger.rest();
+    }
+    assert_eq!((logger.saved.len(), logger.commits("copy.db")), (2, 0));
+}

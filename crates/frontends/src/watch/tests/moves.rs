@@ -163,13 +163,20 @@ fn a_copy_beside_its_original_is_a_file_of_its_own_and_a_short_file_is_no_copy_o
 
 #[test]
 fn a_recording_that_is_closed_and_moved_between_two_looks_is_listed_once() {
-    for (to, is_restarted) in [("done.wav", false), ("done.wav", true), ("../away.wav", false)] {
+    for (to, is_restarted) in
+        [("done.wav", false), ("done.wav", true), ("copy.wav", true), ("../away.wav", false)]
+    {
         let mut logger = Logger::new();
         logger.write("recording.wav", samples(0..1000));
         logger.rest();
         let closed = [samples(7..8), samples(1..1200)].concat();
         logger.write("recording.wav", &closed);
-        logger.rename("recording.wav", to);
+        if to == "copy.wav" {
+            logger.write(to, &closed);
+            logger.remove("recording.wav");
+        } else {
+            logger.rename("recording.wav", to);
+        }
         if is_restarted {
             logger.restart();
         }
@@ -275,4 +282,16 @@ fn a_short_log_that_is_copied_and_emptied_is_listed_once() {
     logger.write("a.csv", "");
     logger.rest();
     logger.assert_lists(&[("a.csv.1", "h\n1\n"), ("a.csv", "")]);
+}
+
+#[test]
+fn a_log_that_is_rotated_again_before_its_first_move_is_noted_is_listed_once() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &["1\n", "2\n"]);
+    logger.rename("a.csv", "a.1.csv");
+    logger.crash_after_saving();
+    logger.rename("a.1.csv", "a.2.csv");
+    logger.append("a.1.csv", "3\n");
+    logger.rest();
+    logger.assert_lists(&[("a.2.csv", "1\n2\n"), ("a.1.csv", "3\n")]);
 }
