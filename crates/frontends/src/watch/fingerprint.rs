@@ -60,9 +60,13 @@ impl Fingerprint {
         i64::try_from(self.len).is_ok()
     }
 
-    /// One of the same length, which no file matches and which confirms no guess.
-    pub fn blanked(&self) -> Self {
-        Self { len: self.len, ..Self::EMPTY }
+    /// One that no file matches, and that confirms no guess.
+    pub fn blank(len: u64) -> Self {
+        Self { len, ..Self::EMPTY }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.len > 0 && *self == Self::blank(self.len)
     }
 
     /// A block boundary that is at least a block before the end, where there is one.

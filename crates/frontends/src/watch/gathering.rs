@@ -76,6 +76,7 @@ impl Cursor {
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         self.is_announced = self.name == Some(name);
         self.is_arriving &= !self.is_announced;
+        self.forerunner = None;
         (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
     }
 }

@@ -72,8 +72,8 @@ impl Piece {
         let (more_follows, displaces) = (self.more_follows, Some(self.displaces));
         let part = Part { file: self.number, offset, marks, more_follows, displaces, ..Part::default() };
         // The mark stands in for the bytes that an earlier build joined it to.
-        let (written_ns, digest) = (self.written_ns, Some(self.to.digest(key) ^ self.earlier.mark));
-        Meta { part: Some(part), written_ns, digest, ..Meta::named(&self.name) }
+        let digest = (!self.to.is_blank()).then(|| self.to.digest(key) ^ self.earlier.mark);
+        Meta { part: Some(part), written_ns: self.written_ns, digest, ..Meta::named(&self.name) }
     }
 
     /// Starts to read it.

@@ -50,6 +50,9 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
         .map_or(Ok(Likeness::Nothing), |it| it.compare(new.file, new.stamp.len, new.is_in_sight))?;
     let displaces = match new.declared {
         Some(Kind::Overwritten) => return Ok(Verdict { displaces: Displaces::Version, likeness }),
+        _ if old.is_overwritten && new.stamp.is_of_the_same_file(old.stamp) => {
+            return Ok(Verdict { displaces: Displaces::Version, likeness });
+        }
         _ if old.is_gone => Displaces::Unknown,
         _ => by_what_was_seen(old, new, likeness)?,
     };

@@ -86,6 +86,12 @@ pub struct Cursor {
     /// If it is a database: the length of the snapshot that last matched.
     #[n(33)]
     pub snapshot_len: Option<u64>,
+    /// The file that it has overwritten, until a part has said so.
+    #[n(34)]
+    pub forerunner: Option<Forerunner>,
+    /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it.
+    #[cbor(n(35), default)]
+    pub is_overwritten: bool,
 }
 
 /// How the start of a file was saved.
@@ -120,6 +126,20 @@ pub struct Earlier {
     pub may_be_unsent: bool,
 }
 
+/// Where the parts of an overwritten file end. If the new one is moved before it is saved, this one must move first, or
+/// it would stay listed under their old name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Forerunner {
+    #[n(0)]
+    pub number: u64,
+    #[n(1)]
+    len: u64,
+    #[n(2)]
+    mark: Mark,
+    #[n(3)]
+    origin: Origin,
+}
+
 /// A file up to the end of a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Offered {
@@ -143,6 +163,27 @@ impl Earlier {
     /// Whether parts of the first format end at this offset of a file that follows these.
     pub fn is_unmarked_up_to(&self, offset: u64, origin: Origin) -> bool {
         if offset == 0 { self.is_unmarked } else { origin == Origin::Unmarked(offset) }
+    }
+}
+
+impl Forerunner {
+    /// What is saved under the name of this cursor.
+    pub fn of(number: u64, cursor: &Cursor) -> Option<Self> {
+        let &Cursor { saved, mark, origin, .. } = cursor;
+        let can_move = cursor.can_go_on() && origin != Origin::Lost && cursor.earlier.len == 0;
+        cursor.forerunner.or((can_move && saved.len > 0).then_some(Self {
+            number,
+            len: saved.len,
+            mark,
+            origin,
+        }))
+    }
+
+    /// A cursor that can only be given a name.
+    pub fn cursor(self, name: NameHash, stamp: Stamp) -> Cursor {
+        let Self { len, mark, origin, .. } = self;
+        let saved = Fingerprint::blank(len);
+        Cursor { saved, mark, origin, is_overwritten: true, ..Cursor::new(name, stamp, Displaces::Log) }
     }
 }
 
@@ -178,6 +219,8 @@ impl Cursor {
             unended: None,
             ends_open: false,
             snapshot_len: None,
+            forerunner: None,
+            is_overwritten: false,
         }
     }
 
@@ -190,6 +233,7 @@ impl Cursor {
         }
         let is_possible = self.saved.is_possible()
             && self.earlier.len < 1 << 61
+            && self.forerunner.is_none_or(|it| it.len < 1 << 62)
             && self.offered.is_none_or(|it| it.len < 1 << 62)
             && self.held.is_none_or(|held| held.from.len <= self.saved.len);
         is_possible.then_some(self)
@@ -200,7 +244,7 @@ impl Cursor {
         if !self.is_gone {
             return self.clone();
         }
-        let saved = if self.saved.len < LONG_BYTES { self.saved.blanked() } else { self.saved };
+        let saved = if self.saved.len < LONG_BYTES { Fingerprint::blank(self.saved.len) } else { self.saved };
         Self { saved, held: None, landmarks: None, offered: None, unended: None, ..self.clone() }
     }
 

@@ -62,8 +62,8 @@ impl Scan<'_> {
         found.has_rows = cursor.rows().is_some();
         let needs_a_snapshot =
             cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
-        if cursor.stamp == stamp && !cursor.is_gone && !needs_a_snapshot && !found.is_due(cursor.is_unchecked)
-        {
+        let is_as_it_was = cursor.stamp == stamp && !cursor.is_gone && !cursor.is_overwritten;
+        if is_as_it_was && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
             return Ok(true);
         }

@@ -6,7 +6,8 @@ use std::io;
 use blindmesh_seal::Displaces;
 
 use super::{Matcher, Scan, Stranger};
-use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
+use crate::watch::cursors::{Cursor, LONG_BYTES, Origin, hash_name};
+use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
 use crate::watch::source::Source;
@@ -52,6 +53,22 @@ impl Matcher {
             }
         }
         Ok(None)
+    }
+
+    /// The move to make now. If that is of the file's forerunner, the next look finds the file's own.
+    pub(super) fn with_its_forerunner_first(
+        &mut self,
+        scan: &mut Scan,
+        moved: Move,
+        name: &str,
+        stamp: Stamp,
+    ) -> Move {
+        let forerunner = scan.cursors.get(moved.number).and_then(|it| it.forerunner);
+        let Some(forerunner) = forerunner else { return moved };
+        scan.cursors.update(moved.number, |cursor| cursor.forerunner = None);
+        scan.cursors.insert(forerunner.number, forerunner.cursor(hash_name(name), stamp));
+        self.unclaimed.insert(moved.number);
+        Move { number: forerunner.number, has_changed: true }
     }
 
     /// The cursors with no file that may be this one's: that of the same inode first, then the latest to be lost.
@@ -139,7 +156,9 @@ impl Scan<'_> {
         stranger: &Stranger,
         file: &Source,
     ) -> io::Result<bool> {
-        if cursor.origin == Origin::Lost {
+        // One that has been displaced has had its verdict. Two such could otherwise take turns under a name for ever.
+        let is_displaced = cursor.name.is_none() && stranger.found.departed.is_none();
+        if is_displaced || cursor.origin == Origin::Lost {
             return Ok(false);
         }
         if !self.is_surely_at(number, cursor, stranger.found) {

@@ -22,7 +22,7 @@ pub use self::checking::Allowance;
 use self::following::Move;
 use super::Options;
 use super::cards::Folder;
-use super::cursors::{Cursor, Cursors, NameHash, hash_name};
+use super::cursors::{Cursor, Cursors, Forerunner, NameHash, hash_name};
 use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -118,7 +118,7 @@ impl Matcher {
         // Of two links to one file, the one that had a cursor is to have the next.
         strangers.sort_by_key(|it| it.former.is_none());
         // A file that has moved is displaced by nothing, so all moves are found before any name is taken.
-        let moves = Vec::from_iter(strangers.iter_mut().map(|it| self.find_move(scan, it)));
+        let moves = Vec::from_iter(strangers.iter().map(|it| self.find_move(scan, it)));
         self.follow_into_copies(scan, &mut kept);
         let mut inodes = HashSet::from_iter(kept.iter().map(|(_, found)| found.stamp.inode));
         for (mut stranger, moved) in strangers.into_iter().zip(moves) {
@@ -149,6 +149,7 @@ impl Matcher {
             stranger.found.note_progress();
             return Ok(());
         }
+        let moved = moved.map(|it| self.with_its_forerunner_first(scan, it, name, stamp));
         let mover = moved.and_then(|it| scan.cursors.get(it.number));
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
@@ -300,11 +301,12 @@ fn is_too_soon(old: &Cursor, new: &Found, verdict: Verdict) -> bool {
 /// The cursor of a new file, with what the last one of its name shows of its logger.
 fn next_after(stranger: &Stranger, file: &Source, verdict: Verdict) -> io::Result<Cursor> {
     let mut cursor = Cursor::new(hash_name(stranger.name), stranger.found.stamp, verdict.displaces);
-    let Some((_, former)) = &stranger.former else { return Ok(cursor) };
+    let Some((number, former)) = &stranger.former else { return Ok(cursor) };
     if verdict.displaces != Displaces::Version {
         cursor.follows_a_log = former.has_grown;
         return Ok(cursor);
     }
+    cursor.forerunner = Forerunner::of(*number, former);
     cursor.ends_open = former.ends_open || former.unended.is_some() && former.rows().is_some();
     // A recording whose header counts its samples, or one that is filled in, grows by being rewritten.
     let has_more = match former.landmarks {

@@ -221,3 +221,23 @@ fn a_version_whose_forerunner_has_rotted_does_not_hide_the_log_before_that() {
     logger.rest();
     logger.assert_lists(&[("a.csv~", "1\n"), ("a.csv", "3\n")]);
 }
+
+#[test]
+fn the_fullest_cursor_fits_its_slot() {
+    use crate::watch::cursors::{Origin, Slot};
+    use crate::watch::fingerprint::Fingerprint;
+    let mut logger = Logger::new();
+    logger.append("a.csv", &(readings(0..500) + "1,"));
+    let pieces = logger.scan();
+    let slots = fs::read(logger.dir.path().join("state/cursors")).unwrap();
+    let Some(Slot::Cursor(number, mut cursor)) = Slot::decode(&slots.as_chunks().0[1]) else { panic!() };
+    let far = 1 << 60;
+    cursor.note_saved(&pieces[0], far, &(far..far + 1));
+    let (held, offered, unended) =
+        (cursor.held.as_mut().unwrap(), cursor.offered.as_mut().unwrap(), cursor.unended.as_mut().unwrap());
+    (held.before, held.from, offered.len, unended.tail.end) = (far, Fingerprint::blank(far), far, far);
+    (cursor.saved, cursor.origin, cursor.stamp.len, cursor.stamp.inode) =
+        (Fingerprint::blank(far), Origin::Unmarked(far), far, far);
+    (cursor.earlier.len, cursor.earlier.mark) = (far, far);
+    Slot::Cursor(number, cursor).encode().unwrap();
+}

@@ -295,3 +295,28 @@ fn a_log_that_is_rotated_again_before_its_first_move_is_noted_is_listed_once() {
     logger.rest();
     logger.assert_lists(&[("a.2.csv", "1\n2\n"), ("a.1.csv", "3\n")]);
 }
+
+#[test]
+fn a_recording_that_is_seen_to_change_and_is_moved_before_that_is_saved_is_listed_once() {
+    for (is_restarted, is_replaced) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut logger = Logger::new();
+        logger.log("done.wav", &["\0\x01 an earlier one", "\0\x01 that grew", "\0\x01"]);
+        logger.write("recording.wav", samples(0..1000));
+        logger.rest();
+        let closed = samples(5000..6000);
+        logger.write("recording.wav", &closed);
+        assert_eq!(logger.round(), 0);
+        logger.rename("recording.wav", "done.wav");
+        if is_replaced {
+            logger.write("recording.wav", samples(9000..9010));
+        }
+        if is_restarted {
+            logger.restart();
+        }
+        logger.rest();
+        let mut names = Vec::from_iter(logger.listed().into_iter().map(|(name, _)| name));
+        names.sort();
+        assert_eq!(names, ["done.wav", "done.wav~", "recording.wav"][..2 + usize::from(is_replaced)]);
+        assert_eq!(logger.read_bytes("done.wav"), closed);
+    }
+}
