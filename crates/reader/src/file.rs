@@ -91,6 +91,11 @@ impl File {
         self.layout.was_ever_cut
     }
 
+    /// Whether another disk has gone on with the same file in another way, which is listed too and has the same [`Stat::file`].
+    pub fn is_branch(&self) -> bool {
+        self.layout.is_branch
+    }
+
     pub(crate) fn new(reader: &Reader, layout: Layout) -> Self {
         Self { reader: reader.clone(), layout: layout.into() }
     }

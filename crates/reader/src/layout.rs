@@ -32,6 +32,8 @@ pub(crate) struct Layout {
     pub is_unsent: bool,
     /// Whether any part before its last has ever been retracted.
     pub was_ever_cut: bool,
+    /// See [`crate::File::is_branch`].
+    pub is_branch: bool,
     cuts: Vec<(u64, Range<u64>)>,
     /// Its last part, if it is a file that grew.
     last: Option<Arc<Object>>,
@@ -47,6 +49,7 @@ impl Layout {
             pieces,
             is_unsent,
             was_ever_cut: false,
+            is_branch: false,
             cuts: Vec::new(),
             last: None,
             takes_retracted: false,
@@ -311,6 +314,7 @@ impl<'a> Parts<'a> {
             cuts,
             last: Some(Arc::new(last.clone())),
             takes_retracted: self.takes_retracted,
+            is_branch: false,
         };
         let mut flaws = Vec::from_iter(layout.gaps().map(Flaw::Gap));
         layout.is_unsent &= flaws.is_empty();

@@ -11,13 +11,15 @@ use crate::catalog::Object;
 use crate::conflict::Conflict;
 use crate::evidence::{Evidence, Question, remembered};
 use crate::layout::{Layout, Parts};
-use crate::naming::{Files, Heir, Kinship, Reach};
+use crate::naming::{Files, Heir, Kinship, Reach, is_old};
 use crate::versions::Cause;
 use crate::{Fingerprint, Result};
 
 /// Two files that differ mostly do so at once. So the first stretch that is fetched is short, and each is longer.
 const FIRST_STRETCH_BYTES: u64 = 512;
 const LONGEST_STRETCH_BYTES: u64 = 4 << 20;
+/// A file with more parts than this before a gap is not taken for the start of another.
+const MAX_PARTS_BEFORE_A_GAP: usize = 4096;
 /// A file's first row is looked for within so many bytes.
 const HEAD_BYTES: u64 = 64 << 10;
 /// A line after this many, comments aside, is a row whatever it looks like.
@@ -36,6 +38,8 @@ pub(crate) struct Overlap {
     heirs: Vec<(Side, Heir)>,
     reach: Reach,
     has_grown: bool,
+    /// The id that its warning gives, and whether an admin has settled that.
+    warning_id: ObjectId,
     is_settled: bool,
 }
 
@@ -68,14 +72,23 @@ impl Overlap {
         let with_side = |heir: Heir| {
             Ok((Side::of(&Parts::new(heir.end.clone(), files.snapshot, files.visibility))?, heir))
         };
+        // To settle an old part's own id would take its file out of the listing.
+        let id = shown.last.key.id;
+        let warning_id = if is_old(end) { id.as_join() } else { id };
         Ok(Some(Self {
+            warning_id,
             name,
             older: Side::of(shown)?,
             heirs: heirs.into_iter().map(with_side).collect::<Result<_>>()?,
             reach,
             has_grown: files.had_grown(end)?,
-            is_settled: files.visibility.is_settled(shown.last.key.id),
+            is_settled: files.visibility.is_settled(warning_id),
         }))
+    }
+
+    /// Whether an heir is the same file, as another disk went on with it.
+    pub fn is_branch(&self) -> bool {
+        self.heirs.iter().any(|(heir, _)| heir.end.file_id() == self.older.end.file_id())
     }
 
     /// What cannot be compared now stays listed, and warns.
@@ -106,7 +119,7 @@ impl Overlap {
 
     fn conflict_with(&self, other: &str) -> Conflict {
         let (name, other_name) = (self.name.clone(), other.to_owned());
-        Conflict { name, other_name, version: self.older.end.key.id, cause: Cause::SharedRows }
+        Conflict { name, other_name, version: self.warning_id, cause: Cause::SharedRows }
     }
 
     /// Two stretches of one log overlap only if one of them has the other's first row.
@@ -198,9 +211,13 @@ impl Side {
         }
         let compare = async {
             let (older, newer) = (self.layout(evidence).await?, heir.layout(evidence).await?);
-            if have_one_digest(&older, &newer, evidence).await
-                || begins_with(&newer, &older, evidence).await?
-            {
+            if have_one_digest(&older, &newer, evidence).await {
+                return Some(true);
+            }
+            if !self.has_what_precedes_a_gap(&older, &newer, evidence).await? {
+                return Some(false);
+            }
+            if begins_with(&newer, &older, evidence).await? {
                 return Some(true);
             }
             // Another card saves retracted rows again, which its own read warns of.
@@ -214,6 +231,38 @@ impl Side {
             begins_with(&newer, &as_written.await.ok()?, evidence).await
         };
         remembered(self.question("is the start", heir), evidence, compare).await
+    }
+
+    /// What follows a gap may be a few bytes that any file has. So each part that came before it is compared too.
+    async fn has_what_precedes_a_gap(
+        &self,
+        older: &Layout,
+        newer: &Layout,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        let Some(gap) = older.gaps().last() else { return Some(true) };
+        let end = self.end.clone();
+        let parts = evidence.query(move |snapshot, visibility| {
+            let mut parts = Vec::new();
+            snapshot.parts_beside(&end, 0..=gap.end - 1, |it| {
+                if it.details.size > 0 && parts.len() <= MAX_PARTS_BEFORE_A_GAP && visibility.shows(&it) {
+                    parts.extend(Parts::new(it, snapshot, visibility).lone_part());
+                }
+            })?;
+            Ok(parts)
+        });
+        let parts = parts.await.ok()?;
+        if parts.len() > MAX_PARTS_BEFORE_A_GAP || after_gaps(older) == older.stat.size {
+            return Some(false);
+        }
+        for (offset, part) in parts {
+            let size = part.stat.size;
+            let Some(place) = newer.place_of(offset..offset.saturating_add(size)) else { return Some(false) };
+            if evidence.bytes_of(&part, 0..size).await? != evidence.bytes_of(newer, place).await? {
+                return Some(false);
+            }
+        }
+        Some(true)
     }
 
     async fn layout(&self, evidence: &impl Evidence) -> Option<Layout> {

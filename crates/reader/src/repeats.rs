@@ -13,7 +13,7 @@ use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::evidence::{Evidence, Question, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
-use crate::overlap::Finding;
+use crate::overlap::{Finding, Overlap};
 use crate::resolve::{Reading, Which, resolve};
 use crate::versions::{Cause, Content};
 use crate::{Answer, Doubt, Doubts, File, Reader, Stat, Version};
@@ -23,7 +23,8 @@ const MAX_COMPARED_BYTES: u64 = 16 << 20;
 
 impl Answer<Reading> {
     pub(crate) async fn without_repeats(self, evidence: &impl Evidence) -> Answer<Layout> {
-        let Reading { layout, overlap } = self.value;
+        let Reading { mut layout, overlap } = self.value;
+        layout.is_branch = overlap.as_ref().is_some_and(Overlap::is_branch);
         let (mut doubts, mut conflicts) = (Doubts::default(), 0);
         for doubt in self.doubts {
             if let Doubt::Conflict(conflict) = &doubt {

@@ -138,6 +138,14 @@ fn aside<'a>(name: &str, files: Files<'a>) -> Result<Option<Resolved<Choice<'a>>
     if last.key.id != end.key.id {
         flaws.extend(files.visibility.lapse(&end).into_iter().chain([Flaw::RetractedParts]));
     }
+    if files.visibility.roster.member(end.producer()).is_none() {
+        // Only the part that begins last is asked.
+        files.snapshot.parts_backwards(&end, |it| {
+            let is_left_out = it.part_end() > end.part_end() && !files.visibility.is_retracted(&it);
+            flaws.extend((is_left_out && files.visibility.is_suspect(&it)).then_some(Flaw::LaterSuspect));
+            false
+        })?;
+    }
     name.clone_into(&mut last.key.name);
     let choice =
         Choice { flaws, is_alone: true, aside: Some(end), ..Choice::new(last, Which::Latest, files) };

@@ -76,7 +76,9 @@ class History:
         def conflicts(other):
             if not other.dot:
                 return False
-            is_own = (other.era != latest.era or self._is_in(own, other)) and other.dot[:2] not in self._replaced
+            is_listed = _is_same_file(other, latest) and other.era != latest.era
+            is_listed = is_listed and bool(other.label.part.displaces or latest.label.part.displaces)
+            is_own = (is_listed or self._is_in(own, other)) and other.dot[:2] not in self._replaced
             has_other_rows = _is_same_file(other, latest) and not is_own and not begins_with(other)
             may_be_a_copys = other is greatest and other.era > latest.era and other not in same
             may_be_a_copys = may_be_a_copys and not any(_is_gathered_in(other, it, latest.era) for it in versions)

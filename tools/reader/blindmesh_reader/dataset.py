@@ -103,7 +103,8 @@ class Dataset:
         for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
         trusted = sorted((o for o in self.objects if not o.suspect), key=self._lateness)
-        self._places = Places(trusted, Evidence(self._station, self._is_later, self._is_on_disk_of, self._descends_from, self._text))
+        order = self._is_later, self._is_on_disk_of, self._descends_from
+        self._places = Places(trusted, Evidence(self._station, *order, self._is_settled, self._text))
         last_retracted = {(file_of(o), o.label.name): o for o in trusted if o.hidden and o.label.part}
         stand_ins = ((o, self._places.shown_end(o)) for o in last_retracted.values())
         self._stand_ins = [it for o, it in stand_ins if it and it.position == o.position]
@@ -123,8 +124,9 @@ class Dataset:
         files = {}
         for name, (end, latest, doubts) in listed.items():
             overlap = latest.label.part and self._places.overlap(end, latest)
-            if overlap == "shared" and not self._is_settled(latest):
-                doubts.append(f"may have rows that another file has too: {latest.id.hex()}")
+            id = latest.id if end.label.part and end.label.part.displaces else bytes(255 - b for b in latest.id)
+            if overlap == "shared" and derive("blindmesh/5 settled", id) not in self._retracted:
+                doubts.append(f"may have rows that another file has too: {id.hex()}")
             if overlap != "start":
                 files[name] = latest, doubts
         return files

@@ -22,6 +22,7 @@ class Evidence:
     is_later: Callable[[Part, Part], bool]
     is_on_disk_of: Callable[[Part, Part], bool]
     descends_from: Callable[[Part, Part], bool]
+    is_settled: Callable[[Part], bool]
     #: What a file reads as up to a part, or None if that cannot be read. With True, retracted parts are read too.
     text: Callable[[Part, bool], bytes | None]
 
@@ -80,7 +81,7 @@ class Places:
         if not end.hidden:
             return end
         at = end.label.part
-        for it in sorted(self._parts[file_of(end)], key=lambda it: (it.label.part.offset, it.end()), reverse=True):
+        for it in sorted(self._parts[file_of(end)], key=_order_in_file, reverse=True):
             marks = it.label.part.after, at.before
             if it.end() == at.offset and (marks[0] == marks[1] or None in marks):
                 at = it.label.part
@@ -97,6 +98,7 @@ class Places:
         readable = [(self._read(it), name, is_near) for it, name, is_near in heirs if it]
         if not readable:
             return None
+        # A file with a gap cannot be read here, and so is named as one that was not written.
         ours = self._read(shown)
         starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
         if any(text is not None and text.startswith(start) for text, _, _ in readable for start in starts):
@@ -134,6 +136,8 @@ class Places:
             return None
         if not after and all(it.label.name != name for it in later):
             return name
+        if not end.label.part.displaces and self._is.is_settled(end):
+            return None
         era = end.era[0] << 32 | end.era[1] if end.era else 0
         return aside_name(name, end.label.part.file ^ (~era & 2**64 - 1 if later else 0))
 
@@ -143,7 +147,8 @@ class Places:
 
     def _goes_on(self, end: Part, later: Part) -> bool:
         is_same_span = (end.label.name, end.era) == (later.label.name, later.era)
-        return is_same_span or self._is.is_on_disk_of(end, later) or self._is.descends_from(later, end)
+        are_old = not (end.label.part.displaces or later.label.part.displaces)
+        return is_same_span or are_old or self._is.is_on_disk_of(end, later) or self._is.descends_from(later, end)
 
     def _successor(self, end: Part) -> tuple[Part, str | None]:
         named = self._named[self._is.station(end), end.label.name]
@@ -174,6 +179,10 @@ class Places:
             may_be_state = not part.displaces and not is_of_rows
         had_grown = any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])
         return "version" if may_be_state and not had_grown else "unknown"
+
+
+def _order_in_file(it: Part) -> Any:
+    return it.label.part.offset, it.end(), it.lateness()
 
 
 def _is_unvouched(part: Any) -> bool:

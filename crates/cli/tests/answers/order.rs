@@ -184,11 +184,10 @@ fn versions_after_a_restore(end: fn(&Node)) -> Result<Vec<String>> {
         log_at(10 * row, &format!("new,{row}\n"))?;
         new += &format!("new,{row}\n");
         station.watch(&[])?;
-        assert_eq!(station.wait_to_read("level.csv", &new)?, Read::against(&new, &[OLD_LIFE]));
+        assert_eq!(station.wait_to_read("level.csv", &new)?, Read::plainly(&new));
+        assert_eq!(station.wait_to_list(&[("level.csv", &new), ("level.csv~", OLD_LIFE)])?, 0);
         end(station.gateway());
     }
-    let listed = attempt(station.analyst(), &["ls"])?;
-    assert!(String::from_utf8_lossy(&listed.stderr).contains("level.csv has a conflicting"), "{listed:?}");
     let read = |version: Version| {
         let got = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &version.id])?;
         Ok(String::from_utf8_lossy(&got.stdout).into_owned())
@@ -226,7 +225,8 @@ fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_s
     assert_eq!(station.wait_to_read("level.csv", "noon\n")?, Read::against("noon\n", &["morning\n"]));
 
     station.log("level.csv", "evening\n")?;
-    assert_eq!(station.wait_to_read("level.csv", "noon\nevening\n")?.rivals, ["morning\n"]);
+    assert_eq!(station.wait_to_read("level.csv", "noon\nevening\n")?, Read::plainly("noon\nevening\n"));
+    assert_eq!(station.wait_to_list(&[("level.csv", "noon\nevening\n"), ("level.csv~", "morning\n")])?, 0);
     let [_, old] = &station.versions("level.csv")?[..] else { panic!("there are not two versions") };
     let read = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &old.id])?;
     assert_eq!(read.stdout, b"morning\n");

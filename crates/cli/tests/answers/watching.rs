@@ -822,7 +822,7 @@ fn files_that_the_first_release_left_half_saved_go_on_with_nothing_lost_or_sent_
 }
 
 #[test]
-fn settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_that_card() -> Result<()> {
+fn the_rows_of_a_card_that_went_on_otherwise_are_listed_and_warn_until_that_is_settled() -> Result<()> {
     let station = Station::new()?;
     let log_each = |rows: &[&str]| {
         rows.iter().try_for_each(|row| {
@@ -837,19 +837,26 @@ fn settling_the_version_that_a_warning_names_ends_the_conflict_with_all_rows_of_
     image.restore(station.gateway())?;
     fs::write(station.logger.join("level.csv"), "1\n")?;
     log_each(&["5\n", "6\n"])?;
-    let in_conflict = Read::against("1\n5\n6\n", &["1\n2\n3\n4\n"]);
-    assert_eq!(station.read("level.csv")?, in_conflict);
+    let listed = |theirs| station.wait_to_list(&[("level.csv", "1\n5\n6\n"), ("level.csv~", theirs)]);
+    assert_eq!((station.read("level.csv")?, listed("1\n2\n3\n4\n")?), (Read::plainly("1\n5\n6\n"), 1));
 
     let other = station.versions("level.csv")?.remove(1).id;
+    assert_eq!(exit_code(station.analyst(), &["settle", &other])?, 0);
+    assert_eq!(listed("1\n2\n3\n4\n")?, 0);
+    assert_eq!(exit_code(station.analyst(), &["settle", "--undo", &other])?, 0);
+    assert_eq!(listed("1\n2\n3\n4\n")?, 1);
+
     // To hide one wrong row says nothing of the good ones before it.
-    for (command, rivals) in [("retract", &["1\n2\n3\n"][..]), ("settle", &[])] {
-        assert_eq!(exit_code(station.analyst(), &[command, &other])?, 0);
-        assert_eq!(station.read("level.csv")?, Read::against("1\n5\n6\n", rivals));
-        let theirs = attempt(station.analyst(), &["get", "gateway-0/level.csv", "--version", &other])?;
-        assert_eq!((&*theirs.stdout, theirs.stderr.is_empty()), (&b"1\n2\n3\n4\n"[..], command == "settle"));
-        assert_eq!(exit_code(station.analyst(), &[command, "--undo", &other])?, 0);
-        assert_eq!(station.read("level.csv")?, in_conflict);
-    }
+    let mut names = Vec::new();
+    station
+        .analyst()
+        .each_line(&["ls", "--names", "gateway-0/level~"], |it: serde_json::Value| names.push(it))?;
+    assert_eq!(exit_code(station.analyst(), &["retract", names[0]["name"].as_str().unwrap()])?, 1);
+    assert_eq!(exit_code(station.analyst(), &["retract", &other])?, 0);
+    let theirs = attempt(station.analyst(), &["get", names[0]["name"].as_str().unwrap()])?;
+    let said = String::from_utf8_lossy(&theirs.stderr);
+    assert_eq!(theirs.stdout, b"1\n2\n3\n");
+    assert!(said.contains("has retracted parts") && said.contains("may have rows that"), "{said}");
     Ok(())
 }
 

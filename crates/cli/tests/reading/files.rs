@@ -146,11 +146,11 @@ async fn an_appended_file_reads_whole_through_repeats_and_rotation_but_never_acr
 }
 
 #[tokio::test]
-async fn a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_rows() -> Result {
+async fn a_file_that_has_all_that_arrived_of_one_with_gaps_takes_its_place_in_a_listing() -> Result {
     const UNVOUCHED: u64 = 0xFF_FFFF << 40;
     let fleet = mesh(1, 3, 1)?;
     let gateway = adopt(&fleet["gateway-0"]).await?;
-    // What arrived of the earlier file, the file that took its name, and whether a read warns.
+    // What arrived of the earlier file, the file that took its name, and whether the earlier stays listed.
     let torn = [(0, "ab"), (4, "ef"), (8, "i"), (9, "j")];
     let cases: [(&[_], _, _); 8] = [
         (&torn, "abcdefghijk", false),
@@ -174,12 +174,11 @@ async fn a_file_that_has_all_that_arrived_of_one_with_gaps_is_not_said_to_lack_r
     gateway.sync().await?;
     gateway.shutdown().await;
 
-    for (case, (_, next, warns)) in (1..).zip(cases) {
+    for (case, (_, next, stays)) in (1..).zip(cases) {
         let name = format!("gateway-0/log-{case}");
-        assert_eq!(fleet["analyst-0"].get(&name).is_err(), warns, "{case}");
-        let read = fleet["analyst-0"].plain_command(["get", "--stale", &name]).output()?;
-        assert!(read.status.success() && read.stdout == next.as_bytes(), "{read:?}");
-        assert_eq!(String::from_utf8_lossy(&read.stderr).contains("lacks rows"), warns, "{case}: {read:?}");
+        assert_eq!(fleet["analyst-0"].get(&name)?, next.as_bytes());
+        let listed = fleet["analyst-0"].plain_command(["ls", "--stale", &name]).output()?;
+        assert_eq!(String::from_utf8_lossy(&listed.stdout).contains('~'), stays, "{case}: {listed:?}");
     }
     Ok(())
 }

@@ -99,6 +99,11 @@ pub enum AdminError {
         "several machines list the object {0}, and all but one are thieves' copies: retract it by its name"
     )]
     SharedId(ObjectId),
+    #[error(
+        "{0} has the rows that one card added to a file with which another went on, so to retract it would hide both: \
+         retract its rows by their ids, which `blindmesh ls --objects` gives"
+    )]
+    Branch(String),
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 

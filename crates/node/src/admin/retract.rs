@@ -25,6 +25,9 @@ impl Admin {
             let (reader, target) =
                 (self.reader.get()?.demanding(Demand::AtHand), Target::from(target.as_str()));
             let file = reader.open(&target).await?.tell(admin);
+            if file.is_branch() {
+                return Err(AdminError::Branch(file.stat().name.clone()).into());
+            }
             objects.push(file.stat().file.unwrap_or(file.stat().id));
             named.extend(self.ids_to_retract(&target, &file).await?);
         }

@@ -15,7 +15,7 @@ mod place;
 
 pub(crate) use asides::Names;
 pub(crate) use heirs::{Heir, Kinship, Reach};
-pub(crate) use place::Place;
+pub(crate) use place::{Place, is_old};
 
 use crate::catalog::Snapshot;
 use crate::visibility::Visibility;

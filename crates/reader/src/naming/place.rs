@@ -38,6 +38,10 @@ impl Files<'_> {
         if !is_displaced {
             return Ok(Place::Named);
         }
+        // Rows under old labels were warned of and never listed, and an admin has accepted that.
+        if is_old(end) && self.visibility.is_settled(end.key.id) {
+            return Ok(Place::Overwritten);
+        }
         let tag = if later.is_empty() { part.file } else { branch_tag(part.file, end.key.rank) };
         Ok(Place::Aside(aside_name(&end.key.name, tag)))
     }
@@ -60,7 +64,6 @@ impl Files<'_> {
     /// Whether the file has left the name of this part, which is the last that is shown under that name.
     pub fn has_left_name(&self, last: &Object) -> Result<bool> {
         let later = self.later_ends(last)?;
-        let is_old = |it: &Object| it.details.part.is_some_and(|part| part.displaces.is_none());
         // A file that was renamed under old labels has always been listed under both names.
         if is_old(last) && later.iter().any(|it| is_old(it) && it.key.name != last.key.name) {
             return Ok(false);
@@ -99,9 +102,10 @@ impl Files<'_> {
 
     /// Whether a later part of the same file goes on from this one, so that the two make no branch.
     pub fn goes_on(&self, end: &Object, later: &Object) -> Result<bool> {
-        // Two disks that share an era are a conflict of that name, and have no names of their own.
+        // Two disks that share an era, or that both wrote old labels, are a conflict, and have no names of their own.
         let is_same_span = (&end.key.name, end.key.rank) == (&later.key.name, later.key.rank);
         Ok(is_same_span
+            || is_old(end) && is_old(later)
             || self.is_on_disk_of(end, later)?
             || Parts::new(later.clone(), self.snapshot, self.visibility).descends_from(end)?)
     }
@@ -148,20 +152,23 @@ impl Files<'_> {
         }
         let is_all_retracted = end.file_id().is_none_or(|file| self.visibility.roster.is_retracted(&file));
         let Some(mut next) = end.details.part.filter(|_| !is_all_retracted) else { return Ok(None) };
-        let mut rows = None;
+        let mut rows = None::<Object>;
         self.snapshot.parts_backwards(end, |it| {
             let Some(part) = it.details.part else { return false };
             let is_before = it.part_end() == Some(next.offset)
                 && next.marks.zip(part.marks).is_none_or(|(next, part)| next.before == part.after);
-            if !is_before || !self.is_trusted(&it) {
-                return true;
+            // Each renaming leaves an empty part at one offset, and the last of them is wanted.
+            let is_empty = it.details.size == 0 && it.part_end() == Some(next.offset);
+            let place = |it: &Object| (it.key.rank, it.position());
+            let is_better = rows.as_ref().is_none_or(|known| is_empty && place(known) < place(&it));
+            if is_before && is_better && self.is_trusted(&it) {
+                if self.visibility.is_retracted(&it) {
+                    next = part;
+                } else {
+                    rows = Some(it);
+                }
             }
-            if self.visibility.is_retracted(&it) {
-                next = part;
-            } else {
-                rows = Some(it);
-            }
-            rows.is_none()
+            rows.is_none() || is_empty
         })?;
         let Some(rows) = rows else { return Ok(None) };
         if rows.key.name == end.key.name {
@@ -175,6 +182,11 @@ impl Files<'_> {
         (found.key.id, found.details.size) = (rows.key.id, 0);
         Ok(Some(found))
     }
+}
+
+/// Whether it is a part whose label does not say what it displaces.
+pub(crate) fn is_old(object: &Object) -> bool {
+    object.details.part.is_some_and(|part| part.displaces.is_none())
 }
 
 /// Whether an old label casts doubt only on a file that grew.
