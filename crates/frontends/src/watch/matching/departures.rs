@@ -56,6 +56,7 @@ impl Matcher {
         let owners = if sides.is_empty() { return } else { owners(scan.cursors) };
         for (name, mut stamp) in sides {
             let Some(&(mut number)) = owners.get(&hash_name(&name)) else { continue };
+            stamp = stamp.of_no_file();
             stamp.len = 0;
             if scan.cursors.get(number).is_some_and(|it| it.saved.len > 0) {
                 scan.cursors.remove(number);
