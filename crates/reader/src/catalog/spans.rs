@@ -105,6 +105,28 @@ impl Snapshot<'_> {
         Ok(files.collect::<Result<_, _>>()?)
     }
 
+    /// Those of them that have this name in this era, and had not gone on under another by this position.
+    pub fn keepers_that_stayed(&self, name: &str, rank: Rank, position: u64) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached(
+            "SELECT k.file FROM keepers k CROSS JOIN spans s
+            ON (s.file, s.name, s.tier, s.major, s.minor) = (k.file, ?1, ?2, ?3, ?4)
+            WHERE k.name = ?1 AND NOT EXISTS (
+                SELECT 1 FROM spans o WHERE o.file = k.file AND o.name > ?6 || '/' AND o.name < ?6 || '0'
+                AND (o.tier, o.major, o.minor) = (?2, ?3, ?4) AND o.last > s.last AND o.last <= ?5
+            )",
+        )?;
+        let params = params![name, rank.tier, rank.major, rank.minor, position, name.split('/').next()];
+        let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
+    }
+
+    /// Whether a file has had this name that is none of them.
+    pub fn has_overwriters(&self, name: &str) -> Result<bool> {
+        let select = "SELECT 1 FROM spans s WHERE name = ?1
+            AND NOT EXISTS (SELECT 1 FROM keepers k WHERE k.name = ?1 AND k.file = s.file)";
+        Ok(self.db.prepare_cached(select)?.exists([name])?)
+    }
+
     /// The key of the first file after this place that began under a name with no knowledge of what that had.
     pub fn next_unknown(
         &self,

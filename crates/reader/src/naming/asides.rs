@@ -49,15 +49,19 @@ impl Files<'_> {
     /// It does not go through the name's versions. A file is aside only if it is the last of an era, or if it or the
     /// next one said that it overwrote nothing.
     fn possible_asides(&self, name: &str) -> Result<Vec<String>> {
-        let keepers = BTreeSet::from_iter(self.snapshot.keepers(name)?);
-        let mut ends = self.last_of_each_era(name)?;
-        for &file in &keepers {
+        let (mut ends, mut files) = (self.last_of_each_era(name)?, BTreeSet::new());
+        // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
+        for last in &ends {
+            files.extend(self.snapshot.keepers_that_stayed(name, last.key.rank, last.position())?);
+        }
+        let keepers =
+            if self.snapshot.has_overwriters(name)? { self.snapshot.keepers(name)? } else { Vec::new() };
+        for file in keepers {
             let spans = self.snapshot.spans_of(file)?;
             for span in spans.iter().filter(|span| span.name == name) {
                 ends.extend(self.displaced_in(span, &spans)?);
             }
         }
-        let mut files = keepers;
         for end in ends {
             // A retracted version has given the name back to the one before.
             if self.visibility.is_retracted(&end) {

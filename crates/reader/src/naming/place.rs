@@ -1,5 +1,7 @@
 //! Where one file is listed.
 
+use std::cmp::Reverse;
+
 use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name};
 
 use super::Files;
@@ -84,16 +86,17 @@ impl Files<'_> {
     /// The file's last part under each name and in each era, if that is later than this one. The latest comes first.
     pub fn later_ends(&self, end: &Object) -> Result<Vec<Object>> {
         let Some(file) = end.key_of_file() else { return Ok(Vec::new()) };
-        let mut ends = Vec::<Object>::new();
-        for span in self.snapshot.spans_of(file)? {
-            let is_its_own = span.name == end.key.name && span.covers(end) && span.last == end.position();
-            let Some(other) = (if is_its_own { None } else { self.last_in(&span)? }) else { continue };
+        let (mut spans, mut ends) = (self.snapshot.spans_of(file)?, Vec::<Object>::new());
+        spans.retain(|it| it.rank != end.key.rank || it.last > end.position());
+        spans.sort_unstable_by_key(|it| Reverse((it.rank, it.last)));
+        for span in spans {
+            let Some(other) = self.last_in(&span)? else { continue };
             if other.producer() != end.producer() || !self.is_later(&other, end)? {
                 continue;
             }
-            let mut place = 0;
-            while place < ends.len() && self.is_later(&ends[place], &other)? {
-                place += 1;
+            let mut place = ends.len();
+            while place > 0 && self.is_later(&other, &ends[place - 1])? {
+                place -= 1;
             }
             ends.insert(place, other);
         }
