@@ -403,7 +403,7 @@ class Judge:
                 for line in read["lines"]
                 if line[0] and (w := self.by_id.get(line[1])) and (w["name"], w["size"]) != (line[0], line[2])
             ]
-            invented = [line for line in read["lines"] if line[0] and not self.writes.get(line[0])]
+            invented = [line for line in read["lines"] if line[0] and not self.writes.get(KEY.sub("", line[0]))]
             self.check("P33 P84", not invented, "a name is listed that nobody wrote", read, wrong=invented[:3])
             self.check("P33 P84", not wrong, "an object is listed under another name or size", read, wrong=wrong[:3])
             if read["code"] == 0:

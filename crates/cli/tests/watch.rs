@@ -218,7 +218,6 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
     let restored = early + &rows("second", 10);
     fs::write(site.folder.join("level.csv"), &restored)?;
     site.gateway().start()?;
-    // The first life's last row is a conflict.
     let (analyst, mut read) = (&site.fleet["analyst-0"], Vec::new());
     wait_until("the second life's rows", || {
         site.gateway().sync()?;
@@ -226,7 +225,13 @@ fn a_gateway_restored_from_an_image_never_splices_the_rows_of_its_two_lives() ->
         Ok(read.len() == restored.len())
     })?;
     assert_eq!(String::from_utf8_lossy(&read), restored);
-    assert!(analyst.get("gateway-0/level.csv").is_err());
+    // The first life's rows are listed aside, and warn that both files have the early ones.
+    let listed = analyst.plain_command(["ls", "gateway-0/"]).output()?;
+    let (names, said) = (String::from_utf8_lossy(&listed.stdout), String::from_utf8_lossy(&listed.stderr));
+    let aside = names.split_whitespace().find(|it| it.starts_with("gateway-0/level~")).expect("it is listed");
+    assert!(said.contains(&format!("{aside} may have rows that gateway-0/level.csv has too")), "{said}");
+    let first = analyst.plain_command(["get", aside]).output()?.stdout;
+    assert_eq!(String::from_utf8_lossy(&first), rows("early", 10) + "from the first life\n");
     Ok(())
 }
 

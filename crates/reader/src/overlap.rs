@@ -37,6 +37,7 @@ pub(crate) struct Overlap {
     older: Side,
     heirs: Vec<(Side, Heir)>,
     reach: Reach,
+    is_aside: bool,
     has_grown: bool,
     /// The id that its warning gives, and whether an admin has settled that.
     warning_id: ObjectId,
@@ -65,7 +66,8 @@ impl Overlap {
     /// `end` is the file's last trusted part, and `shown` what it reads as, under the name that it is listed by.
     pub fn find(files: Files, end: &Object, shown: &Parts, reach: Reach) -> Result<Option<Self>> {
         let name = shown.last.key.name.clone();
-        let heirs = files.heirs(end, name != end.key.name, reach)?;
+        let is_aside = name != end.key.name;
+        let heirs = files.heirs(end, is_aside, reach)?;
         if heirs.is_empty() {
             return Ok(None);
         }
@@ -81,6 +83,7 @@ impl Overlap {
             older: Side::of(shown)?,
             heirs: heirs.into_iter().map(with_side).collect::<Result<_>>()?,
             reach,
+            is_aside,
             has_grown: files.had_grown(end)?,
             is_settled: files.visibility.is_settled(warning_id),
         }))
@@ -94,8 +97,9 @@ impl Overlap {
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
         let mut unsure = None;
-        for (heir, Heir { name, .. }) in self.heirs.iter().filter(|(_, it)| it.may_hide) {
+        for (heir, Heir { name, kind, .. }) in self.heirs.iter().filter(|(_, it)| it.may_hide) {
             match self.older.is_start_of(heir, evidence).await {
+                Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
                 Some(true) => return Finding::Repeated(name.clone()),
                 Some(false) => {}
                 None => unsure = unsure.or(name.as_ref()),
@@ -115,6 +119,17 @@ impl Overlap {
             }
         }
         unsure.map_or(Finding::Apart, |name| Finding::Shared(self.conflict_with(name)))
+    }
+
+    /// Many a file begins with those, so they are no reason to take one from its own name.
+    async fn is_only_headings(&self, evidence: &impl Evidence) -> bool {
+        if self.is_aside || self.older.size > HEAD_BYTES {
+            return false;
+        }
+        let search = async {
+            Some(matches!(first_row(&self.older.layout(evidence).await?, evidence).await?, Row::None))
+        };
+        remembered(self.older.question("has no row", &self.older), evidence, search).await != Some(false)
     }
 
     fn conflict_with(&self, other: &str) -> Conflict {

@@ -101,7 +101,9 @@ class Places:
         # A file with a gap cannot be read here, and so is named as one that was not written.
         ours = self._read(shown)
         starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
-        if any(text is not None and text.startswith(start) for text, _, _ in readable for start in starts):
+        may_go = self._place(end) != end.label.name or bool(ours and (_is_binary(ours) or _first_row(ours)))
+        texts = [text for text, _, is_near in readable if text is not None and (is_near or may_go)]
+        if any(text.startswith(start) for text in texts for start in starts):
             return "start"
         shares = (_shares_rows(ours, text, is_near) for text, name, is_near in readable if name)
         return "shared" if any(shares) else None
@@ -120,7 +122,7 @@ class Places:
             first
             for first, *_ in self._parts.values()
             if end.end() and file_of(first) != file_of(end) and self._is.station(first) == self._is.station(end)
-            if self._is.is_later(first, end)
+            if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
             if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
         ]
         return [(self._follow(it), is_near) for some, is_near in [(near, True), (far, False)] for it in some]
@@ -189,6 +191,10 @@ def _is_unvouched(part: Any) -> bool:
     return not part.displaces and part.after is not None and part.file >> 40 == 0xFFFFFF
 
 
+def _is_binary(text: bytes) -> bool:
+    return min(text[:512], default=9) < 9
+
+
 def _first_row(text: bytes) -> bytes | None:
     lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
     about_logger = 4 if text.startswith(b'"TOA5"') else 0
@@ -200,7 +206,7 @@ def _first_row(text: bytes) -> bytes | None:
 def _shares_rows(older: bytes | None, newer: bytes | None, is_near: bool) -> bool:
     if older is None or newer is None:
         return is_near
-    if min(older[:512], default=9) < 9:
+    if _is_binary(older):
         ends = [len(text.rstrip(b"\0")) for text in (older, newer)]
         samples = [slice(max(0, end - 256), end) for end in ends] + [slice(2048, 2304)] * (min(ends) >= 2304)
         in_both = (it for it in samples if it.stop <= min(len(older), len(newer)))

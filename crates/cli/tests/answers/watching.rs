@@ -596,7 +596,7 @@ fn retracting_the_row_that_came_with_a_files_old_name_leaves_it_that_name() -> R
     let bad = station.versions("level.csv")?.remove(0).id;
 
     assert_eq!(exit_code(station.analyst(), &["retract", &bad])?, 0);
-    let read = doubted(station.analyst(), &["get", "gateway-0/level.csv"])?;
+    let read = attempt(station.analyst(), &["get", "gateway-0/level.csv"])?;
     assert!(read.status.success() && read.stdout == b"1\n2\n", "{read:?}");
     assert!(String::from_utf8_lossy(&read.stderr).contains("has retracted parts"), "{read:?}");
     let versions = station.versions("level.csv")?;

@@ -2,7 +2,7 @@
 
 use blindmesh_seal::Displaces;
 
-use super::{Files, Place};
+use super::{Files, Place, is_old};
 use crate::Result;
 use crate::catalog::{Object, Span, Written};
 use crate::versions::{Follow, Past};
@@ -65,7 +65,9 @@ impl Files<'_> {
         }
         if reach == Reach::Station && end.part_end() > Some(0) {
             let elsewhere = [self.found_under_its_names(end)?, self.found_by_their_times(end, is_aside)?];
-            found.extend(elsewhere.into_iter().flatten().map(|it| (it, Kinship::Elsewhere)));
+            // What old labels alone have left stays listed as it was.
+            let elsewhere = elsewhere.into_iter().flatten().filter(|it| is_aside || !is_old(it));
+            found.extend(elsewhere.map(|it| (it, Kinship::Elsewhere)));
         }
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {

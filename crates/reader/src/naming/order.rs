@@ -101,21 +101,18 @@ impl Files<'_> {
             Ok(is_named && found.is_none())
         })?;
         // A disk may sign the rest of a backlog in a greater era than its newest objects.
-        let mut in_lesser_era = None;
         self.snapshot.versions_below(name, start.key.rank, 0, |it| {
             if !self.is_trusted(&it) {
                 return Ok(true);
             }
             let goes_on = is_later(&it, start, &history);
-            if goes_on && is_wanted(&it) {
-                in_lesser_era = Some(it);
+            if goes_on && is_wanted(&it) && found.as_ref().is_none_or(|known| is_later(known, &it, &history))
+            {
+                found = Some(it);
             }
             Ok(goes_on)
         })?;
-        Ok(match (found, in_lesser_era) {
-            (Some(one), Some(other)) => Some(if is_later(&one, &other, &history) { other } else { one }),
-            (one, other) => one.or(other),
-        })
+        Ok(found)
     }
 
     /// The earliest part of this part's file.
