@@ -2,7 +2,7 @@
 
 ## The problem
 
-The watcher tried to work out what a logger had meant. If it had deleted a file and the logger made it again, it joined the two, and then graded how sure the join was, by the times in the rows, the shape of a row, a date in the name and the logger's habits. If a file lost rows out of its sight, it said so in the top bits of a random number. That came to 4,876 lines and 61 of our bugs, and twelve were still open.
+The watcher tried to work out what a logger had meant. If it had deleted a file and the logger made it again, it joined the two, and then graded how sure the join was, by the times in the rows, the shape of a row, a date in the name and the logger's habits. If a file lost rows out of its sight, it said so in the top bits of a random number. That bred 61 of our bugs, and twelve were still open.
 
 Meanwhile the plain cases were wrong at default settings, on real processes:
 
@@ -60,8 +60,12 @@ A process used to try each inner card with `sync -f` before each look, which lef
 | A name's own cursor comes first if its bytes fit | An empty file fits anything, so a log that was rotated onto one was listed twice. The seeded loggers of `testing/histories` found it. |
 | 32 bytes are the least that can be told from chance | A header and one row had 31. |
 | A move that is not yet saved must keep its name | After a second rotation and a kill, it kept a name that its file had left. |
+| A file that is overwritten can be forgotten at once | If its successor was moved before it was saved, the old one stayed listed. The new cursor now keeps where the old one ends, and moves that first. |
+| A file that has changed may be known by its last rows | Two displaced cursors then took turns under one name at every look. A cursor gets only one verdict. |
 | The cursors of files that have gone can stay in memory, 4,096 at most | A card of 50,000 photographs that is taken out and put back would have been listed twice. They now rest on the disk, and there may be as many as the folder has had files. |
 
 ## What is left
+
+The watcher did not get smaller: 5,600 lines without its tests, where it had 4,300. The guessing has gone, but snapshots, encodings, open files and the threads of cards are new, and following a file has more cases than we expected.
 
 [The threat model](../docs/THREAT_MODEL.md#what-a-gateway-cannot-tell-apart) lists the histories that leave the same bytes. A rotation that compresses lists the log and its `.gz`: following a file into its compressed copy was not tried.

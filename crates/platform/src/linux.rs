@@ -48,6 +48,11 @@ fn mounts_changed() -> u64 {
 
 /// Whether this file can be kept open with no harm to its writer. On a share of Windows's, a program that wants a file to
 /// itself cannot open it meanwhile.
+#[allow(
+    clippy::cast_possible_truncation,
+    clippy::unnecessary_cast,
+    reason = "its type differs between machines"
+)]
 pub fn open_files_hinder_none(path: &Path) -> io::Result<bool> {
     /// The numbers of CIFS, SMB2, 9P and VirtualBox's shares.
     const SHARES: [u32; 4] = [0xff53_4d42, 0xfe53_4d42, 0x0102_1997, 0x786f_4256];

@@ -189,6 +189,7 @@ pub fn stand_in(node: &Node) {
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
     let Ok(mut tracker) = open_tracker(node, options, at_start) else { return };
     if !at_start.held().is_empty() {
+        tracker.stand_in();
         let (outlet, gatherer) = (node.clone(), node.gatherer());
         node.spawn(async move {
             gatherer.wanted().await;

@@ -31,7 +31,13 @@ impl Matcher {
             };
             let has_changed = stamp.len != cursor.stamp.len || stamp.was_written_since(cursor.stamp);
             let is_still_here = found.values().any(|it| it.stamp.is_of_the_same_file(stamp));
-            if is_still_here || !(has_changed || cursor.has_unsaved() || !cursor.is_announced) {
+            // Without its write-ahead log, a database may be older than its last snapshot.
+            let lacks_its_log =
+                cursor.snapshot_len.is_some() && stamp.written_ns() < cursor.stamp.written_ns();
+            if is_still_here
+                || lacks_its_log
+                || !(has_changed || cursor.has_unsaved() || !cursor.is_announced)
+            {
                 continue;
             }
             let has_its_name = cursor.name == Some(hash_name(&handle.name));

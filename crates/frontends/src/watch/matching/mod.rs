@@ -94,6 +94,15 @@ impl Matcher {
         self.retire(scan, found);
     }
 
+    /// Gives a cursor only to each file that is still the one which had its name. It decides nothing of any other.
+    pub fn recognise(scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
+        let owners = owners(scan.cursors);
+        for (name, file) in found {
+            let owner = owners.get(&hash_name(name)).copied();
+            file.number = owner.filter(|&number| scan.still_fits(number, name, file).unwrap_or(false));
+        }
+    }
+
     fn pair(&mut self, scan: &mut Scan, files: &mut BTreeMap<String, Found>) {
         if files.is_empty() {
             return;

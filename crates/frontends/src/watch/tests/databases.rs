@@ -206,3 +206,16 @@ fn a_database_that_is_copied_in_is_saved_only_once_all_of_it_is_there() {
     }
     assert_eq!((logger.saved.len(), logger.commits("copy.db")), (2, 0));
 }
+
+#[test]
+fn a_live_database_that_is_moved_out_does_not_go_back_to_before_its_write_ahead_log() {
+    let mut logger = Logger::new();
+    let mut sqlite = logger.database(MODES[0]);
+    sqlite.run("pragma wal_checkpoint(truncate)");
+    File::open(logger.path("a.db")).unwrap().set_modified(SystemTime::now() - HOUR).unwrap();
+    sqlite.run(COMMIT);
+    logger.rest();
+    ["a.db", "a.db-wal", "a.db-shm"].iter().for_each(|name| logger.rename(name, &format!("../{name}")));
+    logger.rest();
+    assert_eq!((logger.saved.len(), logger.commits("a.db")), (1, 1));
+}

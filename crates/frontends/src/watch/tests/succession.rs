@@ -250,3 +250,17 @@ fn a_log_that_comes_back_empty_with_its_folder_stays_listed() {
     logger.log("a.csv", &["", "3,1\n", ""]);
     logger.assert_lists(&[("a.csv~", "1,1\n2,1\n"), ("a.csv", "3,1\n")]);
 }
+
+#[test]
+fn a_command_that_gathers_for_a_stopped_gateway_leaves_each_verdict_to_the_watcher_and_its_settings() {
+    let mut logger = Logger::with(|options| options.policy.logs = vec!["*".parse().unwrap()]);
+    logger.log("a.csv", &["1\n"]);
+    logger.write("a.csv", "2\n");
+    logger.tracker = open(&logger.dir, &Options::new(logger.options.folder.clone()), logger.outbox);
+    logger.tracker.stand_in();
+    logger.tracker.look(logger.now);
+    logger.settle(Vec::new());
+    logger.restart();
+    logger.rest();
+    logger.assert_lists(&[("a.csv~", "1\n"), ("a.csv", "2\n")]);
+}

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use blindmesh_platform::files::wait_for_writes;
+use blindmesh_platform::files::{Stat, wait_for_writes};
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
@@ -116,8 +116,10 @@ impl Tracker {
     /// The listing may have seen a write's time and not yet its bytes. That is no write that added nothing.
     fn is_unchanged(&self, name: &str, number: u64, found: &Found) -> bool {
         let stamp = self.bytes_of(name, number).open().and_then(|file| {
-            file.with(|file| Ok(wait_for_writes(file)))?;
-            Stamp::of(&file)
+            file.with(|file| {
+                wait_for_writes(file);
+                Stat::of(file).map(Stamp::from_stat)
+            })
         });
         stamp.is_ok_and(|stamp| stamp.len == found.stamp.len)
     }

@@ -76,6 +76,8 @@ pub struct Tracker {
     left_unsaved: HashSet<Key>,
     /// The files of which the last scan found pieces.
     offered: Vec<u64>,
+    /// Whether it only gathers. It then lacks the settings by which to judge a new file.
+    is_standing_in: bool,
     has_backlog: bool,
     /// Whether the last look left files for the next.
     has_deferred: bool,
@@ -119,6 +121,7 @@ impl Tracker {
             held_names: HashMap::new(),
             left_unsaved,
             offered: Vec::new(),
+            is_standing_in: false,
             has_backlog,
             has_deferred: false,
             unsaved_pieces: 0,
@@ -126,6 +129,11 @@ impl Tracker {
             rows_saved_at: None,
             trouble,
         })
+    }
+
+    /// Has it only gather from now on.
+    pub(super) fn stand_in(&mut self) {
+        self.is_standing_in = true;
     }
 
     /// Finds what is new.
@@ -321,7 +329,11 @@ impl Tracker {
             has_displaced: false,
             snapshots: 0,
         };
-        self.matcher.assign(&mut scan, &mut self.found, &before);
+        if self.is_standing_in {
+            Matcher::recognise(&mut scan, &mut self.found);
+        } else {
+            self.matcher.assign(&mut scan, &mut self.found, &before);
+        }
         self.has_displaced = scan.has_displaced;
         self.keep_open();
         self.note_held_names();
