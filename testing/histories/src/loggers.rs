@@ -36,7 +36,7 @@ pub struct Ledger {
     /// The rows that a gateway has had the chance to save, and that no logger has overwritten.
     pub owed: BTreeSet<Row>,
     /// The rows that one has. A card that is put back cannot know that, and does not save them again.
-    overwritten: BTreeSet<Row>,
+    pub overwritten: BTreeSet<Row>,
     /// Rows of files that have left the folder, which a gateway that keeps running can still read.
     pub moved_out: Vec<Row>,
     /// Whether the gateway is told which files are logs.

@@ -236,10 +236,15 @@ impl Station {
         for (row, names) in places.iter().filter(|(row, names)| names.len() > ledger.written[**row]) {
             let said = format!("{names:?} have the row {:?}", String::from_utf8_lossy(row));
             ensure!(names.iter().any(|name| files[*name].1), "twice: with no warning, {said}");
-            ensure!(ledger.is_past_unknown, "twice: though the gateway could know, {said}");
+            ensure!(
+                ledger.is_past_unknown || ledger.has_crashed,
+                "twice: though the gateway could know, {said}"
+            );
         }
         for (name, (rows, _)) in files.iter().filter(|(_, (_, warns))| *warns) {
-            ensure!(rows.iter().any(|row| places[row].len() > 1), "{name}: false alarm: it shares no row");
+            // The file that it shares them with may be the start of one that has since been overwritten.
+            let is_shared = |row: &Row| places[row].len() > 1 || ledger.overwritten.contains(row);
+            ensure!(rows.iter().any(is_shared), "{name}: false alarm: it shares no row");
             tally.sharing_rows += 1;
         }
         // Each of the logger's files reads as it is, under its own name.

@@ -103,6 +103,9 @@ impl Files<'_> {
     fn found_under_its_names(&self, end: &Object) -> Result<Vec<Object>> {
         let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
         spans.dedup_by(|one, other| one.name == other.name);
+        let first_rank = spans.iter().map(|it| it.rank).min().unwrap_or(end.key.rank);
+        let has_later_era =
+            self.snapshot.next_rank_with_files(station_of(&end.key.name), first_rank)?.is_some();
         for span in &spans {
             let unknown = self.snapshot.next_unknown(&span.name, span.rank, span.last)?;
             for span in self.spans_beside(unknown, end)?.iter().filter(|it| it.name == span.name).take(1) {
@@ -110,7 +113,8 @@ impl Files<'_> {
             }
             // A disk that is put back does not know that it was, so its first word under the name is doubted whatever it is.
             let (mut above, mut rank) = (Vec::new(), span.rank.top_of_span());
-            while above.len() < MAX_HEIRS_ELSEWHERE
+            while has_later_era
+                && above.len() < MAX_HEIRS_ELSEWHERE
                 && let Some(first) = self.first_above(&span.name, rank)?
             {
                 rank = first.key.rank.top_of_span();
