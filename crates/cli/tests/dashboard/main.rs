@@ -139,15 +139,14 @@ fn prometheus_accepts_the_metrics_and_every_rule_has_its_own() {
 }
 
 #[test]
-fn a_laptop_that_counts_no_copies_does_not_tell_prometheus_that_it_is_watching() {
+fn a_laptop_tells_prometheus_that_it_is_watching_only_while_it_counts_copies() {
     let fleet = Fleet::running(BINARY, 1, 3, 1).unwrap();
-    let (laptop, archive) = (&fleet["analyst-0"], serve(&fleet["archive-0"]));
-    laptop.add_flags(["--keep", "own"]);
-    let address = serve(laptop);
-    laptop.output(laptop.command(["sync"])).unwrap();
+    let archives = || ["archive-0", "archive-1", "archive-2"].map(|name| &fleet[name]);
+    archives().iter().for_each(|archive| archive.kill());
+    let address = serve(&fleet["analyst-0"]);
     assert!(get(&address, "/metrics").1.contains("\nblindmesh_ready 0"));
-    wait_until("an archive that is", || Ok(get(&archive, "/metrics").1.contains("\nblindmesh_ready 1")))
-        .unwrap();
+    archives().iter().for_each(|archive| archive.start().unwrap());
+    wait_until("it to count", || Ok(get(&address, "/metrics").1.contains("\nblindmesh_ready 1"))).unwrap();
 }
 
 #[test]

@@ -101,6 +101,13 @@ impl Files<'_> {
             Ok(is_named && found.is_none())
         })?;
         // A disk may sign the rest of a backlog in a greater era than its newest objects.
+        let mut rank = start.key.rank;
+        while let Some(first) = self.first_above(name, rank)?.filter(|_| rank.era().is_some()) {
+            rank = first.key.rank;
+            if is_next(&first) && found.as_ref().is_some_and(|known| is_later(known, &first, &history)) {
+                found = Some(first);
+            }
+        }
         self.snapshot.versions_below(name, start.key.rank, 0, |it| {
             if !self.is_trusted(&it) {
                 return Ok(true);

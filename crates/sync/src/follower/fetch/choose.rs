@@ -1,4 +1,4 @@
-//! What to ask for next of one producer: a gap, else the other side of a fork, else its own offer.
+//! What to ask for next of one producer: what is scarce, else a gap, else the other side of a fork, else its own offer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,6 +22,8 @@ use crate::{ConnId, Now};
 const OFFER_GRACE: Duration = Duration::from_secs(3);
 /// A gap is worth cutting if it would take this many answers.
 const ANSWERS_WORTH_STRIPES: u64 = 4;
+/// How many of a producer's runs are compared with ours while it still has gaps. A thief can make thousands.
+const COMPARED_AT_ONCE: usize = 32;
 
 impl Fetcher {
     pub(super) fn choose(&mut self, cx: &mut Cx, view: &View, producer: MachineId) -> Option<Choice> {
@@ -46,7 +48,12 @@ impl Fetcher {
         }
         let gaps = self.without_what_is_coming(cx.now, producer, gaps);
         let is_only_gap = gaps.len() == 1;
-        let (mut positions, copies) = self.choose_gap(cx, view, producer, gaps.into_iter())?;
+        let gap = self.choose_gap(cx, view, producer, gaps.into_iter());
+        let fewest_copies = gap.as_ref().map_or(COPIES, |&(_, copies)| copies);
+        if let Some(fork) = self.choose_scarce_fork(cx, view, producer, &claims, fewest_copies) {
+            return Some(fork);
+        }
+        let (mut positions, copies) = gap?;
         let is_pressed = self.pending.get(&producer)?.scarce.is_some()
             || self.open_for(producer).any(|request| request.copies < COPIES);
         if copies >= COPIES && is_pressed && self.open_for(producer).next().is_some() {
@@ -176,6 +183,39 @@ impl Fetcher {
             Role::Archive => RELAY_GRACE,
             _ => Duration::ZERO,
         }
+    }
+
+    /// The side of a fork that has fewer copies than this. By their positions, each side would pass for a copy of the other.
+    fn choose_scarce_fork(
+        &mut self,
+        cx: &Cx,
+        view: &View,
+        producer: MachineId,
+        claims: &[(ConnId, Run)],
+        fewer_than: usize,
+    ) -> Option<Choice> {
+        let mut sources_by_run = BTreeMap::<Run, Vec<(ConnId, Run)>>::new();
+        claims.iter().for_each(|&claim| sources_by_run.entry(claim.1).or_default().push(claim));
+        let ours = Ours::of(cx, producer);
+        ours.runs().iter().for_each(|run| _ = sources_by_run.remove(run));
+        let mut few = Vec::from_iter(sources_by_run.into_iter().filter(|(_, by)| by.len() < fewer_than));
+        few.sort_by_key(|(_, sources)| sources.len());
+        let mut lagging = BTreeSet::new();
+        for (run, sources) in few.into_iter().take(COMPARED_AT_ONCE) {
+            match ours.rival(&run) {
+                Some(need) if self.open_for(producer).any(|it| need.overlaps(&it.positions)) => {}
+                Some(need) => return Some(Choice { copies: sources.len(), need, sources }),
+                None => {
+                    lagging.extend(sources.iter().filter_map(|&(conn, _)| Some(cx.conns.get(conn)?.peer)))
+                }
+            }
+        }
+        // An archive that only lags is settled now, or each ranking would look its tip up in the index.
+        let is_settled = |runs: &[Run]| runs.len() <= COMPARED_AT_ONCE && ours.has_all(runs);
+        for archive in lagging.into_iter().filter(|&it| is_settled(view.claims.runs(it, producer))) {
+            self.pending.get_mut(&producer)?.claimers.remove(&archive);
+        }
+        None
     }
 
     /// With no gaps left, the fingerprints are compared. A claim that matches is settled.
