@@ -42,6 +42,7 @@ mod keys;
 mod labels;
 mod layout;
 mod list;
+mod mirrored;
 #[doc(hidden)]
 pub mod model;
 mod naming;
@@ -83,6 +84,7 @@ pub use keys::{Rewrapped, envelope_for};
 pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
+pub use mirrored::Mirrored;
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;

@@ -15,6 +15,7 @@ mod slow_links;
 mod superseded;
 mod times;
 mod tools;
+mod unread;
 mod watching;
 mod whole;
 

@@ -161,8 +161,9 @@ impl Snapshot<'_> {
         station: &str,
         Rank { tier, major, minor }: Rank,
     ) -> Result<Option<Rank>> {
+        // For `>`, SQLite would step through every row that is equal.
         let select = "SELECT tier, major, minor FROM beginnings
-            WHERE station = ? AND (tier, major, minor) > (?, ?, ?) ORDER BY tier, major, minor";
+            WHERE station = ? AND (tier, major, minor) >= (?, ?, ? + 1) ORDER BY tier, major, minor";
         let parse =
             |row: &rusqlite::Row| Ok(Rank { tier: row.get(0)?, major: row.get(1)?, minor: row.get(2)? });
         Ok(self
