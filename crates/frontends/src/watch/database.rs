@@ -76,6 +76,12 @@ pub fn is_database(file: &Source) -> io::Result<bool> {
     Ok(file.read(0, MAGIC.len() as u64)? == MAGIC)
 }
 
+/// `None` if it has a write-ahead log, and so keeps no count.
+pub fn count_of_commits(file: &Source) -> io::Result<Option<u32>> {
+    let header = file.read(0, HEADER_BYTES)?;
+    Ok((header.len() as u64 == HEADER_BYTES && !uses_a_wal(&header)).then(|| word(&header, 24)))
+}
+
 /// The name of the database, if this is one of its side files.
 pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
     let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;

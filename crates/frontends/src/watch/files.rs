@@ -71,9 +71,14 @@ impl Stamp {
         self.inode == other.inode && self.born.zip(other.born).is_none_or(|(one, other)| one == other)
     }
 
-    /// The same, but false where the file system leaves any doubt.
+    /// That is all that shows a file to be the same on a FAT card that has been mounted again.
+    pub fn was_born_with(self, other: Self) -> bool {
+        self.born.is_some() && self.born == other.born
+    }
+
+    /// Whether they are of the same file, and false where the file system leaves any doubt.
     pub fn is_surely_of_the_same_file(self, other: Self) -> bool {
-        self.born.is_some() && (self.inode, self.born) == (other.inode, other.born)
+        self.inode == other.inode && self.was_born_with(other)
     }
 
     /// When it last changed, by the gateway's clock. That is only good for putting files in a rough order.

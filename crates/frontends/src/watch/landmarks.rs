@@ -1,11 +1,13 @@
 //! A few hashes of a file's first and last records. By the time that another file has taken its name, its bytes are
 //! gone, and only these can show whether the new one has its records.
 
+use std::collections::HashMap;
 use std::io;
 
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
 
+use super::database;
 use super::records::{SAMPLE_BYTES, is_line_end, is_row, lines};
 use super::source::Source;
 
@@ -29,8 +31,9 @@ pub enum Landmarks {
         #[n(1)]
         last: Stretch,
     },
+    /// With its count of commits, unless it has a write-ahead log and so keeps none.
     #[n(2)]
-    Database,
+    Database(#[n(0)] Option<u32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -50,6 +53,9 @@ pub struct Rows {
     /// Whether the last two are so short that any long file of readings might have them.
     #[n(4)]
     are_short: bool,
+    /// Whether the last is among those before it, as a sentence of NMEA with no time is.
+    #[n(5)]
+    is_repeated: bool,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -81,6 +87,12 @@ impl Stretch {
         Ok(Self { end, len, hash: leaving_no_plaintext(|| hash(&bytes)) })
     }
 
+    /// Whether a file that begins with `start` begins with it. `known` has the hashes of `start` that are made already.
+    pub fn opens(self, start: &[u8], known: &mut HashMap<u16, Option<u32>>) -> bool {
+        let of_start = || start.get(..self.len.into()).map(|bytes| leaving_no_plaintext(|| hash(bytes)));
+        *known.entry(self.len).or_insert_with(of_start) == Some(self.hash)
+    }
+
     pub fn is_in(self, file: &Source) -> io::Result<bool> {
         Ok(self.len > 0 && Self::of(file, self.end, self.len.into())? == self)
     }
@@ -107,9 +119,16 @@ impl Landmarks {
             opening: Stretch::of(file, len as u64, len as u64)?,
             has_a_row: first_row.is_some(),
             last: leaving_no_plaintext(|| last.map(|line| line.map_or(0, hash_line))),
+            is_repeated: backwards
+                .chain(last[1..].iter().flatten().copied())
+                .any(|line| Some(line) == last[0]),
             lead: lead.filter(|_| lead != lead_before),
             are_short: last[..2].iter().flatten().map(|line| line.len()).sum::<usize>() < TELLING_BYTES,
         }))
+    }
+
+    pub fn of_database(file: &Source) -> io::Result<Self> {
+        database::count_of_commits(file).map(Self::Database)
     }
 
     /// `used` leaves out any zeros at the end.
@@ -122,7 +141,7 @@ impl Landmarks {
     pub fn opening(self) -> Option<Stretch> {
         match self {
             Self::Rows(Rows { opening, .. }) | Self::Bytes { opening, .. } => Some(opening),
-            Self::Database => None,
+            Self::Database(_) => None,
         }
     }
 
@@ -149,7 +168,7 @@ impl Landmarks {
                 likeness => likeness,
             },
             Self::Bytes { last, .. } if last.is_in(new)? => Likeness::HasItsEnd,
-            Self::Bytes { .. } | Self::Database => Likeness::Nothing,
+            Self::Bytes { .. } | Self::Database(_) => Likeness::Nothing,
         };
         let begins_alike = self.opening().map_or(Ok(false), |it| it.is_in(new))?;
         Ok(if at_the_end == Likeness::Nothing && begins_alike { Likeness::HasSome } else { at_the_end })
@@ -163,7 +182,7 @@ impl Rows {
 
     /// Whether its last two could be in another log by chance.
     fn may_recur(self, is_in_sight: bool) -> bool {
-        self.last[0] == self.last[1] || self.are_short && !is_in_sight
+        self.is_repeated || self.are_short && !is_in_sight
     }
 
     /// They may be anywhere, since a rolling window has dropped rows before them, and a correction may be of any length.

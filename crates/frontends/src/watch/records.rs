@@ -97,7 +97,7 @@ impl Shape {
 }
 
 impl Encoding {
-    /// A mark of the order of bytes says so. Without one, nearly all characters must be plain, and some must end lines.
+    /// A mark of the order of bytes says so. Without one, most characters must be plain, and some must end lines.
     fn is_that_of(self, head: &[u8]) -> bool {
         let mut mark = vec![0; self.width];
         mark[self.low] = 0xff;
@@ -110,7 +110,7 @@ impl Encoding {
             let is_all_one_line = plain == characters.len() && plain < LONG_LINE;
             (characters.iter().any(is_line_end) || is_all_one_line)
                 && plain > 1
-                && plain * 10 >= characters.len() * 9
+                && plain * 3 >= characters.len() * 2
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A file is a *log* if the gateway has seen it grow or be rotated, if it has 4 kB of rows, or if it followed a log.
 //! A log stays listed, unless the new file has its last records, as a rolling window or a corrected copy has. Any other
-//! file was overwritten, and becomes an earlier version. But a file that was moved, deleted or left empty was not
+//! file was overwritten, and becomes an earlier version. But a file that was moved out, missing at a look or left empty was not
 //! overwritten, and stays. Where the two files may share records, the gateway says that it does not know, and a reader
 //! compares them.
 
@@ -11,7 +11,7 @@ use std::io;
 use blindmesh_seal::Displaces;
 
 use super::cursors::{Cursor, LONG_BYTES};
-use super::database::is_database;
+use super::database::{count_of_commits, is_database};
 use super::files::Stamp;
 use super::landmarks::{Landmarks, Likeness, Rows};
 use super::policy::Kind;
@@ -70,15 +70,20 @@ pub fn judge(old: &Cursor, new: &Successor) -> io::Result<Verdict> {
 
 fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Result<Displaces> {
     let is_shorter = new.stamp.len < old.saved.len;
-    if likeness == Likeness::HasItsEnd {
-        return Ok(Displaces::Version);
-    }
     if new.has_moved_the_old || new.stamp.len == 0 {
         return Ok(staying(likeness));
     }
-    if matches!(old.landmarks, Some(Landmarks::Database) | None) && is_database(new.file)? {
+    if likeness == Likeness::HasItsEnd {
+        return Ok(Displaces::Version);
+    }
+    if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
         // A commit can change any page, so there are no last records to look for.
-        let goes_on = new.stamp.is_of_the_same_file(old.stamp) || !is_shorter;
+        let is_a_later_copy = match old.landmarks {
+            Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? >= commits,
+            _ => true,
+        };
+        let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);
+        let goes_on = is_itself || is_a_later_copy && !is_shorter;
         return Ok(if goes_on { Displaces::Version } else { Displaces::Unknown });
     }
     // A log of rows that has lost its last ones was cut back, even if it has grown again.

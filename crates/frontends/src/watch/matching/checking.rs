@@ -156,7 +156,7 @@ impl Scan<'_> {
 fn landmarks_of(cursor: &Cursor, name: &str, file: &Source, is_database: bool) -> io::Result<Landmarks> {
     let shape = Shape::of(file, cursor.saved.len)?;
     match shape.is_text() && (cursor.has_grown || is_named_for_rows(name) || shape.looks_like_rows()) {
-        _ if is_database => Ok(Landmarks::Database),
+        _ if is_database => Landmarks::of_database(file),
         true => Landmarks::of_rows(file, shape.used),
         false => Landmarks::of_bytes(file, shape.used),
     }

@@ -1,16 +1,19 @@
 //! Files that have left the folder: saving their last rows, and then forgetting them.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io;
 use std::time::Duration;
 
 use blindmesh_seal::{Displaces, aside_name};
 
 use super::{Matcher, Scan, owners};
 use crate::watch::cursors::{Cursor, Cursors, hash_name};
-use crate::watch::database::SIDE_FILES;
+use crate::watch::database::{SIDE_FILES, is_database};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::handles::Handles;
+use crate::watch::landmarks::{Landmarks, Likeness};
+use crate::watch::source::Source;
 
 /// For so long after a file has gone, a copy of it may still turn up.
 const COPYING: Duration = Duration::from_secs(600);
@@ -38,6 +41,9 @@ impl Matcher {
                 || lacks_its_log
                 || !(has_changed || cursor.has_unsaved() || !cursor.is_announced)
             {
+                continue;
+            }
+            if !cursor.lives_on_in(&handle.file, stamp.len).unwrap_or(false) {
                 continue;
             }
             let has_its_name = cursor.name == Some(hash_name(&handle.name));
@@ -138,6 +144,19 @@ impl Matcher {
         if !scan.is_partial && !scan.may_lack_files && scan.trouble.gone.is_none() && !found.is_empty() {
             scan.cursors.set_may_have_forgotten(false);
         }
+    }
+}
+
+impl Cursor {
+    /// Whether its own file still has what was saved of it. Once that has left the folder, it may be shredded, or used
+    /// for something else.
+    fn lives_on_in(&self, file: &Source, len: u64) -> io::Result<bool> {
+        Ok(match self.landmarks {
+            Some(Landmarks::Database(_)) => is_database(file)?,
+            _ if self.saved.matches_end(file)? => true,
+            Some(landmarks) => landmarks.compare(file, len, true)? == Likeness::HasItsEnd,
+            None => self.is_overwritten,
+        })
     }
 }
 

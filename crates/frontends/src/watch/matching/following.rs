@@ -1,6 +1,7 @@
 //! Finding where a file has gone: under a new name, or into a copy.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::io;
 
 use blindmesh_seal::Displaces;
@@ -10,6 +11,7 @@ use crate::watch::cursors::{Cursor, LONG_BYTES, Origin, hash_name};
 use crate::watch::files::Stamp;
 use crate::watch::found::Found;
 use crate::watch::landmarks::{Landmarks, Likeness};
+use crate::watch::records::SAMPLE_BYTES;
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
@@ -40,12 +42,20 @@ impl Cursor {
 impl Matcher {
     /// Claims the cursor of the file that this one was, if there is one.
     pub(super) fn find_move(&mut self, scan: &Scan, stranger: &Stranger) -> io::Result<Option<Move>> {
-        let candidates = self.candidates(scan, stranger);
+        let mut candidates = self.candidates(scan, stranger);
         if candidates.is_empty() {
             return Ok(None);
         }
         let file = scan.open(stranger.name, stranger.found)?;
-        for (number, cursor) in candidates {
+        let (start, mut hashes) = (file.read(0, SAMPLE_BYTES)?, HashMap::new());
+        // The same inode first, then those that begin alike, and then the latest to be lost.
+        candidates.sort_by_cached_key(|&(number, cursor)| {
+            let opening = cursor.landmarks.and_then(Landmarks::opening);
+            let begins_alike = opening.is_none_or(|it| it.opens(&start, &mut hashes));
+            let since = self.missing.get(&number).copied().unwrap_or(scan.now);
+            Reverse((stranger.found.stamp.is_of_the_same_file(cursor.stamp), begins_alike, since))
+        });
+        for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
             if !has_changed || scan.has_become(number, cursor, stranger, &file)? {
                 self.unclaimed.remove(&number);
@@ -71,7 +81,7 @@ impl Matcher {
         Move { number: forerunner.number, has_changed: true }
     }
 
-    /// The cursors with no file that may be this one's: that of the same inode first, then the latest to be lost.
+    /// The cursors with no file that may be this one's.
     fn candidates<'a>(&self, scan: &'a Scan, stranger: &Stranger) -> Vec<(u64, &'a Cursor)> {
         let (stamp, former) = (stranger.found.stamp, stranger.former.as_ref().map(|(number, _)| *number));
         let is_candidate = |number: u64, cursor: &Cursor| {
@@ -87,13 +97,7 @@ impl Matcher {
         };
         let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
         let others = lost.filter(|&(number, cursor)| Some(number) != former && cursor.can_go_on());
-        let mut candidates = Vec::from_iter(others.filter(|&(number, cursor)| is_candidate(number, cursor)));
-        candidates.sort_by_key(|&(number, cursor)| {
-            let since = self.missing.get(&number).copied().unwrap_or(scan.now);
-            Reverse((stamp.is_of_the_same_file(cursor.stamp), since))
-        });
-        candidates.truncate(MAX_CANDIDATES);
-        candidates
+        others.filter(|&(number, cursor)| is_candidate(number, cursor)).collect()
     }
 
     /// A look may come between the copying of a file and its truncation or deletion. The copy then has a cursor of its

@@ -160,11 +160,11 @@ impl Matcher {
         }
         let moved = moved.map(|it| self.with_its_forerunner_first(scan, it, name, stamp));
         let mover = moved.and_then(|it| scan.cursors.get(it.number));
+        // A card that has only just found the two cannot have seen either grow.
+        let is_rotated = mover.is_some_and(|it| it.is_log() || it.displaces() == Displaces::Unknown);
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
-            Some((number, old)) => {
-                scan.judge(*number, old, name, &file, mover.is_some_and(Cursor::is_log))?
-            }
+            Some((number, old)) => scan.judge(*number, old, name, &file, is_rotated)?,
             None => Verdict { displaces: scan.of_a_free_name(name, stranger), likeness: Likeness::Nothing },
         };
         let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));

@@ -219,3 +219,25 @@ fn a_live_database_that_is_moved_out_does_not_go_back_to_before_its_write_ahead_
     logger.rest();
     assert_eq!((logger.saved.len(), logger.commits("a.db")), (1, 1));
 }
+
+#[test]
+fn a_database_that_is_begun_again_between_two_looks_stays_listed_and_one_that_a_later_copy_replaces_does_not()
+{
+    for mode in [MODES[0], MODES[2]] {
+        let mut logger = Logger::new();
+        logger.database(mode).run("update r set t = 1; update r set t = 2");
+        logger.rest();
+        logger.remove("a.db");
+        drop(logger.database(mode));
+        logger.rest();
+        assert_eq!(logger.listed().len(), 2, "{mode}");
+    }
+    let mut logger = Logger::new();
+    drop(logger.database(MODES[2]));
+    logger.rest();
+    fs::copy(logger.path("a.db"), logger.path("next.tmp")).unwrap();
+    Sqlite::open(logger.path("next.tmp")).run(COMMIT);
+    logger.rename("next.tmp", "a.db");
+    logger.rest();
+    assert_eq!((logger.listed().len(), logger.commits("a.db")), (1, 1));
+}

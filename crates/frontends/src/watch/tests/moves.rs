@@ -320,3 +320,39 @@ fn a_recording_that_is_seen_to_change_and_is_moved_before_that_is_saved_is_liste
         assert_eq!(logger.read_bytes("done.wav"), closed);
     }
 }
+
+#[test]
+fn a_log_that_is_shredded_once_it_has_lost_its_name_stays_as_it_was() {
+    let mut logger = Logger::new();
+    logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+    let file = File::options().write(true).open(logger.path("a.csv")).unwrap();
+    logger.replace("a.csv", readings(600..601));
+    for noise in [samples(0..2000), vec![0; 16_000]] {
+        logger.round();
+        file.write_all_at(&noise, 0).unwrap();
+        logger.rest();
+    }
+    logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &readings(600..601))]);
+}
+
+#[test]
+fn many_files_that_are_copied_and_deleted_at_once_are_each_followed() {
+    let mut logger = Logger::new();
+    (0..100).for_each(|at| logger.write(&format!("{at}.csv"), readings(at * 2..at * 2 + 2)));
+    logger.rest();
+    (0..100).for_each(|at| logger.write(&format!("done-{at}.csv"), readings(at * 2..at * 2 + 2)));
+    (0..100).for_each(|at| logger.remove(&format!("{at}.csv")));
+    logger.restart();
+    assert_eq!((logger.rest(), logger.listed().len()), (0, 100));
+}
+
+#[test]
+fn short_logs_that_were_there_before_the_gateway_stay_listed_through_a_rotation() {
+    let mut logger = Logger::new();
+    logger.write("a.2.csv", "1\n");
+    logger.write("a.1.csv", "2\n");
+    logger.rest();
+    logger.rename("a.1.csv", "a.2.csv");
+    logger.rest();
+    logger.assert_lists(&[("a.2.csv", "2\n"), ("a.2.csv~", "1\n")]);
+}

@@ -282,8 +282,13 @@ fn records_that_never_end_a_line_are_saved_once_they_have_waited_as_long_as_a_fi
 
 #[test]
 fn half_a_row_is_saved_by_no_restart_and_not_while_its_logger_has_the_file_open() {
-    for (name, rows) in [("a.csv", "time,level\n1,1234\n"), ("a.asc", "time,level\n1,1234\n"), ("a.csv", "")]
-    {
+    for (name, rows) in [
+        ("a.csv", "time,level\n1,1234\n"),
+        ("a.asc", "time,level\n1,1234\n"),
+        ("a.csv", ""),
+        ("a.out", "station=x\nlevel=1\nsite=y\n"),
+        ("a.out", ""),
+    ] {
         let mut logger = Logger::new();
         let mut file = File::create(logger.path(name)).unwrap();
         file.write_all(format!("{rows}2,12").as_bytes()).unwrap();

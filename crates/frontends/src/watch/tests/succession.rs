@@ -264,3 +264,18 @@ fn a_command_that_gathers_for_a_stopped_gateway_leaves_each_verdict_to_the_watch
     logger.rest();
     logger.assert_lists(&[("a.csv~", "1\n"), ("a.csv", "2\n")]);
 }
+
+#[test]
+fn a_log_whose_last_lines_come_again_and_again_is_not_found_in_the_next_by_them() {
+    let epochs = |seconds: std::ops::Range<u32>| {
+        String::from_iter(
+            seconds.map(|at| format!("$GPGGA,{at:06},5034.3\n$GPGSA,A,3,04,05,09\n$GPVTG,054.7,T,034.4,M\n")),
+        )
+    };
+    for way in WAYS {
+        let mut logger = Logger::new();
+        logger.log("gps.nmea", &[&epochs(0..5), &epochs(5..9)]);
+        logger.supersede(way, "gps.nmea", epochs(9..12));
+        logger.assert_lists(&[("gps.nmea~", &epochs(0..9)), ("gps.nmea", &epochs(9..12))]);
+    }
+}

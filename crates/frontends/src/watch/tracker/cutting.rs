@@ -5,6 +5,7 @@ use std::io;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use blindmesh_platform::files::{Stat, wait_for_writes};
+use blindmesh_seal::Displaces;
 
 use super::Tracker;
 use crate::watch::cursors::{Cursor, Offered, Origin, Unended};
@@ -138,8 +139,9 @@ impl Tracker {
         if !found.holds_still() || self.wals.contains(name) {
             self.allowance.spend(len);
         }
+        let landmarks = Landmarks::of_database(&snapshot)?;
         let piece = Piece { bytes: Bytes::In(snapshot), ..self.piece(name, number, cursor, found, to) };
-        Ok(Some(self.offer(piece, Landmarks::Database)))
+        Ok(Some(self.offer(piece, landmarks)))
     }
 
     /// The piece that has its next bytes, if any can be saved yet.
@@ -276,7 +278,10 @@ impl Uncut<'_> {
         let is_growing = self.start > 0 || self.tail == Tail::Grown;
         let has_lines = self.shape.has_a_line() && (is_growing || self.declared == Some(Kind::Log));
         let is_rows = self.shape.is_text()
-            && (is_named_for_rows(self.name) || has_lines || self.shape.looks_like_rows());
+            && (is_named_for_rows(self.name)
+                || has_lines
+                || self.shape.looks_like_rows()
+                || self.is_in_mid_line());
         let end = if len == 0 {
             // It may be in the midst of being written again.
             let is_empty = found.has_paused()
@@ -295,6 +300,19 @@ impl Uncut<'_> {
                 self.shape.end_of_lines(self.file, end.saturating_sub(1), end).is_ok_and(|it| it == Some(end))
             });
         Ok(Cut { end, is_rows, ends_a_line, only_grows: ends_a_line || is_growing })
+    }
+
+    /// Whether it is new text, which its writer has open and has left within a line. A document is closed once it is whole.
+    fn is_in_mid_line(&self) -> bool {
+        let is_new =
+            self.start == 0 && self.tail != Tail::Grown && self.cursor.displaces() != Displaces::Version;
+        let (used, last) = (self.shape.used, self.shape.used.saturating_sub(1));
+        let is_unended = || self.shape.end_of_lines(self.file, last, used).is_ok_and(|end| end.is_none());
+        is_new
+            && used > 0
+            && self.tail != Tail::Overwritten
+            && is_unended()
+            && self.file.has_a_writer() == Some(true)
     }
 
     fn end_of_rows(&self) -> io::Result<Option<u64>> {
