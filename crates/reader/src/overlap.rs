@@ -359,8 +359,18 @@ fn first_row_in(head: &[u8]) -> Option<&[u8]> {
     let lines = lines.filter(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty());
     // Campbell Scientific's files begin with four lines about the logger, which have numbers.
     let about_logger = if head.starts_with(b"\"TOA5\"") { 4 } else { 0 };
-    let is_row = |(index, line): &(usize, &[u8])| *index >= MAX_HEADINGS || has_number(line);
-    lines.enumerate().skip(about_logger).find(is_row).map(|(_, line)| line)
+    let lines = Vec::from_iter(lines.take(MAX_HEADINGS + 2));
+    let is_row = |&index: &usize| {
+        let is_wordier =
+            lines.get(index + 1).is_some_and(|next| words_in(lines[index]) >= words_in(next) + 2);
+        index >= MAX_HEADINGS || has_number(lines[index]) && !is_wordier
+    };
+    (about_logger..lines.len()).find(is_row).map(|index| lines[index])
+}
+
+/// A heading that has a number, such as a logger's serial, still has more words than the rows below it.
+fn words_in(line: &[u8]) -> usize {
+    line.split(|byte| !byte.is_ascii_alphabetic()).filter(|word| word.len() > 1).count()
 }
 
 /// Whether a line has digits that are no part of a word, as they are in `temp_2m` or `co2`.
@@ -392,6 +402,7 @@ mod tests {
             ("time,temp_2m,co2\n17,1.5\n18,1.6\n", Some("17,1.5\n")),
             ("# made on 2027-01-04\nsite\ttime\n5s\t15s\nUSGS\t0101\n", Some("USGS\t0101\n")),
             ("{\"station\":\"a\",\"level\":7}\n", Some("{\"station\":\"a\",\"level\":7}\n")),
+            ("20481234,HOBO U20 water level\n17,1.5\n", Some("17,1.5\n")),
             (toa5, Some("\"2027-01-04\",1\r\n")),
             ("a\nb\nc\nd\ne\nf\ng\nh\ni\n", Some("i\n")),
             ("time,level\n17,1", None),

@@ -43,10 +43,8 @@ impl Reader {
                 };
                 let (mut end, mut place) = files.follow(part)?;
                 // The copy of an earlier version goes where the last version has gone.
-                if matches!(place, Place::Overwritten)
-                    && let Some(latest) = files.last_of_each_era(&end.key.name)?.into_iter().next()
-                {
-                    (end, place) = files.follow(latest)?;
+                if matches!(place, Place::Overwritten) {
+                    (end, place) = files.last_version(end)?;
                 }
                 Ok(place.name(&end).map_or(Whereabouts::Unknown, Whereabouts::Listed))
             })

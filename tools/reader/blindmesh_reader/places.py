@@ -11,6 +11,7 @@ from typing import Any
 Part = Any
 
 _NUMBER = re.compile(rb"(?<!\w)\d+(?!\w)")
+_WORD = re.compile(rb"[A-Za-z]{2,}")
 _MAX_HEADINGS = 8
 
 
@@ -102,7 +103,9 @@ class Places:
         ours = self._read(shown)
         starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
         may_go = self._place(end) != end.label.name or bool(ours and (_is_binary(ours) or _first_row(ours)))
-        texts = [text for text, _, is_near in readable if text is not None and (is_near or may_go)]
+        is_log = end.label.part.displaces in ("log", "unknown") and self._had_grown(end)
+        may_hide = (it for it, name, is_near in readable if (is_near or may_go) and (name or not is_log))
+        texts = [text for text in may_hide if text is not None]
         if any(text.startswith(start) for text in texts for start in starts):
             return "start"
         shares = (_shares_rows(ours, text, is_near) for text, name, is_near in readable if name)
@@ -179,8 +182,10 @@ class Places:
         else:
             is_of_rows = part.takeover == "of rows" or _is_unvouched(part) and not part.file >> 39 & 1
             may_be_state = not part.displaces and not is_of_rows
-        had_grown = any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])
-        return "version" if may_be_state and not had_grown else "unknown"
+        return "version" if may_be_state and not self._had_grown(end) else "unknown"
+
+    def _had_grown(self, end: Part) -> bool:
+        return any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])
 
 
 def _order_in_file(it: Part) -> Any:
@@ -198,8 +203,10 @@ def _is_binary(text: bytes) -> bool:
 def _first_row(text: bytes) -> bytes | None:
     lines = [line for line in text.split(b"\n")[:-1] if line.strip() and not line.startswith(b"#")]
     about_logger = 4 if text.startswith(b'"TOA5"') else 0
+    words = [len(_WORD.findall(line)) for line in lines[: _MAX_HEADINGS + 2]]
+    wordier = {at for at in range(len(words) - 1) if words[at] >= words[at + 1] + 2}
     numbered = list(enumerate(lines))[about_logger:]
-    rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line))
+    rows = (line for at, line in numbered if at >= _MAX_HEADINGS or _NUMBER.search(line) and at not in wordier)
     return next(rows, None)
 
 

@@ -101,8 +101,11 @@ fn a_watched_file_that_is_overwritten_is_named_and_one_that_grows_is_not() -> Re
     Ok(())
 }
 
-/// Brings a folder up to date with no warning. Gives how many bytes that fetched, and each copy's inode, by its text.
-fn update(station: &Station, folder: &Path) -> Result<(u64, BTreeMap<String, (PathBuf, u64)>)> {
+/// Each copy's path and inode, by its text.
+type Copies = BTreeMap<String, (PathBuf, u64)>;
+
+/// Brings a folder up to date with no warning. Gives how many bytes that fetched, and the copies.
+fn update(station: &Station, folder: &Path) -> Result<(u64, Copies)> {
     let (printed, warned) = mirror(station.analyst(), folder, &["--json"])?;
     assert_eq!(warned, "");
     let lines = printed.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
@@ -268,5 +271,51 @@ fn rows_that_have_not_reached_the_disk_do_not_make_a_copy_current() -> Result<()
     assert!(!refused.status.success() && fs::read(&copy)? == b"1,1.42\n", "{refused:?}");
     mirror(station.analyst(), &folder, &[])?;
     assert_eq!(fs::read(&copy)?, b"1,1.42\n2,1.43\n");
+    Ok(())
+}
+
+#[test]
+fn a_copy_follows_its_file_out_of_a_pattern_and_back_and_into_a_folder_of_its_own_name() -> Result<()> {
+    let station = Station::new()?;
+    let folder = station.mesh.root().join("copy");
+    let move_and_mirror = |from: &str, to: &str| {
+        let (hidden, path) = (station.logger.join(".moving"), station.logger.join(to));
+        station.gateway().stop();
+        fs::rename(station.logger.join(from), &hidden)?;
+        fs::create_dir_all(path.parent().unwrap())?;
+        fs::rename(hidden, path)?;
+        station.watch(&[])?;
+        station.wait_to_read(to, "1,1.42\n")?;
+        attempt(station.analyst(), &["get", "-r", "gateway-0/*.csv", "-o", folder.to_str().unwrap()])?;
+        Result::<_>::Ok(files_under(&folder))
+    };
+    station.watch(&[])?;
+    station.log("new", "1,1.42\n")?;
+    for (from, to, copy) in [
+        ("new", "a.csv", "a.csv"),
+        ("a.csv", "a.busy", "a.csv"),
+        ("a.busy", "b.csv", "b.csv"),
+        ("b.csv", "b.csv/1", "b.csv/1"),
+    ] {
+        assert_eq!(move_and_mirror(from, to)?, [folder.join("gateway-0").join(copy)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_log_stays_listed_though_a_wiped_gateway_takes_its_copy_for_a_file_that_is_overwritten() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    ["1,old\n", "2,old\n"].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    station.gateway().sync()?;
+    station.watch(&[])?;
+    wait_until("the file to be saved again", || {
+        Ok(station.gateway().sync().and(station.versions("level.csv"))?.len() > 1)
+    })?;
+    fs::write(station.logger.join(".next"), "3,new\n")?;
+    fs::rename(station.logger.join(".next"), station.logger.join("level.csv"))?;
+    assert_eq!(station.wait_to_list(&[("level.csv", "3,new\n"), ("level.csv~", "1,old\n2,old\n")])?, 0);
     Ok(())
 }

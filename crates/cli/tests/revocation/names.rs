@@ -205,9 +205,10 @@ fn a_file_that_a_replacements_logger_begins_again_is_a_new_version_and_the_old_o
     assert_eq!(read_level(&mesh)?, ("evening\n".to_owned(), false));
     let (admin, mut versions) = (&mesh["analyst-0"], Vec::new());
     admin.each_line(&["ls", "--versions", "gateway-0/level"], |line: Value| versions.push(line))?;
-    let [_, old] = &versions[..] else { panic!("{versions:?}") };
+    let [_, old, aside] = &versions[..] else { panic!("{versions:?}") };
     let read = attempt(admin, &["get", "gateway-0/level", "--version", old["id"].as_str().unwrap()])?;
     assert_eq!(read.stdout, b"morning\n");
+    assert_eq!(admin.get(aside["name"].as_str().unwrap())?, b"morning\n");
     Ok(())
 }
 

@@ -115,7 +115,7 @@ fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
         (first, count, BATCH.as_bytes()),
     )?;
     let object = params![key.name, major, minor, position, OBJECT.as_bytes(), details];
-    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, NULL, NULL, ?)", object)?;
+    execute(db, "INSERT INTO objects VALUES (?, 1, ?, ?, ?, ?, 1, NULL, NULL, ?)", object)?;
     hashes::insert(db, vec![Entry { prefix: hashes::prefix(&OBJECT), batch: 1, item: item as u32 }])?;
 
     let columns = COLUMNS.iter().flat_map(|(table, columns)| columns.iter().map(move |it| (table, it)));

@@ -4,7 +4,7 @@ use blindmesh_seal::Displaces;
 
 use super::{Files, Place, is_old};
 use crate::Result;
-use crate::catalog::{Object, Span, Written};
+use crate::catalog::{Object, Span, Written, displacement};
 use crate::versions::{Follow, Past};
 
 /// Of each later disk, no more files than this are compared with one that they may have been moved from.
@@ -69,9 +69,11 @@ impl Files<'_> {
             let elsewhere = elsewhere.into_iter().flatten().filter(|it| is_aside || !is_old(it));
             found.extend(elsewhere.map(|it| (it, Kinship::Elsewhere)));
         }
+        let overwrote = end.details.part.is_some_and(|it| displacement(it) == Displaces::Version);
+        let is_log = !found.is_empty() && !overwrote && !is_old(end) && self.had_grown(end)?;
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {
-            for heir in self.as_heirs(part, kind)? {
+            for heir in self.as_heirs(part, kind, is_log)? {
                 // Of two files, only the earlier is left out, or warns.
                 if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
                     heirs.push(heir);
@@ -81,17 +83,18 @@ impl Files<'_> {
         Ok(heirs)
     }
 
-    /// This part's file as it is now and, if that has been overwritten, what its name now has.
-    fn as_heirs(&self, part: Object, kind: Kinship) -> Result<Vec<Heir>> {
+    /// This part's file as it is now and, if that has been overwritten, its last version.
+    fn as_heirs(&self, part: Object, kind: Kinship, is_log: bool) -> Result<Vec<Heir>> {
         let (last, place) = self.follow(part)?;
-        let mut heirs = Vec::from_iter(self.as_heir(&last, &place, kind)?);
-        if matches!(place, Place::Overwritten)
-            && let Some(latest) = self.last_of_each_era(&last.key.name)?.into_iter().next()
-        {
-            let (latest, place) = self.follow(latest)?;
-            heirs.extend(self.as_heir(&latest, &place, kind)?.map(|it| Heir { may_hide: false, ..it }));
+        let heir = self.as_heir(&last, &place, kind)?;
+        if !matches!(place, Place::Overwritten) {
+            return Ok(Vec::from_iter(heir));
         }
-        Ok(heirs)
+        // A new card has not seen a log grow, and so may take it for a file of state.
+        let heir = heir.filter(|_| !is_log);
+        let (version, place) = self.last_version(last)?;
+        let version = self.as_heir(&version, &place, kind)?.map(|it| Heir { may_hide: false, ..it });
+        Ok(heir.into_iter().chain(version).collect())
     }
 
     fn as_heir(&self, last: &Object, place: &Place, kind: Kinship) -> Result<Option<Heir>> {

@@ -10,6 +10,9 @@ use crate::catalog::{Object, displacement};
 use crate::layout::{Parts, joints_of};
 use crate::versions::Rank;
 
+/// After so many versions in a row, a name is taken for one of state, whose last version is its latest.
+const MAX_VERSIONS: usize = 16;
+
 /// What has become of the file that ends with some part.
 pub(crate) enum Place {
     /// It has the name in that part's label.
@@ -61,6 +64,22 @@ impl Files<'_> {
                 place => return Ok((end, place)),
             }
         }
+    }
+
+    /// Follows a file that was overwritten to the last version that came of it, and gives that with its place.
+    pub fn last_version(&self, mut end: Object) -> Result<(Object, Place)> {
+        for _ in 0..MAX_VERSIONS {
+            let Some((next, _)) = self.successor(&end)? else { break };
+            let spans = next.key_of_file().map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
+            let span = spans.iter().find(|span| span.name == next.key.name && span.covers(&next));
+            let last = span.map(|span| self.last_in(span)).transpose()?.flatten();
+            match self.follow(last.unwrap_or(next))? {
+                (last, Place::Overwritten) => end = last,
+                found => return Ok(found),
+            }
+        }
+        let latest = self.last_of_each_era(&end.key.name)?.into_iter().next();
+        self.follow(latest.unwrap_or(end))
     }
 
     /// Whether the file has left the name of this part, which is the last that is shown under that name.

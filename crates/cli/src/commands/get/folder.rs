@@ -226,6 +226,9 @@ impl<'a> Pass<'a> {
         let said = if let Some(to) = new_name {
             let is_to_be_fetched = matches!(self.offers.get(to), Some(Offer::Selected(_) | Offer::Doubtful));
             ensure!(is_to_be_fetched || self.destination.stamp_of(to).is_none(), "{to} is there already");
+            // It is found again from here if its file comes back among the names that are wanted.
+            let is_in_the_way = self.offers.contains_key(name);
+            ensure!(self.offers.contains_key(to) || is_in_the_way, "you did not ask for {to}");
             self.destination.rename(name, to)?;
             format!("Renamed {name} to {to}")
         } else {
