@@ -102,6 +102,11 @@ impl Stamp {
         seconds.checked_mul(1_000_000_000)?.checked_add(nanoseconds)?.try_into().ok()
     }
 
+    /// Whether its last write was no later than this time of its file system's.
+    pub fn was_written_by(self, time: (i64, i64)) -> bool {
+        self.written.is_some_and(|written| written.min(self.changed) <= time)
+    }
+
     /// Whether the file was written to, and not just moved, copied or mounted again.
     pub fn was_written_since(self, earlier: Self) -> bool {
         earlier.written.is_some() && earlier.written != self.written

@@ -56,6 +56,9 @@ pub struct Rows {
     /// Whether the last is among those before it, as a sentence of NMEA with no time is.
     #[n(5)]
     is_repeated: bool,
+    /// A row from well before the last, if that is long. A table may have a count at its top and totals at its foot.
+    #[n(6)]
+    middle: Option<u32>,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -74,7 +77,7 @@ pub struct Stretch {
 pub enum Likeness {
     /// Its last records. So the old one has lost nothing that was new.
     HasItsEnd,
-    /// Its first record or its last line, and not its end.
+    /// Its first record or some other, and not its end.
     HasSome,
     Nothing,
 }
@@ -113,6 +116,9 @@ impl Landmarks {
         // A log may end with a header, or with what its logger says each time that it stops.
         let has_rows = lines(&tail).any(is_row);
         let mut backwards = whole_lines.rev().skip_while(|line| has_rows && !is_row(line));
+        let middle = lines(&tail)
+            .nth(lines(&tail).count() / 2)
+            .filter(|it| is_row(it) && it.len() * 2 > TELLING_BYTES);
         let last: [_; 3] = std::array::from_fn(|_| backwards.next());
         let [lead, lead_before, _] = leaving_no_plaintext(|| last.map(|line| line.map(lead_of)));
         Ok(Self::Rows(Rows {
@@ -122,6 +128,7 @@ impl Landmarks {
             is_repeated: backwards
                 .chain(last[1..].iter().flatten().copied())
                 .any(|line| Some(line) == last[0]),
+            middle: leaving_no_plaintext(|| middle.map(hash_line)),
             lead: lead.filter(|_| lead != lead_before),
             are_short: last[..2].iter().flatten().map(|line| line.len()).sum::<usize>() < TELLING_BYTES,
         }))
@@ -202,7 +209,7 @@ impl Rows {
                 let is_repeated = hash == last && before[0] == second;
                 let is_corrected =
                     third != 0 && before == [second, third] && self.lead == Some(lead_of(line));
-                if hash == last {
+                if hash == last || Some(hash) == self.middle {
                     likeness = Likeness::HasSome;
                 }
                 before = [hash, before[0]];

@@ -74,7 +74,8 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
         return Ok(staying(likeness));
     }
     if likeness == Likeness::HasItsEnd {
-        return Ok(Displaces::Version);
+        // The logs of one rotation may all end alike.
+        return Ok(if new.is_log { Displaces::Unknown } else { Displaces::Version });
     }
     if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
         // A commit can change any page, so there are no last records to look for.

@@ -185,8 +185,16 @@ impl Scan<'_> {
         let mut copies = Vec::from_iter((0..kept.len()).filter(|&at| may_be_copy(kept[at].1)));
         copies.sort_by_key(|&at| Reverse(kept[at].1.stamp.changed()));
         copies.into_iter().take(MAX_CANDIDATES).find(|&at| {
-            let file = self.open(kept[at].0, kept[at].1);
-            file.and_then(|file| self.is_in(number, cursor, &file)).unwrap_or(false)
+            let (name, found) = (kept[at].0, &*kept[at].1);
+            let is_its_copy = |file: Source| {
+                // Two logs that grew side by side can have the same rows, as two gauges do on a dry day.
+                let has_grown =
+                    found.number.and_then(|own| self.cursors.get(own)).is_some_and(|it| it.has_grown);
+                let is_made_since = file.stat()?.born.is_some_and(|born| cursor.stamp.was_written_by(born));
+                let may_be_copy = !has_grown || is_made_since || self.may_be_at(number, cursor, found);
+                Ok(may_be_copy && self.is_in(number, cursor, &file)?)
+            };
+            self.open(name, found).and_then(is_its_copy).unwrap_or(false)
         })
     }
 }

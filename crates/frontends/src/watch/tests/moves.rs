@@ -356,3 +356,36 @@ fn short_logs_that_were_there_before_the_gateway_stay_listed_through_a_rotation(
     logger.rest();
     logger.assert_lists(&[("a.2.csv", "2\n"), ("a.2.csv~", "1\n")]);
 }
+
+#[test]
+fn a_log_is_not_taken_to_have_moved_into_one_that_grew_beside_it_with_the_same_rows() {
+    let mut logger = Logger::new();
+    for minute in 0..3 {
+        ["north.csv", "south.csv"].iter().for_each(|name| logger.append(name, &readings(minute..minute + 1)));
+        logger.round();
+    }
+    // The two must not be dated within one tick of the clock.
+    let born = fs::metadata(logger.path("south.csv")).unwrap().created().unwrap_or(UNIX_EPOCH);
+    let changed = || {
+        fs::metadata(logger.path("north.csv"))
+            .map(|it| Duration::new(it.ctime() as u64, it.ctime_nsec() as u32))
+    };
+    while UNIX_EPOCH + changed().unwrap() <= born {
+        File::open(logger.path("north.csv")).unwrap().set_modified(SystemTime::now()).unwrap();
+    }
+    logger.round();
+    logger.remove("north.csv");
+    logger.rest();
+    logger.assert_lists(&[("north.csv", &readings(0..3)), ("south.csv", &readings(0..3))]);
+}
+
+#[test]
+fn logs_that_all_end_with_the_same_lines_stay_listed_through_a_rotation() {
+    let mut logger = Logger::new();
+    for day in 0..3 {
+        logger.log("a.csv", &[&readings(day..day + 1), "0 errors on this day\n1 file was closed\n"]);
+        logger.rename("a.csv", "a.1.csv");
+        logger.rest();
+    }
+    assert_eq!(logger.listed().len(), 3);
+}

@@ -287,7 +287,6 @@ fn half_a_row_is_saved_by_no_restart_and_not_while_its_logger_has_the_file_open(
         ("a.asc", "time,level\n1,1234\n"),
         ("a.csv", ""),
         ("a.out", "station=x\nlevel=1\nsite=y\n"),
-        ("a.out", ""),
     ] {
         let mut logger = Logger::new();
         let mut file = File::create(logger.path(name)).unwrap();

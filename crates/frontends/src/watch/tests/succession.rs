@@ -279,3 +279,14 @@ fn a_log_whose_last_lines_come_again_and_again_is_not_found_in_the_next_by_them(
         logger.assert_lists(&[("gps.nmea~", &epochs(0..9)), ("gps.nmea", &epochs(9..12))]);
     }
 }
+
+#[test]
+fn a_table_that_is_written_whole_with_a_count_at_its_top_and_totals_at_its_foot_is_a_new_version() {
+    let mut logger = Logger::new();
+    for count in 400..403 {
+        let table = format!("{count} rows\n{}{count} in all\n", readings(0..count));
+        logger.replace("a.csv", &table);
+        logger.rest();
+        logger.assert_lists(&[("a.csv", &table)]);
+    }
+}

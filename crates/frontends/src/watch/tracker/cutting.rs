@@ -302,14 +302,14 @@ impl Uncut<'_> {
         Ok(Cut { end, is_rows, ends_a_line, only_grows: ends_a_line || is_growing })
     }
 
-    /// Whether it is new text, which its writer has open and has left within a line. A document is closed once it is whole.
+    /// Whether it is new lines of text, which its writer has open and has left within a line. A document is closed once it is whole.
     fn is_in_mid_line(&self) -> bool {
         let is_new =
             self.start == 0 && self.tail != Tail::Grown && self.cursor.displaces() != Displaces::Version;
         let (used, last) = (self.shape.used, self.shape.used.saturating_sub(1));
         let is_unended = || self.shape.end_of_lines(self.file, last, used).is_ok_and(|end| end.is_none());
         is_new
-            && used > 0
+            && self.shape.has_a_line()
             && self.tail != Tail::Overwritten
             && is_unended()
             && self.file.has_a_writer() == Some(true)
