@@ -13,8 +13,9 @@ use crate::conflict::{Conflict, MAX_CONFLICTS};
 use crate::evidence::{Evidence, Question, Verdicts, remembered};
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
+use crate::naming::{Files, Reach, is_old};
 use crate::overlap::{Finding, Overlap};
-use crate::resolve::{Reading, Which, resolve};
+use crate::resolve::{Choice, Reading, Which, resolve};
 use crate::versions::{Cause, Content};
 use crate::{Answer, Doubt, Doubts, File, Reader, Stat, Version};
 
@@ -63,7 +64,37 @@ impl Layout {
             // The order is known, and the only doubt is whether the other has rows that this lacks.
             return self.has_all_of(conflict.version, evidence).await;
         }
+        if conflict.cause == Cause::Unordered && self.has_no_claim(conflict, evidence).await == Some(true) {
+            return Some(true);
+        }
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
+    }
+
+    /// Whether another disk's file is no rival for the name, whichever was saved last: it has moved on, or is only the start
+    /// of another. A card that is wiped saves its logger's files again before it has heard of any archive.
+    async fn has_no_claim(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
+        let (name, ours, theirs) = (conflict.name.clone(), self.stat.id, conflict.version);
+        let found = evidence.query(move |snapshot, visibility| {
+            let (files, last) = (Files { snapshot, visibility }, |id| {
+                resolve(&name, Which::Version(id), snapshot, visibility)
+                    .map(|it| it.found().map(Choice::into_last))
+            });
+            let Some((ours, theirs)) = last(ours)?.zip(last(theirs)?) else { return Ok(None) };
+            if is_old(&ours) || theirs.part_end().is_none_or(|end| end == 0) {
+                return Ok(None);
+            }
+            let (end, place) = files.follow(theirs)?;
+            match place.name(&end) {
+                _ if end.key.name != name => Ok(Some(None)),
+                Some(aside) if aside != name => {
+                    let choice = resolve(&aside, Which::Latest, snapshot, visibility)?.found();
+                    Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten().map(Some))
+                }
+                _ => Ok(None),
+            }
+        });
+        let Some(overlap) = found.await.ok()?? else { return Some(true) };
+        Some(matches!(overlap.judge(evidence).await, Finding::Repeated(_)))
     }
 
     /// Whether this file has the bytes of that one part, where its own file had them.

@@ -236,6 +236,11 @@ impl<'a> Choice<'a> {
         Some(self.parts.last.clone()).filter(|it| Some(it.key.id) == self.stand_in)
     }
 
+    /// The object that it is, or ends with.
+    pub fn into_last(self) -> Object {
+        self.parts.last
+    }
+
     /// Its heirs, if it is what its name reads as, and has any.
     pub fn overlap(&self, reach: Reach) -> Result<Option<Overlap>> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;

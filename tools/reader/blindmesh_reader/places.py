@@ -71,6 +71,16 @@ class Places:
             return False
         return any(self._goes_on(last, it) for it in elsewhere)
 
+    def has_no_claim(self, other: Part, latest: Part) -> bool:
+        """Whether another disk's file is no rival for its name: it has moved on, or is only the start of another."""
+        if not (latest.label.part and latest.label.part.displaces and other.label.part and other.end()):
+            return False
+        end = self._follow(other)
+        if end.label.name != other.label.name:
+            return True
+        is_aside, shown = self._place(end) not in (None, end.label.name), self.shown_end(end)
+        return bool(is_aside and shown and self.overlap(end, shown) == "start")
+
     def asides(self) -> dict[str, Part]:
         """The last part of each file that is aside, by its full name."""
         ends = (end for ends in self._ends.values() for end in ends.values())

@@ -211,6 +211,29 @@ fn a_wiped_gateway_that_saves_the_same_files_again_causes_no_conflict() -> Resul
 }
 
 #[test]
+fn nor_does_one_whose_log_has_grown_and_been_rotated_before_it_hears_of_any_archive() -> Result<()> {
+    let station = Station::new()?;
+    let path = |name| station.logger.join(name);
+    station.watch(&[])?;
+    station.log("level.1.csv", "1\n")?;
+    station.log("level.csv", "2\n")?;
+    station.log("rain.csv", "5\n")?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    fs::rename(path("level.1.csv"), path("level.2.csv"))?;
+    fs::rename(path("level.csv"), path("level.1.csv"))?;
+    fs::write(path("level.csv"), "3\n")?;
+    fs::write(path("rain.csv"), "5\n6\n")?;
+    station.watch(&OFFLINE)?;
+    station.gateway().wait_for("the files", |status| status.objects.unreplicated == 4)?;
+    station.watch(&[])?;
+    let files =
+        [("level.2.csv", "1\n"), ("level.1.csv", "2\n"), ("level.csv", "3\n"), ("rain.csv", "5\n6\n")];
+    assert_eq!(station.wait_to_list(&files)?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_stays_listed() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;
