@@ -11,8 +11,6 @@ import cbor2
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from .keys import Key
-from .links import endpoint
 
 NAMES = dict(
     Hello=0,
@@ -259,8 +257,3 @@ class Line:
             self.sock.shutdown(socket.SHUT_RDWR)
         except OSError:
             pass
-
-
-def dial(node, archive):
-    """A connection to an archive, with `node`'s key."""
-    return Line(socket.create_connection(endpoint(archive.address)), Key(node), True).greet()
