@@ -37,8 +37,6 @@ class Station:
     is_written_off: bool = False
     # When the first tick was put on its card: see `settle.await_scans`.
     first_tick_at: float = inf
-    # Whether an object has ever rotted on its gateway.
-    has_rotted: bool = False
 
     @property
     def may_have_a_backlog(self):

@@ -94,7 +94,7 @@ impl Flaw {
                 f,
                 "{name} is joined from several files: its gateway deleted it, and the logger made it again. That is the \
                  whole file if the logger appends. If it replaces the file, read only the last: `get {name} --range {offset}-`. \
-                 This warning ends when the logger shows which it does, or when an admin accepts the whole with `settle {id}`."
+                 This warning ends when an admin accepts the whole with `settle {id}`."
             ),
             Self::Unfinished => {
                 write!(

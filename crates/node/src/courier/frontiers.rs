@@ -47,7 +47,7 @@ impl Courier {
         let runs = self.driver.with_engine(|engine, _| engine.runs_of(producer));
         let saved = before.get(&producer).map_or(Vec::new(), |(_, batches)| self.parse(batches));
         let mut batches = Vec::new();
-        for &run in runs.iter().filter(|run| runs.iter().all(|next| next.base != Some(run.tip))) {
+        for &run in runs.iter().filter(|run| run.is_last_among(&runs)) {
             let found = match saved.iter().find(|batch| batch.id() == run.tip) {
                 Some(batch) => vec![batch.clone()],
                 None => unlisted::batches(&self.driver, producer, run, run.end - 1..run.end).await,

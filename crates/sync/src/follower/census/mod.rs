@@ -26,6 +26,7 @@ use rangemap::RangeSet;
 
 pub(super) use self::alarm::Alarm;
 pub use self::by_runs::Unplaced;
+pub(super) use self::by_runs::count as objects_in;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
 pub use self::unlisted::Vanished;
