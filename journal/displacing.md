@@ -29,7 +29,7 @@ A file that is aside has a name that the catalog's table lacks, and a listing mu
 - **Chosen:** small tables that only say where to look, and one rule, `place_of`, that judges each candidate when it is asked. A file can be aside only if it or the next one said that it overwrote nothing, or it is the last of an era.
 
 The first draft tried every file that a name had ever had. A rotation that keeps fifty files takes each through fifty names, so those that have moved on are now left out in SQL.
-MEASURED
+Ten years of daily rotations that keep 14 files, beside 87,600 versions of a file of state, list in 0.84 s (a debug build with optimisation, on a busy machine). It was 22 s until we found that SQLite answers `>` on a row of values by stepping through every equal row.
 
 The key goes before the *first* dot, so that `*.csv.gz` and `*.1.csv` still match. It has all 16 digits, so that a read needs no search.
 
@@ -42,6 +42,9 @@ and a replacement gateway has another key. To fetch every file's first row costs
 [KNOWN-LIMITS.md](../docs/KNOWN-LIMITS.md#watched-folders) gives. A time can only make the reader miss a pair. It never hides a file.
 
 We guessed that a later card would only have *later* copies. The model showed otherwise: an image that has the logger's folder brings back an old copy of a file that has long been rotated away, under an old key.
+
+A trial with real processes found two more things. A wiped card saves its files before it has heard of any archive, so each was a conflict of order, though the old one was plainly its start. And a new card has not seen a log grow,
+so it may overwrite its copy of one, which then took the old card's log out of the listing too. An heir that is overwritten now hides no log.
 
 The warning of shared rows is on the older file only, so a live name never fails for its past. It exits 0, since no row is missing. S3 refuses that one file, since it cannot warn.
 
@@ -71,6 +74,11 @@ We first had the node offer the names that files had left. But an aside name can
 | A state that a restored card believes it has saved was called missing | The oracle |
 
 It excuses two things that nothing can tell: a log that was never seen to grow may be taken for overwritten, and a correction is only made between two quiet looks. It does not play clones, rot or full cards, which the older model does.
-RESULTS
+
+The suite plays seeds 0 to 299, and sees four planted bugs caught: a moved file that stays, a superseded log that goes, half a row, and a file that is not drained. Of seeds 1,000 to 2,999, thirteen failed when this was written: eight had a row twice
+with no warning, two lacked one, and three warned needlessly. [The README](../README.md#known-issues) has what is left of those.
+
+The older model's oracle had to give way in three places. A name may read as empty, or as a moved file before its new rows, since a move is now a part of its own. A name may be absent if its file has moved. And another card's last write
+needs no warning if its file has moved on, or is the start of another.
 
 The older model's seed 10155 with `--live` warned of lost rows, by following a chain of doubted files to one that had been saved again under another name. That search no longer exists.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchRef, MachineId, ObjectId, range};
+use blindmesh_seal::{Batch, BatchRef, LOSS_LOG, MachineId, ObjectId, range};
 use blindmesh_store::{Error, Run, Shelf};
 use rangemap::RangeSet;
 
@@ -169,6 +169,9 @@ impl Sample {
             (Self::Tip(producer, run), _) => shown_batch(cx, reply).is_some_and(|batch| {
                 (batch.producer, batch.id, batch.end()) == (*producer, run.tip, run.end)
             }),
+            // In a log of losses, the batch is all that there is.
+            (&Self::Position(producer, _, position), _) if position >= LOSS_LOG => shown_batch(cx, reply)
+                .is_some_and(|batch| (batch.producer, batch.first) == (producer, position)),
             _ => false,
         }
     }
