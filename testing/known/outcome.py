@@ -58,11 +58,6 @@ def said(run):
     return f"exit {run.returncode}, {len(run.stdout)} bytes ending {run.stdout[-40:]!r}, and the errors {errors!r}"
 
 
-def is_honest(run, right):
-    """A refusal or a warning is honest. Other bytes, with exit 0 and no word, are not."""
-    return bool(run.returncode or run.stderr or run.stdout == right)
-
-
 def _end(word, why):
     print(f"{word}:", *str(why).split(), flush=True)
     sys.exit({"BUG": 1, "SETUP": 2}.get(word, 0))
