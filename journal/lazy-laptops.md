@@ -33,7 +33,7 @@ Reading the code found the first five. The tests found the last three, which nob
 | The census, and the digest | They come from the runs (`census/by_runs.rs`). The digest is the one that an archive would give, and the simulator checks that under forks, twins and clones. |
 | Noticing a loss | The positions that three archives had are saved at each sync, each minute and at a stop. If no archive has them later, that raises the alarm and stops reads of that station. |
 | Finding a liar | Fetching a made-up claim used to expose it. Now the laptop asks for the batch at a position that has stayed below three, and then for a byte of it. Ordinary audits draw from all that an archive claims. |
-| `remove` | It trusts the runs that two archives claim, or with no link those that it saved, and a run on one archive's word once that has shown both ends. Landmarks are asked for singly. |
+| `remove` | It trusts the runs that two archives claim, or with no link those that it saved, and a run on one archive's word once that has shown both ends. It also trusts what is announced: a read is certain with that run's holders all dark, so nothing else would have told of it. Landmarks are asked for singly. |
 | Retiring an archive | Where its runs end elsewhere than the others', three of those must show its tip on their own chains. By position alone, one side of a fork would pass for a copy of the other. |
 | A courier's file | It shows each gateway its last batches, and may be written with no link. So `sync` fetches those that have changed, into a file of their own. In the store, each would have begun another run. |
 | Proofs of order | They need the capsules' headers, which used to come with the batches. Without them, a loss that had been mended still stopped reads. A read now stores each capsule that it fetches, without its seal. |

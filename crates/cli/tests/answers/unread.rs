@@ -101,6 +101,31 @@ fn a_removal_with_no_link_trusts_the_runs_of_the_last_sync_and_nothing_later() -
 }
 
 #[test]
+fn a_removal_trusts_what_is_announced_though_all_that_hold_it_are_dark() -> Result<()> {
+    let mesh = Fleet::running(BINARY, 1, 7, 1)?;
+    let (gateway, laptop, photo) = (&mesh["gateway-0"], &mesh["analyst-0"], noise_bytes(0, 8 * MIB));
+    let archives = Vec::from_iter(mesh.of(Role::Archive));
+    let (holders, others) = archives.split_at(3);
+    gateway.put_replicated("level", b"1.42")?;
+    mesh.converge()?;
+    laptop.stop();
+    others.iter().for_each(|archive| _ = archive.stop());
+    gateway.put("photo", &photo)?;
+    gateway.wait_for("three receipts", |status| status.objects.unreplicated == 0)?;
+    others.iter().for_each(|archive| archive.set_flags(["--rate-limit", "50kB"]));
+    others.iter().try_for_each(|archive| archive.start())?;
+    wait_until("it to be announced", || Ok(exit_code(gateway, &["sync"])? == 0))?;
+    gateway.kill();
+    holders.iter().for_each(|archive| archive.kill());
+    assert!(others.iter().all(|archive| archive.status().is_ok_and(|status| status.objects.held == 1)));
+
+    attempt(laptop, &["remove", "gateway-0", "--yes", "--not-stolen"])?;
+    holders.iter().try_for_each(|archive| archive.start())?;
+    assert_eq!(suspects_on(holders[0])?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_cutoff_with_no_link_is_refused_if_it_would_make_unread_history_suspect() -> Result<()> {
     let mesh = unread_mesh()?;
     let refused = offline(&mesh, &["remove", "gateway-0", "--trust-before", "2100-01-01T00:00:00Z"])?;

@@ -47,9 +47,9 @@ impl Admin {
         if let Some(old) = &admission.replaces {
             let roster = self.authority.roster()?;
             let mates = Vec::from_iter(roster.station_mates(roster.identify(old)?).iter().map(|it| it.id));
-            self.list_batches_of(&mates).await;
+            let announced = self.hear_of(&mates).await;
             for mate in mates {
-                tips.insert(mate, self.known_tips(mate).await);
+                tips.insert(mate, self.known_tips(mate, &announced).await);
             }
         }
         self.run(move |this| {

@@ -102,7 +102,7 @@ impl Admin {
             self.check_removal(&leaving, removal.timeout).await?;
         }
 
-        self.list_batches_of(&leaving).await;
+        let announced = self.hear_of(&leaving).await;
         let deeds = roster.deeds_of(&admins);
         let (mut trusted, mut tallies) = (Vec::new(), Vec::new());
         for &machine in &leaving {
@@ -112,7 +112,7 @@ impl Admin {
                 Cutoff::Through(_) | Cutoff::Batches(_) if machine != leaving[0] => &Cutoff::Nothing,
                 _ => &removal.cutoff,
             };
-            let tips = match self.tips(machine, cutoff, &leaving).await {
+            let tips = match self.tips(machine, cutoff, &leaving, &announced).await {
                 // A second key's log is the thief's own work, and must not hold up the removal.
                 Err(Error::Admin(AdminError::Unclear { .. } | AdminError::Unread(_)))
                     if !named.contains(&machine) =>

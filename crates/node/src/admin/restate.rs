@@ -89,10 +89,11 @@ impl Admin {
         let (mut deeds, ended) = (roster.deeds_of(&admins), roster.deeds_ended_by(&admins, stay));
         deeds.removed.retain(is_left_out);
         deeds.trust.retain(|machine, _| is_left_out(machine));
-        self.list_batches_of(&leaving).await;
+        let announced = self.hear_of(&leaving).await;
         let mut trusted = Vec::new();
         for machine in leaving {
-            let tips = self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine), &[]).await?;
+            let tips =
+                self.tips(machine, &self.usual_cutoff(&roster, &deeds, machine), &[], &announced).await?;
             trusted.push(Trust { machine, tips: tips.into() });
         }
         let mut after = roster.clone();

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::log::{Batches, Entry, Log, Place, Unclear};
-use super::unread::OPTIONAL_WAIT;
+use super::unread::{AnnouncedRuns, OPTIONAL_WAIT};
 use super::{Admin, AdminError};
 use crate::walk::StoreWalk;
 use crate::{Error, Result};
@@ -62,9 +62,10 @@ impl Admin {
         if roster.trusted(machine).is_none() {
             return Err(AdminError::StillMember(name.to_owned()).into());
         }
-        self.list_batches_of(&[machine]).await;
+        let announced = self.hear_of(&[machine]).await;
         // Even a run that is trusted already is signed for, since that may rest on another admin's word.
-        let mut trusted = vec![Trust { machine, tips: self.tips(machine, cutoff, &[]).await?.into() }];
+        let mut trusted =
+            vec![Trust { machine, tips: self.tips(machine, cutoff, &[], &announced).await?.into() }];
         self.hear_from(&Vec::from_iter(roster.archives().map(|archive| archive.id)), timeout).await;
         self.add_landmarks(&mut trusted).await;
         self.sign(roster, |roster, signer| roster.vouch(signer, trusted)).await?;
@@ -111,8 +112,9 @@ impl Admin {
         producer: MachineId,
         cutoff: &Cutoff,
         leaving: &[MachineId],
+        announced: &AnnouncedRuns,
     ) -> Result<Vec<Tip>> {
-        let mut tips = self.tips_of_objects(producer, cutoff, leaving).await?;
+        let mut tips = self.tips_of_objects(producer, cutoff, leaving, announced).await?;
         // A cut-off does not hide a loss. At worst a thief has made one up, and an admin must write that off.
         if !matches!(cutoff, Cutoff::Everything | Cutoff::Nothing) {
             let losses =
@@ -128,14 +130,15 @@ impl Admin {
         producer: MachineId,
         cutoff: &Cutoff,
         leaving: &[MachineId],
+        announced: &AnnouncedRuns,
     ) -> Result<Vec<Tip>> {
         match cutoff {
-            Cutoff::Everything => Ok(self.known_tips(producer).await),
+            Cutoff::Everything => Ok(self.known_tips(producer, announced).await),
             Cutoff::Nothing => Ok(Vec::new()),
             Cutoff::Through(_) | Cutoff::Before { .. } | Cutoff::Batches(_) => {
                 self.list_log(producer).await;
                 let tips = self.cut_off(producer, cutoff, leaving).await?;
-                self.check_is_listed_before(producer, &tips).map(|()| tips)
+                self.check_is_listed_before(producer, &tips, announced).map(|()| tips)
             }
         }
     }

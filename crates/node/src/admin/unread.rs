@@ -3,7 +3,7 @@
 //! It lists only the stations that it reads, and a removal must not make the rest of a machine's history suspect. So it goes
 //! by the archives' runs, and asks for single batches of them. Only a cut-off needs the whole log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use blindmesh_roster::Tip;
 use blindmesh_roster::limits::MAX_TIPS;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
-use blindmesh_sync::Unplaced;
 use blindmesh_sync::limits::{COPIES, RUNS_PER_PRODUCER};
+use blindmesh_sync::{Purpose, Scope, Unplaced};
 use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
@@ -27,11 +27,46 @@ pub(super) const OPTIONAL_WAIT: Duration = Duration::from_secs(10);
 /// How many runs are looked for on other archives at once.
 const RUNS_AT_ONCE: usize = 32;
 
+/// The announced runs of some producers, but for those that are written off.
+#[derive(Default)]
+pub(super) struct AnnouncedRuns(BTreeMap<MachineId, Vec<Run>>);
+
+impl AnnouncedRuns {
+    fn of(&self, producer: MachineId) -> impl Iterator<Item = Run> {
+        self.0.get(&producer).into_iter().flatten().copied()
+    }
+}
+
 impl Admin {
+    /// Learns what is announced of these producers. Its holders may all be dark, and then no have-list shows it.
+    pub(super) async fn hear_of(&self, producers: &[MachineId]) -> AnnouncedRuns {
+        self.list_batches_of(producers).await;
+        if producers.is_empty() || archives_in_reach(&self.driver).is_empty() {
+            return AnnouncedRuns::default();
+        }
+        let scope = Scope::Producers(producers.iter().copied().collect());
+        let (roll, roster) =
+            (self.driver.call_roll(Purpose::Read, scope, Some(OPTIONAL_WAIT)).await, self.driver.roster());
+        let runs = roll.announced.into_iter().map(|(producer, announced)| {
+            let runs = announced.into_iter().map(|it| it.run);
+            (
+                producer,
+                runs.filter(|run| run.is_of_losses() || !roster.is_retracted(&run.write_off_id(producer)))
+                    .collect(),
+            )
+        });
+        AnnouncedRuns(runs.collect())
+    }
+
     /// Every run of a producer that this laptop lists, or that the archives have. With no link, that is as it last heard.
-    pub(super) async fn known_tips(&self, producer: MachineId) -> Vec<Tip> {
+    pub(super) async fn known_tips(&self, producer: MachineId, announced: &AnnouncedRuns) -> Vec<Tip> {
         let mut tips = self.listed_tips(producer);
-        let unlisted = self.unlisted_runs(producer).await;
+        let mut unlisted = self.unlisted_runs(producer).await;
+        for run in announced.of(producer).filter(|run| self.last_unlisted(producer, run).is_some()) {
+            if !unlisted.iter().any(|it| it.tip == run.tip && it.start <= run.start) {
+                unlisted.insert(run);
+            }
+        }
         tips.extend(unlisted.into_iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }));
         tips
     }
@@ -79,7 +114,12 @@ impl Admin {
 
     /// Refuses a choice that could not look at all the history before it, since that would pass for suspect.
     /// What will never be listed is no ground, or a thief could prevent every cut-off.
-    pub(super) fn check_is_listed_before(&self, producer: MachineId, tips: &[Tip]) -> Result<()> {
+    pub(super) fn check_is_listed_before(
+        &self,
+        producer: MachineId,
+        tips: &[Tip],
+        announced: &AnnouncedRuns,
+    ) -> Result<()> {
         let listed = self.listed_tips(producer);
         let (is_lazy, is_capped) = self
             .driver
@@ -92,6 +132,7 @@ impl Admin {
             let claimed = self.claims_of(producer);
             runs.retain(|run| claimed.contains(run));
         }
+        runs.extend(announced.of(producer));
         let listed = RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
         let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
         let mut earlier =
