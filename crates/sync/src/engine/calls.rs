@@ -47,6 +47,10 @@ impl Engine {
         give_up_after: Option<Duration>,
     ) -> CallId {
         self.begin_activity(now);
+        // The link may just have come back.
+        if self.conns.archives().next().is_none() {
+            self.dialler.redial_now(cx!(self));
+        }
         let id = self.roll_calls.begin(cx!(self), Caller::Driver, purpose, scope, give_up_after);
         self.roll_calls.advance(cx!(self), quorum_view!(self), id);
         id
