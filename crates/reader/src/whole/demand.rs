@@ -45,6 +45,8 @@ impl Doubt {
             | Self::Contested { .. }
             | Self::Moved { .. }
             | Self::Damaged(_) => Weight::Lack,
+            // No row is missing, and the user is told which may be there twice.
+            Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
             // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
             Self::NoArchives => Weight::Accepted,
             Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
@@ -68,7 +70,7 @@ impl Doubt {
     /// nothing shows which version is the later, or the name would just be missing.
     pub fn spoils_listing(&self) -> bool {
         match self {
-            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::BegunAgain | Cause::SavedAgain),
+            Self::Conflict(conflict) => !matches!(conflict.cause, Cause::SharedRows | Cause::SavedAgain),
             Self::Flaw(_, Flaw::Hidden { is_suspect }) => *is_suspect,
             _ => false,
         }
@@ -100,11 +102,12 @@ impl Flaw {
             Self::Gap(_) | Self::SuspectParts => Weight::Note,
             Self::Hidden { is_suspect: false } | Self::OnePart(_) => Weight::Note,
             Self::RetractedParts | Self::Retracted => Weight::Accepted,
+            // Only an earlier build joined files. No row is missing, and no gateway can end the doubt any more.
+            Self::Joined(..) => Weight::Accepted,
             Self::Hidden { is_suspect: true }
             | Self::LapsedRetraction(_)
             | Self::LapsedRestoration(_)
             | Self::PastCutoff
-            | Self::Joined(..)
             | Self::Unfinished
             | Self::LaterUnfinished(_)
             | Self::LaterNotKept

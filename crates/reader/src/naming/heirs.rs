@@ -1,0 +1,212 @@
+//! The later files that may begin with a file, since their gateway could not know of it.
+
+use blindmesh_seal::Displaces;
+
+use super::{Files, Place, is_old};
+use crate::Result;
+use crate::catalog::{Object, Span, Written, displacement};
+use crate::versions::{Follow, Past};
+
+/// Of each later disk, no more files than this are compared with one that they may have been moved from.
+const MAX_HEIRS_ELSEWHERE: usize = 64;
+/// A file may have grown unseen if it was among the last objects of its disk: so many if it had been growing, and so many if not.
+const LAST_OBJECTS_IF_GROWN: u64 = 4096;
+const LAST_OBJECTS: u64 = 64;
+
+/// A card that is put back is expected to be no more than a hundred days old.
+const OLDEST_COPY_NS: u64 = 100 * 86_400 * 1_000_000_000;
+
+/// A later file that may have an earlier one's rows.
+#[derive(Clone)]
+pub(crate) struct Heir {
+    /// Its last part that is shown.
+    pub end: Object,
+    /// The name under which it is listed. It has none if it has been overwritten.
+    pub name: Option<String>,
+    pub kind: Kinship,
+    /// Whether the earlier file is left out if it is the start of this one. A version that has overwritten an heir may
+    /// share its rows, and hides nothing.
+    pub may_hide: bool,
+}
+
+/// Why a file is an heir.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kinship {
+    /// The same disk saved it next under the name, as it does each day if it deletes what it has saved.
+    Next,
+    /// Another disk saved it next under the name, or went on with the same file differently.
+    OfAnotherDisk,
+    /// It was found later under one of the file's names, or by another disk with a time that fits.
+    Elsewhere,
+}
+
+/// How far to look for heirs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// Under the file's own names. That is enough for a read of one file.
+    OwnNames,
+    /// Under every name of its station.
+    Station,
+}
+
+impl Files<'_> {
+    /// The heirs of the file that ends with this trusted part, the likeliest first.
+    pub fn heirs(&self, end: &Object, is_aside: bool, reach: Reach) -> Result<Vec<Heir>> {
+        let mut found = Vec::new();
+        for other in self.later_ends(end)? {
+            if !self.goes_on(end, &other)? {
+                found.push((other, Kinship::OfAnotherDisk));
+            }
+        }
+        let successor = if is_aside { self.successor(end)? } else { None };
+        if let Some((next, Displaces::Unknown)) = successor {
+            let kind = if self.is_on_disk_of(end, &next)? { Kinship::Next } else { Kinship::OfAnotherDisk };
+            found.push((next, kind));
+        }
+        if reach == Reach::Station && end.part_end() > Some(0) {
+            let elsewhere = [self.found_under_its_names(end)?, self.found_by_their_times(end, is_aside)?];
+            // What old labels alone have left stays listed as it was.
+            let elsewhere = elsewhere.into_iter().flatten().filter(|it| is_aside || !is_old(it));
+            found.extend(elsewhere.map(|it| (it, Kinship::Elsewhere)));
+        }
+        let overwrote = end.details.part.is_some_and(|it| displacement(it) == Displaces::Version);
+        let is_log = !found.is_empty() && !overwrote && !is_old(end) && self.had_grown(end)?;
+        let mut heirs = Vec::<Heir>::new();
+        for (part, kind) in found {
+            for heir in self.as_heirs(part, kind, is_log)? {
+                // Of two files, only the earlier is left out, or warns.
+                if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
+                    heirs.push(heir);
+                }
+            }
+        }
+        Ok(heirs)
+    }
+
+    /// This part's file as it is now and, if that has been overwritten, its last version.
+    fn as_heirs(&self, part: Object, kind: Kinship, is_log: bool) -> Result<Vec<Heir>> {
+        let (last, place) = self.follow(part)?;
+        let heir = self.as_heir(&last, &place, kind)?;
+        if !matches!(place, Place::Overwritten) {
+            return Ok(Vec::from_iter(heir));
+        }
+        // A new card has not seen a log grow, and so may take it for a file of state.
+        let heir = heir.filter(|_| !is_log);
+        let (version, place) = self.last_version(last)?;
+        let version = self.as_heir(&version, &place, kind)?.map(|it| Heir { may_hide: false, ..it });
+        Ok(heir.into_iter().chain(version).collect())
+    }
+
+    fn as_heir(&self, last: &Object, place: &Place, kind: Kinship) -> Result<Option<Heir>> {
+        Ok(self.shown_end(last)?.map(|end| Heir { end, name: place.name(last), kind, may_hide: true }))
+    }
+
+    /// Parts of the files that have since come under this file's names from an unknown past. A card that is put back can
+    /// bring an old copy of a file that has long been rotated away.
+    fn found_under_its_names(&self, end: &Object) -> Result<Vec<Object>> {
+        let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
+        spans.dedup_by(|one, other| one.name == other.name);
+        let first_rank = spans.iter().map(|it| it.rank).min().unwrap_or(end.key.rank);
+        let has_later_era =
+            self.snapshot.next_rank_with_files(station_of(&end.key.name), first_rank)?.is_some();
+        for span in &spans {
+            let unknown = self.snapshot.next_unknown(&span.name, span.rank, span.last)?;
+            for span in self.spans_beside(unknown, end)?.iter().filter(|it| it.name == span.name).take(1) {
+                found.extend(self.first_in(span)?);
+            }
+            // A disk that is put back does not know that it was, so its first word under the name is doubted whatever it is.
+            let (mut above, mut rank) = (Vec::new(), span.rank.top_of_span());
+            while has_later_era
+                && above.len() < MAX_HEIRS_ELSEWHERE
+                && let Some(first) = self.first_above(&span.name, rank)?
+            {
+                rank = first.key.rank.top_of_span();
+                above.push(first);
+            }
+            for first in above {
+                if !self.is_on_disk_of(end, &first)? {
+                    found.push(first);
+                }
+            }
+        }
+        let mut recent = Vec::new();
+        for other in found.into_iter().filter(|it| it.details.part.is_some() && it.file_id() != end.file_id())
+        {
+            let last = self.before(&other, |_| true)?;
+            let age_ns = last.map_or(0, |it| it.details.time_ns.saturating_sub(end.details.time_ns));
+            if age_ns <= OLDEST_COPY_NS {
+                recent.push(other);
+            }
+        }
+        Ok(recent)
+    }
+
+    /// Parts of the files of later disks that this one may have been moved to, while no gateway saw that.
+    ///
+    /// A move keeps a file's time and size. But one that was still being written may have grown first, and an old copy
+    /// has a time at which the file was growing.
+    fn found_by_their_times(&self, end: &Object, is_aside: bool) -> Result<Vec<Object>> {
+        let station = station_of(&end.key.name);
+        let mut later = self.snapshot.next_rank_with_files(station, end.key.rank.of_span())?;
+        if later.is_none() {
+            return Ok(Vec::new());
+        }
+        let (size, last_ns) = (end.part_end().unwrap_or_default(), end.details.time_ns);
+        let mut times = vec![Written::Just(last_ns, size)];
+        if self.was_live(end)? || is_aside && self.is_displaced_by_another_disk(end)? {
+            times.extend([Written::Between(last_ns, u64::MAX), Written::Before(last_ns)]);
+        } else if let Some(start) = self.start_of(end)?.filter(|it| it.details.time_ns < last_ns) {
+            times.push(Written::Between(start.details.time_ns, last_ns));
+        }
+        let mut found = Vec::new();
+        while let Some(rank) = later {
+            for &written in &times {
+                for file in self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)? {
+                    let span = self.spans_beside(Some(file), end)?.into_iter().find(|it| it.rank == rank);
+                    if let Some(other) = span.map(|it| self.last_in(&it)).transpose()?.flatten()
+                        && other.file_id() != end.file_id()
+                        && !self.is_on_disk_of(end, &other)?
+                    {
+                        found.push(other);
+                    }
+                }
+            }
+            later = self.snapshot.next_rank_with_files(station, rank)?;
+        }
+        Ok(found)
+    }
+
+    /// The spans of the file with this key, at the station of some object.
+    fn spans_beside(&self, file: Option<u64>, object: &Object) -> Result<Vec<Span>> {
+        let mut spans = file.map_or(Ok(Vec::new()), |file| self.snapshot.spans_of(file))?;
+        spans.retain(|span| station_of(&span.name) == station_of(&object.key.name));
+        Ok(spans)
+    }
+
+    fn is_displaced_by_another_disk(&self, end: &Object) -> Result<bool> {
+        self.successor(end)?.map_or(Ok(false), |(next, _)| Ok(!self.is_on_disk_of(end, &next)?))
+    }
+
+    /// Whether this part is among the last that its era has.
+    fn was_live(&self, end: &Object) -> Result<bool> {
+        let eras = self.snapshot.history(end.producer())?.outside(&Past::empty(Follow::All));
+        let Some(positions) = end.era().and_then(|era| eras.get(&era)) else { return Ok(false) };
+        let followers = positions.end.saturating_sub(end.position());
+        Ok(followers <= LAST_OBJECTS || followers <= LAST_OBJECTS_IF_GROWN && self.had_grown(end)?)
+    }
+}
+
+impl Place {
+    /// The name under which the file that ends with this part is listed, if it is.
+    pub fn name(&self, end: &Object) -> Option<String> {
+        match self {
+            Self::Named => Some(end.key.name.clone()),
+            Self::Aside(name) => Some(name.clone()),
+            Self::GoesOn(_) | Self::Overwritten => None,
+        }
+    }
+}
+
+fn station_of(name: &str) -> &str {
+    name.split('/').next().unwrap_or(name)
+}
