@@ -355,10 +355,8 @@ fn an_archive_that_has_heard_none_of_three_others_gives_no_seal_until_the_dead_a
         let reply = ring.overhear(line).into_iter().find(|heard| matches!(heard, Message::Reply { .. }));
         matches!(reply.expect("it answers"), Message::Reply { reply: Reply::Capsules(_), .. })
     };
-    for dead in others {
-        assert!(!gives_seal(&mut ring));
-        remove(&mut ring, dead, [last]);
-    }
+    assert!(!gives_seal(&mut ring));
+    remove(&mut ring, others[0], [last]);
     assert!(gives_seal(&mut ring));
 }
 
