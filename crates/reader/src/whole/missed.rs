@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, ObjectId};
 use blindmesh_store::Run;
 
 use super::fetch::Missed;
@@ -45,7 +45,7 @@ impl MissedRuns {
             station: station.clone(),
             objects: gone.end - gone.start,
             why: Absence::Vanished,
-            ids: ids_of(missed.producer, &gone, &[]),
+            ids: write_off_ids(missed, &gone),
         };
         self.open_and_written_off(missed, &self.logs.trusted_runs(missed.producer))
             .0
@@ -65,7 +65,7 @@ impl MissedRuns {
         missing.retain(|it| {
             [&census.counted, &census.written_off].iter().all(|known| known.gaps(it).next().is_some())
         });
-        missing.into_iter().partition(|it| !are_written_off(&roster, &ids_of(missed.producer, it, &[])))
+        missing.into_iter().partition(|it| !are_written_off(&roster, &write_off_ids(missed, it)))
     }
 
     /// Where each run breaks off, and what is not listed before that. The stretches are in order, and do not overlap.
@@ -91,6 +91,15 @@ impl MissedRuns {
         });
         missing
     }
+}
+
+/// Those of the positions, and of each run that ends with them. So one side of a fork does not stand for another.
+fn write_off_ids(missed: &Missed, gone: &Range<u64>) -> Vec<ObjectId> {
+    let ending = missed.runs.iter().filter(|run| run.end == gone.end);
+    ids_of(missed.producer, gone, &[])
+        .into_iter()
+        .chain(ending.map(|run| run.write_off_id(missed.producer)))
+        .collect()
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
