@@ -31,7 +31,7 @@ Each row is then listed once as long as two things hold: a move is never missed,
 | **The same, and 4 kB of rows counts as growth** | Chosen. It keeps a large file of state whose rows are all new, which repeats no row. |
 | Compare the first field of each row, to see a recalibrated copy | A log that numbers its rows from 0 each day would hide the day before. Left to a pattern. |
 
-The old file's bytes are gone by the time that the question comes up, so a cursor keeps 32-bit hashes of its first row and its last three. A match needs the last two in a row. They are the last *rows*, since a log that ends with its header, as after a reboot, would otherwise be found in every new file. Out of sight they must also have 24 bytes, since `1.42` and `1.43` follow each other in any long file.
+The old file's bytes are gone by the time that the question comes up, so a cursor keeps 32-bit hashes of its first row, one from the middle and its last three. A match needs the last two in a row. They are the last *rows*, since a log that ends with its header, as after a reboot, would otherwise be found in every new file. Out of sight they must also have 24 bytes, since `1.42` and `1.43` follow each other in any long file.
 
 A file that follows a log counts as one for one generation. We first meant that to last. But a shell script that writes its state in two steps is seen to grow sooner or later, and its name would then have piled up files for ever.
 
@@ -62,10 +62,14 @@ A process used to try each inner card with `sync -f` before each look, which lef
 | A move that is not yet saved must keep its name | After a second rotation and a kill, it kept a name that its file had left. |
 | A file that is overwritten can be forgotten at once | If its successor was moved before it was saved, the old one stayed listed. The new cursor now keeps where the old one ends, and moves that first. |
 | A file that has changed may be known by its last rows | Two displaced cursors then took turns under one name at every look. A cursor gets only one verdict. |
+| Two last rows in a row identify a log | NMEA ends each second with the same two sentences, and some logs with the same footer. The last row must now be unlike those before it, and a file that was moved, or that a rotation displaces, is never a version. A model that tried real loggers' habits found this and the next three. |
+| A file that has left the folder is still the log | `logrotate` shreds it. It is drained only while it still has what was saved. |
+| A file that has all of another's bytes is its copy | Two rain gauges on a dry day. One that grew counts only if it was made after the other's last write. |
+| A database that is no shorter is the same one | A new one has as many pages. It must be the same file, or count more commits. |
 | The cursors of files that have gone can stay in memory, 4,096 at most | A card of 50,000 photographs that is taken out and put back would have been listed twice. They now rest on the disk, and there may be as many as the folder has had files. |
 
 ## What is left
 
-The watcher did not get smaller: 5,600 lines without its tests, where it had 4,300. The guessing has gone, but snapshots, encodings, open files and the threads of cards are new, and following a file has more cases than we expected.
+The watcher did not get smaller: 5,800 lines without its tests, where it had 4,300. The guessing has gone, but snapshots, encodings, open files and the threads of cards are new, and following a file has more cases than we expected.
 
 [The threat model](../docs/THREAT_MODEL.md#what-a-gateway-cannot-tell-apart) lists the histories that leave the same bytes. A rotation that compresses lists the log and its `.gz`: following a file into its compressed copy was not tried.

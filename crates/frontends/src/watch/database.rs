@@ -85,7 +85,19 @@ pub fn count_of_commits(file: &Source) -> io::Result<Option<u32>> {
 /// The name of the database, if this is one of its side files.
 pub fn owner_of<'a>(folder: &Folder, name: &'a str) -> Option<&'a str> {
     let owner = SIDE_FILES.iter().find_map(|ending| name.strip_suffix(ending))?;
-    Source::open(&folder.place(owner)).and_then(|file| is_database(&file)).unwrap_or(false).then_some(owner)
+    let is_one = |file: Source| Ok(is_database(&file)? || is_being_made(folder, owner, &file)?);
+    Source::open(&folder.place(owner)).and_then(is_one).unwrap_or(false).then_some(owner)
+}
+
+/// Whether it is in its first transaction. SQLite writes a database's header only as it commits.
+pub fn is_being_made(folder: &Folder, name: &str, file: &Source) -> io::Result<bool> {
+    let is_blank = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+    if !is_blank(&file.read(0, MAGIC.len() as u64)?) {
+        return Ok(false);
+    }
+    let journal = Source::open(&folder.place(&format!("{name}{JOURNAL}")));
+    let start = journal.and_then(|it| it.read(0, JOURNAL_MAGIC.len() as u64));
+    Ok(start.is_ok_and(|start| start == JOURNAL_MAGIC || is_blank(&start)))
 }
 
 impl Database<'_> {

@@ -7,7 +7,7 @@ use blindmesh_platform::files::open_files_hinder_none;
 
 use super::cards::Folder;
 use super::files::{Stamp, is_mount_point};
-use super::found::Found;
+use super::found::{Found, ToSave};
 use super::source::Source;
 
 /// So many files are kept open: those that were written last.
@@ -58,6 +58,12 @@ impl Handles {
 
     fn keep(&mut self, folder: &Folder, name: &str, number: u64, found: &Found) {
         let stamp = found.stamp;
+        // Until a look has compared the two, the file under a cursor's name may not be the cursor's own.
+        if matches!(found.to_save, ToSave::Nothing)
+            && self.0.get(&number).is_some_and(|it| !it.stamp.is_of_the_same_file(stamp))
+        {
+            return;
+        }
         let kept = self.0.remove(&number).filter(|it| it.stamp.is_of_the_same_file(stamp));
         let name = match &kept {
             // One that has departed may be saved under a name that it never had.

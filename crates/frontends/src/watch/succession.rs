@@ -80,7 +80,7 @@ fn by_what_was_seen(old: &Cursor, new: &Successor, likeness: Likeness) -> io::Re
     if matches!(old.landmarks, Some(Landmarks::Database(_)) | None) && is_database(new.file)? {
         // A commit can change any page, so there are no last records to look for.
         let is_a_later_copy = match old.landmarks {
-            Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? >= commits,
+            Some(Landmarks::Database(commits)) => commits.is_some() && count_of_commits(new.file)? > commits,
             _ => true,
         };
         let is_itself = new.stamp.is_of_the_same_file(old.stamp) || new.stamp.was_born_with(old.stamp);

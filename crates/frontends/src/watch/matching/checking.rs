@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::Scan;
 use crate::watch::cursors::{Cursor, LONG_BYTES, Origin};
-use crate::watch::database::{Database, Snapshot, is_database};
+use crate::watch::database::{Database, Snapshot, is_being_made, is_database};
 use crate::watch::files::Stamp;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::Landmarks;
@@ -62,12 +62,18 @@ impl Scan<'_> {
         found.has_rows = cursor.rows().is_some();
         let needs_a_snapshot =
             cursor.snapshot_len.is_some() && (cursor.has_unsaved() || !cursor.is_announced);
-        let is_as_it_was = cursor.stamp == stamp && !cursor.is_gone && !cursor.is_overwritten;
+        // A new cursor has the stamp of a file that nothing has looked into.
+        let is_new = cursor.is_arriving && cursor.landmarks.is_none() && cursor.unended.is_none();
+        let is_as_it_was = cursor.stamp == stamp && !is_new && !cursor.is_gone && !cursor.is_overwritten;
         if is_as_it_was && !needs_a_snapshot && !found.is_due(cursor.is_unchecked) {
             found.to_save = if cursor.snapshot_len.is_some() { ToSave::Nothing } else { ToSave::Bytes };
             return Ok(true);
         }
         let mut file = self.open(name, found)?;
+        if is_being_made(self.folder, name, &file)? && !found.is_finished() {
+            found.to_save = ToSave::Nothing;
+            return Ok(true);
+        }
         let (mut to_save, mut snapshot_len) = (ToSave::Bytes, None);
         if is_database(&file)? {
             let Some(snapshot) = self.snapshot(name, &file, found)? else { return Ok(true) };

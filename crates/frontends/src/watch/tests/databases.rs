@@ -241,3 +241,26 @@ fn a_database_that_is_begun_again_between_two_looks_stays_listed_and_one_that_a_
     logger.rest();
     assert_eq!((logger.listed().len(), logger.commits("a.db")), (1, 1));
 }
+
+#[test]
+fn a_database_that_is_moved_out_is_drained_though_looks_find_the_next_in_its_first_commits() {
+    let mut logger = Logger::new();
+    let mut old = logger.database(MODES[2]);
+    logger.rest();
+    old.run(COMMIT);
+    drop(old);
+    logger.rename("a.db", "../old.db");
+    let mut new = Sqlite::open(logger.path("a.db"));
+    new.run(&format!("pragma cache_size=2; begin; {SCHEMA}"));
+    logger.rest();
+    new.run("commit; begin; update r set t = t + 1");
+    logger.rest();
+    assert_eq!(logger.saved.len(), 1);
+    new.run("commit");
+    logger.rest();
+    let mut names = Vec::from_iter(logger.listed().into_iter().map(|(name, _)| name));
+    names.sort();
+    assert_eq!(names, ["a.db", "a.db~"]);
+    let aside = logger.saved.iter().rfind(|it| it.0.contains('~')).unwrap();
+    assert_eq!([logger.commits_in(&logger.bytes_up_to(aside)), logger.commits("a.db")], [1, 0]);
+}
