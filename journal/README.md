@@ -28,6 +28,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
+| [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
+| [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
+| [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 
 ## Keeping every copy
@@ -80,6 +83,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Telling a person](telling.md) | What counts as data, what is usual, and why a storm is one message |
 | [The catalog](catalog.md) | Derived, checksummed, and thrown away at the first doubt |
 | [A real doubt exits 3](real-doubts.md) | One weight for each doubt, for commands, S3 and Python |
+| [The reader on the roll call](certain-reads.md) | What a read fetches, what a missing run stops, and the real reader in the simulator |
 | [Whole answers](whole-answers.md) | One test for every read: ask all but two archives, and stop only for what is known to be missing |
 | [One answer](one-answer.md) | One function decides what a name reads as, and its doubts cannot be left behind |
 | [Reading fast](reading-speed.md) | Shared queries, and a window that follows the link |

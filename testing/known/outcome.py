@@ -15,6 +15,12 @@ def verdict(is_right, why, is_race=False):
     _end("BUG" if not is_right else "MISSED" if is_race else "RIGHT", why if not is_right else "all is well")
 
 
+def expect(is_right, why):
+    """A verdict that ends the script only if it is bad."""
+    if not is_right:
+        _end("BUG", why)
+
+
 def setup(holds, why):
     if not holds:
         _end("SETUP", why)
@@ -50,11 +56,6 @@ def until(condition, why):
 def said(run):
     errors = run.stderr.decode()[:200]
     return f"exit {run.returncode}, {len(run.stdout)} bytes ending {run.stdout[-40:]!r}, and the errors {errors!r}"
-
-
-def is_honest(run, right):
-    """A refusal or a warning is honest. Other bytes, with exit 0 and no word, are not."""
-    return bool(run.returncode or run.stderr or run.stdout == right)
 
 
 def _end(word, why):

@@ -17,7 +17,6 @@ from .causes import (
     OFFLINE,
     OTHER_ROWS,
     PARTED,
-    SENDING,
     SHARED,
     SUSPECT,
     UNORDERED,
@@ -217,8 +216,6 @@ class Name:
         return any(other.data != write.data for other in later)
 
     def _own_causes(self):
-        if self.station.is_sending:
-            yield SENDING
         if not self._sure and self.station.abandoned:
             yield ABANDONED
         for other in self.writes:

@@ -8,6 +8,7 @@ use blindmesh_store::Run;
 
 use crate::membership::Share;
 use crate::query::Asker;
+use crate::quorum::{CallId, Caller, Roll};
 use crate::statement::VerifiedReceipt;
 use crate::transfer::Stored;
 use crate::wire::{Query, Reply};
@@ -43,6 +44,8 @@ pub(crate) enum News {
     RosterChanged,
     QuorumReached,
     EmbargoLifted,
+    /// The live lists of archives, or those of them that are members, may have changed.
+    ListsChanged,
     // From the publisher.
     Dial {
         archive: MachineId,
@@ -51,6 +54,8 @@ pub(crate) enum News {
     CancelDial(MachineId),
     /// Its session has shown it the roster of three archives.
     RosterIsFresh,
+    /// A laptop needs a read of the roster before its first page.
+    ReadRoster,
 
     // From transfer and the holder.
     Stored(Stored),
@@ -73,6 +78,8 @@ pub(crate) enum News {
         to: ConnId,
         nonce: Nonce,
     },
+    /// A batch that we relayed has the receipts of these archives.
+    Replicated(BatchRef, Vec<MachineId>),
     /// The relay or the upload of a courier's batch has ended, with these receipts.
     Relayed(BatchId, Vec<VerifiedReceipt>),
     /// A commit has ended, and these producers' durable runs have changed.
@@ -121,6 +128,10 @@ pub(crate) enum News {
     KnowsOfTheLost,
     /// A scrub found damage.
     Damaged,
+    // From roll calls.
+    Called(Caller, CallId, Roll),
+    /// This archive has made a certain read since its start, and has stored the result.
+    Sure,
     // From queries.
     AuditReply(MachineId, Option<Reply>),
     PreviewReply(MachineId, Option<Reply>),

@@ -16,6 +16,8 @@ use crate::ledger::Ledger;
 use crate::liar::Liar;
 use crate::machine::Machine;
 use crate::network::{Network, Process};
+use crate::quorums::Promises;
+use crate::reads::Readings;
 use crate::{Tally, Violation, cast};
 
 /// How long the mesh gets to drain, and then to converge.
@@ -32,6 +34,9 @@ pub struct World {
     pub liar: Option<Liar>,
     pub ledger: Ledger,
     pub erasure: Erasure,
+    pub promises: Promises,
+    /// Only if the real reader takes part.
+    pub readings: Option<Readings>,
     pub tally: Tally,
     pub verbose: bool,
     /// Whether a third of the starts find no read in the cache, so that each has to wait for a job.
@@ -72,7 +77,7 @@ impl World {
     /// None of the machines is started.
     pub fn among(recovery: RecoveryKey, machines: Vec<Machine>, dice: Rng, verbose: bool) -> Self {
         let ledger = Ledger::new(&machines[0].roster);
-        let (network, erasure, tally, agenda) = Default::default();
+        let (network, erasure, promises, tally, agenda) = Default::default();
         Self {
             dice,
             now: Now::ZERO,
@@ -82,6 +87,8 @@ impl World {
             liar: None,
             ledger,
             erasure,
+            promises,
+            readings: None,
             tally,
             verbose,
             has_cold_disks: false,
@@ -252,7 +259,16 @@ impl World {
                     self.schedule(wait, process, Happening::Run(job));
                 }
                 Action::Event(event) => self.observe(process, event)?,
-                Action::Reply { query, reply } => self.on_reply(process, query, reply),
+                Action::Roll { call, roll } => {
+                    self.on_roll(process, call, &roll)?;
+                    if let Some(readings) = &mut self.readings {
+                        readings.on_roll(call, roll);
+                    }
+                }
+                Action::Reply { query, reply } => match &mut self.readings {
+                    Some(readings) => readings.on_reply(query, reply),
+                    None => self.on_reply(process, query, reply),
+                },
             }
         }
         self.set_timer(process);
@@ -279,7 +295,11 @@ impl World {
             Event::RosterChanged => {
                 self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone())
             }
-            Event::Replicated { batch, ids, holders } => return self.check_replicated(batch, ids, &holders),
+            Event::Replicated { batch, ids, holders } => {
+                self.note_replicated(process.0, batch);
+                return self.check_replicated(batch, ids, &holders);
+            }
+            Event::Announced { wait, is_announced } => return self.on_announced(process, wait, is_announced),
             Event::Synced(id) => {
                 self.ledger.synced.insert(process.0, id);
                 return self.check_sync(process);

@@ -16,7 +16,9 @@ use blindmesh_seal::{
     BatchId, Domain, Heads, MAX_POSITION, MachineId, MachineKey, ObjectId, RecordId, Signer,
 };
 use blindmesh_sync::limits::{RUNS_PER_LIST, RUNS_PER_PRODUCER};
-use blindmesh_sync::wire::{self, Contents, Lane, ProducerRuns, RelayedReport, Report, Summary};
+use blindmesh_sync::wire::{
+    self, Contents, Lane, Piece, ProducerRuns, RelayedReport, Report, Response, Summary,
+};
 use blindmesh_sync::{Answer, Fault, Faults, Keyed, Nonce, Query, Receipt, Reply};
 use bytes::Bytes;
 
@@ -92,14 +94,26 @@ impl Lair {
         })
         .unwrap();
         _ = line.say(Message::Have { changes, fresh: true, of: None });
-        let question = |heard| match heard {
-            Message::Query { number, query } | Message::PassOn { number, query, .. } => Some((number, query)),
+        let heads = self.roster.heads();
+        // Each answer, and whether it is to a roll call. We say that we are sure, and have nothing new.
+        let answer_to = |heard| match heard {
+            Message::Query { number, query } | Message::PassOn { number, query, .. } => {
+                Some((Message::Reply { number, reply: answer(query) }, false))
+            }
+            Message::Call { call, .. } | Message::PassCall { call, .. } => {
+                let (heads, differing, stage) = (heads.clone(), Vec::new(), Default::default());
+                let response =
+                    Response { start_number: 1, is_sure: true, heads, is_kept: true, differing, stage };
+                Some((
+                    Message::Called { nonce: call.nonce, piece: Piece::Response(response.into(), None) },
+                    true,
+                ))
+            }
             _ => None,
         };
         thread::scope(|scope| {
-            while let Ok((number, query)) = line.hear(question) {
-                let is_roll_call = matches!(query, Query::Runs(..));
-                _ = line.say(Message::Reply { number, reply: answer(query) });
+            while let Ok((answer, is_roll_call)) = line.hear(answer_to) {
+                _ = line.say(answer);
                 then.take_if(|_| is_roll_call).map(|then| scope.spawn(then));
             }
         });
@@ -114,15 +128,7 @@ impl Lair {
 fn denial(query: Query) -> Reply {
     let Query::Runs(asked, _) = query else { return Reply::Missing };
     let runs = asked.into_iter().map(|producer| ProducerRuns { producer, runs: Vec::new() }).collect();
-    Reply::Runs {
-        runs,
-        is_whole: true,
-        is_indexing: false,
-        signed: None,
-        unkeyed: None,
-        lacking: None,
-        others_lack: None,
-    }
+    Reply::Runs { runs, is_indexing: false, signed: None, unkeyed: None }
 }
 
 /// Each may end with the victim hanging up.
@@ -505,7 +511,7 @@ fn a_made_up_tip_at_a_position_that_all_archives_have_stops_no_read() {
     let resume = || honest.iter().for_each(|archive| archive.resume());
     let get = Lair::seize(&fleet).claim_and_deny(claims, &fleet["analyst-0"], "gateway-0/level", resume);
     assert_eq!(get.stdout, b"1.42", "{get:?}");
-    assert!(String::from_utf8_lossy(&get.stderr).contains("archive-0"), "{get:?}");
+    assert!(get.stderr.is_empty(), "{get:?}");
 }
 
 #[test]
@@ -518,9 +524,9 @@ fn a_batch_of_its_own_that_an_archive_hands_over_for_a_gateways_stops_no_read() 
     let own = Thief::with_key(lair.signer(), &lair.roster).forge(0, None, 1).batch;
     let answer = |query| match (denial(Query::clone(&query)), query) {
         (_, Query::Batches { .. }) => Reply::Batches(vec![own.bytes().clone()]),
-        (Reply::Runs { runs, is_whole, is_indexing, signed, lacking, .. }, _) => {
+        (Reply::Runs { runs, is_indexing, signed, .. }, _) => {
             let unkeyed = Some(vec![(gateway, made_up(1 << 61, (1 << 61) + 1, 0))]);
-            Reply::Runs { runs, is_whole, is_indexing, signed, unkeyed, lacking, others_lack: None }
+            Reply::Runs { runs, is_indexing, signed, unkeyed }
         }
         (reply, _) => reply,
     };

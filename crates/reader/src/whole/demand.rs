@@ -49,8 +49,7 @@ impl Doubt {
             Self::Conflict(conflict) if conflict.cause == Cause::SharedRows => Weight::Accepted,
             // The founder of a new mesh must be able to list what it has saved, before it has admitted any archive.
             Self::NoArchives => Weight::Accepted,
-            Self::Ousted(_) | Self::Conflict(_) => Weight::Real,
-            Self::Dark(_) if self.may_hide_replicated() => Weight::Real,
+            Self::Uncertain(_) | Self::NoList(_) | Self::Conflict(_) => Weight::Real,
             Self::Dark(_) => Weight::Note,
             Self::Absent(absent) => absent.why.weight(),
             Self::Flaw(_, flaw) => flaw.weight(),
@@ -82,9 +81,9 @@ impl Absence {
     fn weight(&self) -> Weight {
         match self {
             // No archive ever signed for a backlog. Had it been sent in order, nothing would have shown that it exists.
-            Self::OnTheirWay | Self::Abandoned | Self::NoCopy => Weight::Note,
+            Self::Abandoned | Self::NoCopy => Weight::Note,
             Self::WrittenOff => Weight::Accepted,
-            Self::KnownElsewhere(_) | Self::SealedSuspect | Self::Capped => Weight::Real,
+            Self::SealedSuspect | Self::Capped => Weight::Real,
             Self::HeldUp
             | Self::Lost
             | Self::Vanished

@@ -1,11 +1,10 @@
-//! Fetching the batches that archives claim and this node does not list, ahead of the follower.
+//! Fetching the batches of announced runs that this node does not list, ahead of the follower.
 //!
 //! The follower works forwards, and this backwards, so little comes twice. Only the batches come, which have
-//! the names, and not the bodies. A read cannot just wait for the follower, which by default fetches only what is pinned,
-//! and nothing from an archive that only dials.
+//! the names, and not the bodies. A read cannot just wait for the follower, which may fetch nothing of other stations.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,15 +13,17 @@ use std::time::Duration;
 use blindmesh_roster::Standing;
 use blindmesh_seal::{Batch, BatchRef, MachineId};
 use blindmesh_store::Run;
-use blindmesh_sync::limits::COPIES;
-use blindmesh_sync::{Query, Reply, Unlisted};
+use blindmesh_sync::{Query, Reach, Reply, Roll, Unlisted};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::roll_call::{POLL_INTERVAL, Roll};
-use super::{Absence, Absent, Doubt, is_offline};
+use super::claims::{self, POLL_INTERVAL};
+use super::{Absence, is_offline};
 use crate::hedge::{Hedger, Verdict};
 use crate::ranges::{Patience, READ_TIMEOUT};
 use crate::tasks::blocking;
@@ -30,52 +31,59 @@ use crate::{Logs, Network};
 
 /// Each has one reply on its way, so they take 64 MiB at most.
 const PRODUCERS_AT_ONCE: usize = 128;
+/// The pause before an archive is asked again for batches that lie in its bucket.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// How long a read waits for the next batches that are not announced.
+const SECONDED_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
     logs: Arc<dyn Logs>,
     hedger: Arc<Hedger>,
-    /// A lock for each producer, so that reads which lack the same batches fetch them once.
-    turns: Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>,
+    turns: Turns,
+    /// Apart, so that an archive which claims what it never hands over holds up no read of what is announced.
+    turns_at_claims: Turns,
     /// How many replies have brought batches.
     replies: AtomicU64,
 }
 
-impl Roll {
-    /// The archives that claim a position of a producer's log, in a run that `counts`.
-    fn claimers(
-        &self,
-        producer: MachineId,
-        position: u64,
-        counts: impl Fn(&Run) -> bool,
-    ) -> BTreeSet<MachineId> {
-        let runs = self.claims.get(&producer).into_iter().flatten();
-        let runs = runs.filter(|(run, _)| run.positions().contains(&position) && counts(run));
-        runs.flat_map(|(_, by)| by).copied().collect()
-    }
+/// A lock for each producer, so that reads which lack the same batches fetch them once.
+#[derive(Default)]
+struct Turns(Mutex<BTreeMap<MachineId, Arc<tokio::sync::Mutex<()>>>>);
 
-    /// Whether a batch at a position, which we do not list, could have been replicated, as far as this call can tell.
-    ///
-    /// If it cannot, and cannot be fetched, the answer does without it rather than fail. So one archive that claims
-    /// what it does not have stops no read, and nor does one that went dark with the only copy of what a gateway
-    /// will send again.
-    fn may_be_replicated(&self, logs: &dyn Logs, producer: MachineId, position: u64) -> bool {
-        // Those that claim a batch which we do list there say nothing for another.
-        let is_unlisted = |run: &Run| logs.last_unlisted(producer, run).is_some_and(|it| position < it.end);
-        let mut holders = self.claimers(producer, position, is_unlisted);
-        let live = holders.intersection(&self.answered).count();
-        if live > 0 {
-            holders.extend(&self.dark);
-        }
-        // The third may have been removed since.
-        holders.len() >= COPIES || live >= COPIES - 1
+impl Turns {
+    async fn take(&self, producer: MachineId) -> OwnedMutexGuard<()> {
+        let lock = self.0.lock().entry(producer).or_default().clone();
+        lock.lock_owned().await
     }
+}
+
+/// The runs of one producer that a read has to account for, and could not list to their starts.
+pub(super) struct Missed {
+    pub producer: MachineId,
+    pub runs: Vec<Run>,
+    pub why: Absence,
+}
+
+/// Whom a run is asked of.
+#[derive(Clone, Copy)]
+enum Sources<'a> {
+    /// Any archive. Those that have signed for it come first, and those that answered the roll call before the rest.
+    Any { holders: &'a [MachineId], roll: &'a Roll },
+    /// The one that claims it, which is given only as long as an honest one would take.
+    Claimer(MachineId),
 }
 
 impl Fetcher {
     pub fn new(network: Arc<dyn Network>, logs: Arc<dyn Logs>, hedger: Arc<Hedger>) -> Self {
-        Self { network, logs, hedger, turns: Mutex::default(), replies: AtomicU64::default() }
+        Self {
+            network,
+            logs,
+            hedger,
+            turns: Turns::default(),
+            turns_at_claims: Turns::default(),
+            replies: AtomicU64::default(),
+        }
     }
 
     /// Gives work up once no batch has come for `limit`. A station that has not been read yet may have many to bring.
@@ -91,55 +99,120 @@ impl Fetcher {
     }
 
     /// Fetches what the archives' have-lists have shown already, of those of these producers that the node does not mirror.
-    pub async fn fetch_claimed(&self, mut producers: BTreeSet<MachineId>) {
+    pub async fn fetch_shown(&self, mut producers: BTreeSet<MachineId>) {
         producers.retain(|&producer| !self.logs.mirrors(producer));
-        let mut roll = Roll::default();
-        for (archive, _) in self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked()) {
-            roll.answered.insert(archive);
-            for &producer in &producers {
-                for run in self.network.claimed(archive, producer) {
-                    roll.claims.entry(producer).or_default().entry(run).or_default().insert(archive);
-                }
-            }
-        }
-        self.fetch_unlisted(&roll, &producers).await;
+        let of_one = |archive| {
+            let runs_of = |&producer| {
+                self.network.claimed(archive, producer).into_iter().map(move |run| (producer, run))
+            };
+            self.fetch_from(archive, producers.iter().flat_map(runs_of).collect())
+        };
+        let in_reach = self.network.reach().into_iter().filter(|(_, reach)| reach.can_be_asked());
+        join_all(in_reach.map(|(archive, _)| of_one(archive))).await;
     }
 
-    /// Returns a doubt for each producer of which something that matters could not be fetched.
-    pub async fn fetch_unlisted(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Doubt> {
-        let lacking: Vec<_> =
-            producers.iter().copied().filter(|&producer| self.lacks(roll, producer)).collect();
+    /// Fetches runs that an archive claims. It stops at the first that is not handed over, and is then false.
+    async fn fetch_from(&self, archive: MachineId, mut runs: Vec<(MachineId, Run)>) -> bool {
+        runs.retain(|(producer, run)| self.logs.last_unlisted(*producer, run).is_some());
+        let fetches = stream::iter(runs.into_iter().rev()).map(|(producer, run)| async move {
+            let _turn = self.turns_at_claims.take(producer).await;
+            !matches!(self.fetch_run(producer, &run, Sources::Claimer(archive)).await, Ok(false))
+        });
+        fetches.buffer_unordered(PRODUCERS_AT_ONCE).all(ready).await
+    }
+
+    /// Lists what more than one archive shows beyond what is announced, so that a write is read as soon as it is replicated.
+    /// No read depends on that, so it is soon given up. One archive alone cannot make a read wait for it.
+    pub async fn fetch_seconded(&self, roll: &Roll, producers: &BTreeSet<MachineId>) {
+        let of_one = |&producer: &MachineId| {
+            let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
+            let mut runs = self.network.seconded(producer);
+            runs.retain(|(run, claimers)| {
+                claimers.iter().any(|it| roll.answered.contains(it))
+                    && !announced.iter().any(|it| it.run.start <= run.start && it.run.tip == run.tip)
+            });
+            (!runs.is_empty()).then_some((producer, runs))
+        };
+        let wanted = Vec::from_iter(producers.iter().filter_map(of_one));
+        let fetches =
+            stream::iter(wanted).for_each_concurrent(PRODUCERS_AT_ONCE, |(producer, runs)| async move {
+                let _turn = self.turns.take(producer).await;
+                for (run, holders) in runs.iter().rev() {
+                    _ = self.fetch_run(producer, run, Sources::Any { holders, roll }).await;
+                }
+            });
+        self.unless_stalled(SECONDED_TIMEOUT, fetches).await;
+    }
+
+    /// Lists every announced run of these producers, and returns those that it could not.
+    pub async fn fetch_announced(&self, roll: &Roll, producers: &BTreeSet<MachineId>) -> Vec<Missed> {
+        let lacking = Vec::from_iter(producers.iter().copied().filter(|&it| self.lacks(roll, it)));
         let fetches = stream::iter(lacking).map(|producer| async move {
             tokio::select! {
-                doubt = self.fetch_of(roll, producer) => doubt,
+                missed = self.fetch_of(roll, producer) => missed,
                 () = self.until_listed(roll, producer) => None,
             }
         });
-        fetches.buffer_unordered(PRODUCERS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten().collect()
+        let mut missed: Vec<Missed> =
+            fetches.buffer_unordered(PRODUCERS_AT_ONCE).filter_map(ready).collect().await;
+        let unfetched =
+            missed.iter().filter(|it| it.why == Absence::Unfetched).map(|it| it.producer).collect();
+        if self.is_all_that_is_left(&unfetched).await {
+            missed
+                .iter_mut()
+                .filter(|it| it.why == Absence::Unfetched)
+                .for_each(|it| it.why = Absence::Vanished);
+        }
+        missed
+    }
+
+    /// Lists what lies behind the batches that could not be had. True if no archive has anything more.
+    async fn is_all_that_is_left(&self, producers: &BTreeSet<MachineId>) -> bool {
+        let archives = BTreeSet::from_iter(self.network.roster().archives().map(|archive| archive.id));
+        if producers.is_empty() {
+            return false;
+        }
+        !self.fetch_claimed(&archives, producers).collect::<Vec<_>>().await.contains(&false)
+    }
+
+    /// Lists what these archives claim of these producers, as far as they hand it over. There is an item as each archive
+    /// is done, which says whether that one has told of all that it holds, and handed it over.
+    pub fn fetch_claimed<'a>(
+        &'a self,
+        archives: &BTreeSet<MachineId>,
+        producers: &'a BTreeSet<MachineId>,
+    ) -> impl Stream<Item = bool> + Unpin + use<'a> {
+        let of_one = move |archive| async move {
+            let asking = claims::ask(&*self.network, archive, producers);
+            let Some(claims) = self.hedger.ask_only(archive, asking).await else { return false };
+            self.fetch_from(archive, claims.runs).await && !claims.is_indexing
+        };
+        FuturesUnordered::from_iter(archives.iter().copied().map(of_one))
+    }
+
+    fn unlisted(&self, roll: &Roll, producer: MachineId) -> impl Iterator<Item = Run> {
+        let runs = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
+        runs.filter(move |run| self.logs.last_unlisted(producer, run).is_some())
     }
 
     fn lacks(&self, roll: &Roll, producer: MachineId) -> bool {
-        let mut claimed = roll.claims.get(&producer).into_iter().flat_map(BTreeMap::keys);
-        claimed.any(|run| self.logs.last_unlisted(producer, run).is_some())
+        self.unlisted(roll, producer).next().is_some()
     }
 
-    /// Just after a write, the follower has mostly asked for it already, and so gets there first.
+    /// Just after a write, the follower may have asked for it already, and so get there first.
     async fn until_listed(&self, roll: &Roll, producer: MachineId) {
         while self.lacks(roll, producer) {
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    async fn fetch_of(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
-        let lock = self.turns.lock().entry(producer).or_default().clone();
-        let _turn = lock.lock().await;
-        let (mut why, mut failed) = (Absence::Unfetched, BTreeSet::new());
-        for (run, claimers) in roll.claims.get(&producer)?.iter().rev() {
-            let sources = claimers.iter().filter(|id| roll.answered.contains(id) && !failed.contains(*id));
-            let sources: Vec<_> = sources.copied().collect();
-            match self.fetch_run(roll, producer, run, &sources).await {
-                Ok(true) => {}
-                Ok(false) => failed.extend(sources),
+    async fn fetch_of(&self, roll: &Roll, producer: MachineId) -> Option<Missed> {
+        let _turn = self.turns.take(producer).await;
+        let mut why = Absence::Unfetched;
+        for announced in roll.announced.get(&producer)?.iter().rev() {
+            let sources = Sources::Any { holders: &announced.holders, roll };
+            match self.fetch_run(producer, &announced.run, sources).await {
+                Ok(_) => {}
                 Err(Unlisted::Declined) if self.logs.roster().standing(producer) != Standing::Member => {
                     return self.fetch_trusted(roll, producer).await.or_else(|| self.capped(roll, producer));
                 }
@@ -149,85 +222,58 @@ impl Fetcher {
                 }
             }
         }
-        self.still_unlisted(roll, producer, why).or_else(|| self.withheld(roll, producer))
-    }
-
-    /// An archive that alone claims something, and has not handed it over, counts as not answering.
-    fn withheld(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
-        let unlisted = roll
-            .claims
-            .get(&producer)?
-            .iter()
-            .filter(|(run, _)| self.logs.last_unlisted(producer, run).is_some());
-        let claimers: BTreeSet<_> =
-            unlisted.flat_map(|(_, by)| by.intersection(&roll.answered)).copied().collect();
-        Doubt::dark(&self.logs.roster(), claimers.into_iter())
+        Missed::of(producer, self.unlisted(roll, producer).collect(), why)
     }
 
     /// Of a machine that is out, and has more than this node takes. No name would be read from the rest.
-    async fn fetch_trusted(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
+    async fn fetch_trusted(&self, roll: &Roll, producer: MachineId) -> Option<Missed> {
         let (roster, mut unlisted) = (self.logs.roster(), Vec::new());
         for tip in roster.trusted(producer)?.into_iter().rev().filter(|tip| tip.start < tip.end) {
             let run = Run { start: tip.start, end: tip.end, base: None, tip: tip.id };
-            let sources = Vec::from_iter(&roll.claimers(producer, tip.end - 1, |_| true) & &roll.answered);
             // However it ends, what it leaves unlisted is told of.
-            _ = self.fetch_run(roll, producer, &run, &sources).await;
-            unlisted.extend(self.logs.last_unlisted(producer, &run));
+            _ = self.fetch_run(producer, &run, Sources::Any { holders: &[], roll }).await;
+            unlisted.extend(self.logs.last_unlisted(producer, &run).map(|_| run));
         }
-        unlisted.retain(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
-        Absent::doubt(&roster, producer, Absence::Unfetched, unlisted.into_iter().next(), &[])
+        Missed::of(producer, unlisted, Absence::Unfetched)
     }
 
     /// A read must tell of a later version that is suspect, and cannot know what the cap has kept out.
-    fn capped(&self, roll: &Roll, producer: MachineId) -> Option<Doubt> {
-        let runs = roll.claims.get(&producer).filter(|_| self.logs.capped().contains(&producer))?.keys();
-        let unlisted = runs
-            .filter_map(|run| self.logs.last_unlisted(producer, run))
-            .filter(|positions| roll.may_be_replicated(&*self.logs, producer, positions.end - 1));
-        Absent::doubt(
-            &self.logs.roster(),
-            producer,
-            Absence::Capped,
-            unlisted.max_by_key(|it| it.end - it.start),
-            &[],
-        )
-    }
-
-    fn still_unlisted(&self, roll: &Roll, producer: MachineId, why: Absence) -> Option<Doubt> {
-        let runs = roll.claims.get(&producer)?.keys();
-        let mut unlisted =
-            Vec::from_iter(runs.filter_map(|run| Some((run, self.logs.last_unlisted(producer, run)?))));
-        unlisted.retain(|(_, positions)| {
-            why != Absence::Unfetched || roll.may_be_replicated(&*self.logs, producer, positions.end - 1)
-        });
-        let claimed = unlisted.iter().map(|(run, positions)| run.start..positions.end).collect();
-        let mut absent = Absent::new(&self.logs.roster(), producer, why).claimed_at(claimed);
-        absent.add(unlisted.into_iter().map(|(_, positions)| positions).max_by_key(|it| it.end - it.start)?);
-        // They may be the other side of a fork, so where they lie says nothing of when they were written.
-        absent.located_in(&[]).into_doubt()
+    fn capped(&self, roll: &Roll, producer: MachineId) -> Option<Missed> {
+        let is_capped = self.logs.capped().contains(&producer);
+        Missed::of(producer, self.unlisted(roll, producer).filter(|_| is_capped).collect(), Absence::Capped)
     }
 
     /// False if its sources do not hand all of it over.
     async fn fetch_run(
         &self,
-        roll: &Roll,
         producer: MachineId,
         run: &Run,
-        sources: &[MachineId],
+        sources: Sources<'_>,
     ) -> Result<bool, Unlisted> {
-        let mut sources = sources.to_vec();
+        let mut useless = BTreeSet::new();
         while let Some(positions) = self.logs.last_unlisted(producer, run) {
-            let Some((source, batches)) = self.await_batches(roll, &sources, producer, run, &positions).await
-            else {
-                sources.iter().for_each(|archive| self.hedger.penalise_as_slow(*archive));
+            let query = Query::Batches { producer, run: *run, positions: positions.clone() };
+            let found = match sources {
+                Sources::Claimer(archive) if useless.contains(&archive) => None,
+                Sources::Claimer(archive) => {
+                    let reply = self.hedger.ask_only(archive, self.network.ask(archive, query)).await;
+                    reply.and_then(batches_in).map(|batches| (archive, batches))
+                }
+                Sources::Any { holders, roll } => {
+                    let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
+                    let rank = |it: &MachineId| (!holders.contains(it), !roll.answered.contains(it));
+                    self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await
+                }
+            };
+            let Some((source, batches)) = found else {
                 return Ok(self.logs.last_unlisted(producer, run).is_none());
             };
             let logs = self.logs.clone();
             let is_sound = blocking(move || list_batches(&*logs, producer, batches)).await?;
-            if !is_sound
-                || self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end)
-            {
-                sources.retain(|archive| *archive != source);
+            let is_stuck =
+                self.logs.last_unlisted(producer, run).is_some_and(|left| left.end >= positions.end);
+            if !is_sound || is_stuck {
+                useless.insert(source);
             } else {
                 self.replies.fetch_add(1, Relaxed);
             }
@@ -235,26 +281,19 @@ impl Fetcher {
         Ok(true)
     }
 
-    /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. A lone claim may be a lie, and is not.
-    async fn await_batches(
+    /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. `last` is at the last position wanted.
+    async fn await_batches<F: Future<Output = Heard>>(
         &self,
-        roll: &Roll,
-        sources: &[MachineId],
-        producer: MachineId,
-        run: &Run,
-        positions: &Range<u64>,
+        last: &BatchRef,
+        ask: impl Fn() -> F,
     ) -> Option<(MachineId, Vec<Bytes>)> {
-        let query = Query::Batches { producer, run: *run, positions: positions.clone() };
-        let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
         let (mut patience, mut is_coming, mut answered_at) = (Patience::new(), false, Instant::now());
         loop {
-            match self.ask_for_batches(sources, &query).await {
+            match ask().await {
                 Heard::Batches(archive, batches) => return Some((archive, batches)),
                 Heard::PutOff(archives) => {
-                    answered_at = Instant::now();
-                    is_coming =
-                        !archives.is_empty() && roll.may_be_replicated(&*self.logs, producer, last.first);
-                    if archives.into_iter().any(|archive| self.network.holds_soundly(archive, &last)) {
+                    (answered_at, is_coming) = (Instant::now(), !archives.is_empty());
+                    if archives.into_iter().any(|archive| self.network.holds_soundly(archive, last)) {
                         patience.on_sound_word();
                     }
                 }
@@ -270,26 +309,49 @@ impl Fetcher {
         }
     }
 
-    async fn ask_for_batches(&self, sources: &[MachineId], query: &Query) -> Heard {
-        let mut heard = Heard::Nothing;
-        let ask = |archive| {
-            let reply = self.network.ask(archive, query.clone());
-            async move { Some((archive, reply.await?)) }
+    /// Asks the archives in order of `rank`, but for the `useless`, until one gives batches.
+    async fn ask_each_once(
+        &self,
+        query: &Query,
+        useless: &BTreeSet<MachineId>,
+        rank: impl Fn(&MachineId) -> (bool, bool),
+    ) -> Heard {
+        let (tried, mut heard, mut put_off) = (Mutex::new(useless.clone()), Heard::Nothing, Vec::new());
+        let untried = || {
+            let mut reach = self.network.reach();
+            reach.retain(|(archive, _)| !tried.lock().contains(archive));
+            reach
         };
-        let mut put_off = Vec::new();
-        let judge = |(archive, reply)| match reply {
-            Reply::Batches(batches) if !batches.is_empty() => {
+        let in_reach = || {
+            let mut archives =
+                Vec::from_iter(untried().into_iter().filter(|it| it.1.can_be_asked()).map(|it| it.0));
+            archives.sort_by_key(&rank);
+            archives
+        };
+        loop {
+            let ask = |archive| {
+                tried.lock().insert(archive);
+                let reply = self.network.ask(archive, query.clone());
+                async move { Some((archive, reply.await?)) }
+            };
+            let judge = |(archive, reply)| {
+                put_off.extend(matches!(reply, Reply::Behind).then_some(archive));
+                let Some(batches) = batches_in(reply) else {
+                    heard = Heard::PutOff(put_off.clone());
+                    return Verdict::Lacking;
+                };
                 heard = Heard::Batches(archive, batches);
                 Verdict::Enough
+            };
+            let is_found = self.hedger.ask_among(0, in_reach, ask, judge).await;
+            // A roll call ends at the first answers, so the only holders may still be connecting.
+            let is_coming =
+                |reach: Reach| reach.can_be_asked() || matches!(reach, Reach::Expected | Reach::Unheard);
+            if is_found || !untried().into_iter().any(|(_, reach)| is_coming(reach)) {
+                return heard;
             }
-            reply => {
-                put_off.extend(matches!(reply, Reply::Behind).then_some(archive));
-                heard = Heard::PutOff(put_off.clone());
-                Verdict::Lacking
-            }
-        };
-        self.hedger.ask(0, sources.to_vec(), ask, judge).await;
-        heard
+            sleep(POLL_INTERVAL).await;
+        }
     }
 }
 
@@ -299,6 +361,19 @@ enum Heard {
     /// Some answered without them. These said that they are on their way.
     PutOff(Vec<MachineId>),
     Nothing,
+}
+
+impl Missed {
+    fn of(producer: MachineId, runs: Vec<Run>, why: Absence) -> Option<Self> {
+        (!runs.is_empty()).then_some(Self { producer, runs, why })
+    }
+}
+
+fn batches_in(reply: Reply) -> Option<Vec<Bytes>> {
+    match reply {
+        Reply::Batches(batches) if !batches.is_empty() => Some(batches),
+        _ => None,
+    }
 }
 
 /// False if one is not a batch that this producer has signed.

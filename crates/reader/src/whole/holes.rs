@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Account, Batch, BatchId, Capsule, CapsuleId, EraId, Life, MachineId};
-use blindmesh_store::{Band, Layers, Run};
+use blindmesh_store::Run;
 use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
 
@@ -97,8 +97,7 @@ pub(crate) enum Fate {
 impl Fate {
     pub fn absence(self) -> Absence {
         match self {
-            Self::Backlog => Absence::OnTheirWay,
-            Self::Abandoned => Absence::Abandoned,
+            Self::Backlog | Self::Abandoned => Absence::Abandoned,
             Self::HeldUp => Absence::HeldUp,
             Self::Lost => Absence::Lost,
         }
@@ -286,7 +285,10 @@ impl Losses {
         let roster = self.logs.roster();
         for &producer in producers {
             let (runs, mut holes) = self.log_of(producer);
-            holes.retain(|hole| !known.are_of_unlisted(producer, &hole.positions));
+            // No archive has confirmed a backlog, so an answer does without it, as it does without all that is unsent.
+            holes.retain(|hole| {
+                hole.fate != Fate::Backlog && !known.are_of_unlisted(producer, &hole.positions)
+            });
             let why = |hole: &Hole| {
                 if hole.is_accepted(&roster, producer, &earlier) {
                     Absence::WrittenOff
@@ -294,7 +296,7 @@ impl Losses {
                     hole.fate.absence()
                 }
             };
-            if known.are_of_enough_dark() || known.is_cut_off() {
+            if known.is_uncertain() || known.is_cut_off() {
                 for hole in holes.iter_mut().filter(|hole| !hole.is_told) {
                     hole.may_be_on_the_dark = matches!(why(hole), Absence::Lost | Absence::Abandoned);
                 }
@@ -360,33 +362,6 @@ impl Losses {
                 Absent::doubt(&roster, producer, why, lost.into_iter().filter(is_trusted), &runs)
             })
             .collect()
-    }
-
-    /// The doubt about positions that archives say they lack, as far as this node neither lists them nor knows them to be gone.
-    pub fn known_elsewhere(&self, producer: MachineId, lacking: &[(MachineId, Band)]) -> Option<Doubt> {
-        let (roster, runs) = (self.logs.roster(), self.logs.trusted_runs(producer));
-        let Vanished { counted: mut known, written_off } = self.logs.vanished(producer);
-        known.extend(written_off);
-        // What a fork has put at the same positions does not stand for what is gone.
-        let mut listed = Layers::flat(&runs);
-        listed.extend(self.logs.layers(producer).bands().filter(|band| band.layer() > 0));
-        let mut unknown = known.clone();
-        unknown.clear();
-        // They are named, since one may have made it up, and then only its removal ends this.
-        let (mut tellers, mut is_forked) = (BTreeSet::new(), false);
-        for (archive, band) in lacking {
-            let unlisted = Vec::from_iter(listed.gaps(*band).iter().map(Band::positions));
-            let gaps = unlisted.iter().flat_map(|positions| known.gaps(positions));
-            for gap in gaps.filter(|lost| may_be_missed(&roster, producer, lost)) {
-                tellers.insert(*archive);
-                is_forked |= band.layer() > 0;
-                unknown.insert(gap);
-            }
-        }
-        let tellers = tellers.into_iter().map(|id| roster.name_of(id).to_string()).collect();
-        // The other side of a fork may be later than all that is listed, wherever it lies.
-        let runs = if is_forked { &[] } else { &runs[..] };
-        Absent::doubt(&roster, producer, Absence::KnownElsewhere(tellers), unknown, runs)
     }
 }
 

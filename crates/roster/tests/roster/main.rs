@@ -5,6 +5,7 @@ mod cast;
 mod copies;
 mod costs;
 mod deeds;
+mod editions;
 mod input;
 mod lapsed;
 mod model;

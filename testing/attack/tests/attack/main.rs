@@ -1,9 +1,11 @@
 //! Attacks on real engines, in virtual time. Each must fail, while honest traffic goes on.
 
+mod announcing;
 mod archives;
 mod backstop;
 mod budgets;
 mod corpus;
+mod dark;
 mod disks;
 mod gateways;
 mod laptops;

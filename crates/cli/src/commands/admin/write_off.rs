@@ -140,7 +140,7 @@ impl Call for WriteOff {
         let report = if is_admin && !losses.is_empty() {
             change.deliver(done).await
         } else {
-            Report { what: done, synced: true, is_out: false }
+            Report { what: done, synced: true, announced: None, is_out: false }
         };
         caller.output.message(&Step::<Plan, _>::Done(report)).await
     }

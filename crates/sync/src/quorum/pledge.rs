@@ -1,0 +1,352 @@
+//! Making announcements: three archives pledge a run, and the one that asked them tells all the others.
+//!
+//! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
+//! like one whose holders are dark. It announces only a producer's newest batch, at most twice a second, and more seldom on a thin line.
+//! Whatever that leaves out, `sweep` finds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_store::{Error, Run, Shelf, WriteNumber};
+use bytes::Bytes;
+
+use super::announcement::{Announcement, in_frames, is_behind};
+use super::{Knowledge, View};
+use crate::cx::Cx;
+use crate::limits::{
+    ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE, REREADS,
+    RUNS_PER_PRODUCER,
+};
+use crate::refusal::Handled;
+use crate::wire::{self, Message, Passes, Pledge};
+use crate::{ConnId, Now, Refusal};
+
+/// The least time between two announcements of one producer, unless it waits for them.
+const GAP: Duration = Duration::from_millis(500);
+/// On a thin line it is longer, up to this, so that one producer's announcements take a hundredth of the line.
+const LONGEST_GAP: Duration = Duration::from_secs(4);
+const SHARE_OF_LINE: u64 = 100;
+const USUAL_BYTES: u64 = 650;
+
+pub(super) fn gap(cx: &Cx, view: View) -> Duration {
+    let bytes = USUAL_BYTES * cx.roster.archives().len() as u64;
+    Duration::from_millis(1000 * SHARE_OF_LINE * bytes / view.line_bytes_per_s).clamp(GAP, LONGEST_GAP)
+}
+
+#[derive(Default)]
+pub(super) struct Pledging {
+    producers: BTreeMap<MachineId, Queue>,
+    /// The pledges that we will sign once a write is durable, oldest first.
+    unsigned: VecDeque<(WriteNumber, Request)>,
+}
+
+/// What is to be announced of one producer.
+#[derive(Default)]
+struct Queue {
+    /// Those for the next round, and those left of this one. Each has the newest last.
+    wishes: Vec<Wish>,
+    round: Vec<Wish>,
+    attempt: Option<Attempt>,
+    not_before: Now,
+    /// Its publisher waits for the next round.
+    is_awaited: bool,
+}
+
+/// A run to announce, and the other archives that are most likely to hold it.
+pub(super) struct Wish {
+    pub run: Run,
+    pub holders: Vec<MachineId>,
+}
+
+struct Attempt {
+    run: Run,
+    head: Bytes,
+    batch: BatchRef,
+    passes: Passes,
+    began: Now,
+    /// The archives that have yet to be asked, the best last.
+    unasked: Vec<MachineId>,
+    pending: BTreeSet<ConnId>,
+    hedge_at: Now,
+    pledges: Vec<Pledge>,
+}
+
+struct Request {
+    /// `None` if the pledge is for our own attempt.
+    asker: Option<ConnId>,
+    batch: BatchRef,
+    passes: Passes,
+    start: u64,
+}
+
+/// The side that asks.
+impl Pledging {
+    pub fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
+        let wishes = &mut self.producers.entry(producer).or_default().wishes;
+        if wishes.iter().all(|earlier| earlier.run != wish.run) {
+            wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
+            wishes.drain(..wishes.len().saturating_sub(RUNS_PER_PRODUCER));
+        }
+        cx.wake_by(cx.now);
+    }
+
+    /// A publisher waits for what is wished of it.
+    pub fn hurry(&mut self, producer: MachineId) {
+        self.producers.entry(producer).or_default().is_awaited = true;
+    }
+
+    pub fn is_busy_with(&self, producer: MachineId) -> bool {
+        self.producers.get(&producer).is_some_and(Queue::is_busy)
+    }
+
+    pub fn advance(&mut self, cx: &mut Cx, view: View, knowledge: &mut Knowledge) {
+        let mut made = Vec::new();
+        for (&producer, queue) in &mut self.producers {
+            if let Some(attempt) = queue.attempt.take_if(|attempt| attempt.is_over(cx)) {
+                let announcement = attempt.into_announcement(cx).map(Announcement::trust);
+                knowledge.add(cx, announcement.iter().cloned().collect());
+                made.extend(announcement);
+            }
+            if queue.attempt.is_none() && queue.has_work_due(cx, view) {
+                queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
+                if let Some(Attempt { batch, passes, .. }) = &queue.attempt {
+                    let request = Request::of(cx, view, None, *batch, passes.clone());
+                    self.unsigned.extend(request);
+                }
+            }
+            queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
+        }
+        self.producers.retain(|_, it| it.is_busy() || cx.now < it.not_before);
+        for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
+            cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
+        }
+        self.sign_what_is_durable(cx);
+    }
+
+    pub fn on_pledged(
+        &mut self,
+        cx: &mut Cx,
+        conn: ConnId,
+        batch: BatchRef,
+        pledge: Option<Pledge>,
+    ) -> Handled {
+        let Some(attempt) = self.attempt_at(batch) else { return Ok(()) };
+        if !attempt.pending.remove(&conn) {
+            return Ok(());
+        }
+        cx.wake_by(cx.now);
+        let Some((pledge, open)) = pledge.zip(cx.conns.get(conn)) else { return Ok(()) };
+        if pledge.signer != open.peer || pledge.start > batch.first {
+            return Err(Refusal::BadStatement);
+        }
+        // It may be for an earlier attempt, which named other passes.
+        if pledge.is_for(cx.roster.mesh(), batch.id, &attempt.passes) {
+            attempt.add(pledge);
+        }
+        Ok(())
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        for attempt in self.producers.values_mut().filter_map(|queue| queue.attempt.as_mut()) {
+            attempt.pending.remove(&conn);
+        }
+    }
+
+    fn attempt_at(&mut self, batch: BatchRef) -> Option<&mut Attempt> {
+        self.producers.get_mut(&batch.producer)?.attempt.as_mut().filter(|attempt| attempt.batch == batch)
+    }
+}
+
+/// The side that is asked.
+impl Pledging {
+    pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
+        let has_room = self.unsigned.iter().filter(|(_, it)| it.asker == Some(conn)).count() < REREADS;
+        match has_room.then(|| Request::of(cx, view, Some(conn), batch, passes)).flatten() {
+            Some(request) => self.unsigned.push_back(request),
+            None => cx.send(conn, &Message::Pledged { batch, pledge: None }),
+        }
+        self.sign_what_is_durable(cx);
+    }
+
+    /// This is the only place where a pledge is signed.
+    pub fn sign_what_is_durable(&mut self, cx: &mut Cx) {
+        let (durable, can_commit) = (cx.store.durable(), cx.store.can_commit());
+        let (due, waiting): (VecDeque<_>, _) =
+            self.unsigned.drain(..).partition(|(mark, _)| *mark <= durable || !can_commit);
+        self.unsigned = waiting;
+        for (mark, Request { asker, batch, passes, start }) in due {
+            let is_held = mark <= durable && !cx.store.is_failed();
+            let pledge = is_held.then(|| Pledge::sign(cx.signer, batch.id, &passes, start));
+            match (asker, self.attempt_at(batch)) {
+                (Some(conn), _) => cx.send(conn, &Message::Pledged { batch, pledge }),
+                (None, Some(attempt)) if attempt.passes.0 == passes.0 => {
+                    pledge.into_iter().for_each(|pledge| attempt.add(pledge));
+                    cx.wake_by(cx.now);
+                }
+                (None, _) => {}
+            }
+        }
+    }
+}
+
+impl Request {
+    /// If we hold the batch and its passes are true: what we can sign, and the write that must first be durable.
+    fn of(
+        cx: &mut Cx,
+        view: View,
+        asker: Option<ConnId>,
+        batch: BatchRef,
+        passes: Passes,
+    ) -> Option<(WriteNumber, Self)> {
+        let chain = Run { start: 0, end: batch.end(), base: None, tip: batch.id };
+        let start = held_from(cx, batch.producer, &chain)?;
+        let is_true =
+            |&pass: &(u64, BatchId)| pass.0 <= start || is_behind(&cx.store, batch.producer, &chain, pass);
+        if !passes.0.iter().all(is_true) {
+            return None;
+        }
+        // Our own have-list states only what is durable.
+        let is_durable = view.follower.claims().runs(cx.me(), batch.producer)
+            == cx.store.runs(Shelf::Held, batch.producer);
+        if !is_durable {
+            cx.commit_now();
+        }
+        let mark = if is_durable { cx.store.durable() } else { cx.store.written() };
+        Some((mark, Self { asker, batch, passes, start }))
+    }
+}
+
+impl Queue {
+    fn is_busy(&self) -> bool {
+        self.attempt.is_some() || !self.round.is_empty() || !self.wishes.is_empty()
+    }
+
+    /// Begins the next round, if the last is over and the gap has passed.
+    fn has_work_due(&mut self, cx: &mut Cx, view: View) -> bool {
+        if self.round.is_empty() && !self.wishes.is_empty() && (self.is_awaited || cx.is_due(self.not_before))
+        {
+            self.round = std::mem::take(&mut self.wishes);
+            (self.not_before, self.is_awaited) = (cx.now + gap(cx, view), false);
+        }
+        !self.round.is_empty()
+    }
+
+    /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
+    fn next_attempt(
+        &mut self,
+        cx: &mut Cx,
+        view: View,
+        knowledge: &Knowledge,
+        producer: MachineId,
+    ) -> Option<Attempt> {
+        while let Some(Wish { run, holders }) = self.round.pop() {
+            if knowledge.book.is_covered_by_members(producer, &run, cx.roster, &cx.store) {
+                continue;
+            }
+            let tips = cx
+                .store
+                .chain(Shelf::Held, producer, &run, run.end - 1..run.end, true, 1)
+                .unwrap_or_default();
+            let Some(&(batch, _)) = tips.first() else { continue };
+            let head = match cx.store.batch(&batch) {
+                Ok(batch) => batch.head().bytes().clone(),
+                Err(Error::Cold) => {
+                    self.round.push(Wish { run, holders });
+                    cx.wake_by(cx.now + COLD_WAIT / 100);
+                    return None;
+                }
+                Err(_) => continue,
+            };
+            return Some(Attempt {
+                run,
+                head,
+                batch,
+                passes: passes_for(cx, knowledge, producer, &run),
+                began: cx.now,
+                unasked: candidates(cx, view, &batch, &run, &holders),
+                pending: BTreeSet::new(),
+                hedge_at: Now::MAX,
+                pledges: Vec::new(),
+            });
+        }
+        if !self.wishes.is_empty() {
+            cx.wake_by(cx.now);
+        }
+        None
+    }
+}
+
+/// How far back we hold the chain behind a run's tip. `None` if we do not hold the tip.
+fn held_from(cx: &Cx, producer: MachineId, run: &Run) -> Option<u64> {
+    Some(cx.store.cover(Shelf::Held, producer, &Run { start: 0, ..*run })?.last()?.1.start)
+}
+
+/// The latest announced tips that a run's chain passes through.
+fn passes_for(cx: &Cx, knowledge: &Knowledge, producer: MachineId, run: &Run) -> Passes {
+    let tips = knowledge.book.of(producer).iter().rev().map(|it| (it.run().end, it.run().tip));
+    let start = held_from(cx, producer, run).unwrap_or(run.start);
+    let passed =
+        tips.filter(|&tip| start < tip.0 && tip.0 < run.end && is_behind(&cx.store, producer, run, tip));
+    Passes(passed.take(PASSED_TIPS).collect())
+}
+
+/// The other archives that may hold a run, the best last.
+fn candidates(cx: &mut Cx, view: View, tip: &BatchRef, run: &Run, holders: &[MachineId]) -> Vec<MachineId> {
+    let (claims, turn) = (view.follower.claims(), cx.random_below(u64::MAX));
+    let ranked = cx.conns.archives().filter_map(|(_, open)| {
+        let is_named = holders.contains(&open.peer);
+        let claimed =
+            claims.run_at(open.peer, tip.producer, tip.first).filter(|_| claims.covers(open.peer, tip));
+        let has_all = claimed.is_some_and(|it| it.start <= run.start);
+        let shuffled = crate::statement::prefix(open.peer.as_bytes()) ^ turn;
+        (is_named || claimed.is_some())
+            .then(|| (is_named, has_all, !claims.is_last_choice(cx, open), shuffled, open.peer))
+    });
+    BTreeSet::from_iter(ranked).into_iter().map(|(.., archive)| archive).collect()
+}
+
+impl Attempt {
+    fn add(&mut self, pledge: Pledge) {
+        if self.pledges.iter().all(|earlier| earlier.signer != pledge.signer) {
+            self.pledges.push(pledge);
+        }
+    }
+
+    /// Keeps two others asked. If they are slow, one more is asked as well.
+    fn ask(&mut self, cx: &mut Cx) {
+        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
+        let is_slow = self.hedge_at != Now::MAX && cx.is_due(self.hedge_at);
+        let wanted = (COPIES - 1).saturating_sub(others + self.pending.len()).max(usize::from(is_slow));
+        for _ in 0..wanted {
+            self.hedge_at = Now::MAX;
+            let Some(conn) = std::iter::from_fn(|| self.unasked.pop()).find_map(|it| cx.conns.to_archive(it))
+            else {
+                break;
+            };
+            self.pending.insert(conn);
+            self.hedge_at = cx.now
+                + (cx.now - self.began)
+                + FIRST_WORD
+                + cx.conns.get(conn).map_or(Duration::ZERO, |it| 2 * it.rtt);
+            cx.wake_by(self.hedge_at);
+            cx.send(conn, &Message::WantPledge { batch: self.batch, passes: self.passes.clone() });
+        }
+    }
+
+    fn is_over(&self, cx: &mut Cx) -> bool {
+        let others = self.pledges.iter().filter(|it| it.signer != cx.me()).count();
+        let is_hopeless = others + self.pending.len() + self.unasked.len() < COPIES - 1;
+        self.pledges.len() >= COPIES || is_hopeless || cx.is_due(self.began + QUERY_SILENCE)
+    }
+
+    fn into_announcement(mut self, cx: &Cx) -> Option<Announcement> {
+        self.pledges.sort_by_key(|it| it.start);
+        let pledges = *self.pledges.first_chunk()?;
+        tracing::debug!(producer = cx.name_of(self.batch.producer), end = self.run.end, "announcing");
+        Announcement::parse(
+            cx.roster.mesh(),
+            wire::Announcement { head: self.head, passes: self.passes, pledges },
+        )
+    }
+}
