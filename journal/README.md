@@ -121,6 +121,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [An outside reader](outside-reader.md) | What someone with only FORMAT.md had to guess |
 | [S3's other calls](s3-calls.md) | Metadata, copies and versions with no coordinator, and what is refused |
 | [Other machines](platforms.md) | 32 bits, a 7 MB gateway, Windows, and what a 4 GiB object showed |
+| [Runs of the checks](runs-of-the-checks.md) | What each run of the checks of the promises found, up to `090a275` |
 
 ## The bugs
 

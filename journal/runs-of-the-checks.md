@@ -1,0 +1,114 @@
+# Runs of the checks of the promises, up to `090a275`
+
+These are the project's own checks. They were run, and their records read, apart from the writing of the fixes. Each seed was new and ran once, with a release build and a gateway of the first
+release where the seed drew one. The machine was busy, with a load of 15 to 150 on 32 cores, and the nodes' disks were in memory. Later runs follow the first two.
+
+| [`testing/recorded`](../testing/recorded/README.md) | At `ac8e9f5` | At `74d1da8` |
+|---|--:|--:|
+| Seeds | 7001 to 7042, and 7101 to 7106 | 7201 to 7206, and 7301 to 7317 |
+| Runs; those with no breach | 48; 18 | 23; 0 |
+| Objects saved, apart from watched rows | 51,272 | 21,297 |
+| Reported replicated, none of them lost | 49,964 | 20,419 |
+| Reads and listings; faults | 50,758; 4,558 | 19,606; 2,008 |
+| **Runs that showed each bug** | | |
+| L02: saves that were confirmed after a long stretch of the card was zeroed are lost (B16, P1, P9, P22) | 2 (7011, 7106) | 0 |
+| W40: an older version or "not found", after one of three cut-off archives is removed (B14, B15, P31 to P34, P36, P42, P50, P51) | 1 (7024) | 0 |
+| W43: one laptop's listings and `get -r` lack two replicated objects, with no warning (B14, P32, P33, P36, P42) | 0 | 1 (7310) |
+| W38: an archive's `sync` succeeds with no warning, and it lacks what is replicated (B15, P4) | 13 | 0 |
+| W39: objects that cannot be read for a moment are called lost (B14, P20) | 8 | 5 |
+| W41: a log that is rewritten while its gateway is stopped is called a conflict (B14, P20) | 2 (7023, 7039) | 2 (7202, 7304) |
+| H43: with no node, a save waits over 30 s behind other commands (P109) | 2 (7002, 7014) | 1 (7301) |
+| H38: a gateway passes 32 MiB (P111) | 10, at most 34.2 MiB | 22, at most 35.9 MiB |
+
+Runs had 60 s of faults, and seeds 7101 to 7106 had 90. Each breach was put down to its bug by the faults around it, and each bug but H38 was then shown by a small script.
+W43's script shows its likely cause. That laptop had had passing read errors, and a zeroed first sector in `index.db`. In the healed mesh its `status` knew 1,341 objects
+and `ls` listed 1,339. The two were of 6 and 9 MB, and the other laptops listed them.
+H38 was on the gateway that serves S3, and in seed 7003 on one that does not. No run at `74d1da8` showed W38 or W40, but their scripts still did.
+The later build was made from a trial merge whose sources, apart from tests, are those of `74d1da8`.
+
+In seeds 7002, 7010 and 7013 `--trust-through` refused, as P83 allows, and the recorder did not go on to `--trust-batch`, as it does now. So the stolen gateway was never removed, and three
+machines never started. What the judge said of those four machines is left out above, and those runs show nothing about convergence.
+
+| [`testing/promises`](../docs/PROMISES.md#the-recorded-check), with 420 gateways, 30 archives and 8 analysts | Seed 7401, at `ac8e9f5` | Seed 7402, at `74d1da8` |
+|---|--:|--:|
+| Objects saved | 13,385 | 12,438 |
+| Reported replicated | 13,053 | 11,983 |
+| Never replicated, and gone with their producer; of those, to rot | 326; 37 | 446; 70 |
+| `get`; faults | 2,633; 749 | 2,558; 685 |
+| **Breaches** of the 31 checks | **0** | **2 checks** |
+
+Seed 7402 ran under a load of 100 to 150, and did not converge in its time. `archive-0` lacked the same 43 objects, and stayed `catching_up`, for about three minutes, with a line that was
+nearly idle. It then got them. That is H46: [two causes that fit](../journal/bug-H46-a-need-is-parked.md) have since been mended. And one gateway was still sending a large object, at 4.4 kB/s, when the run ended, so that was on no archive.
+Nothing that was replicated was lost, and every check of reads held. Of its 31 breaches of convergence, only the first three were read.
+
+[`testing/together`](../testing/together/README.md) failed 2 of seeds 700001 to 700150 at `ac8e9f5`. One was H42. In 700131 the model did not know that S3 now refuses a listing
+for a backlog, and it was corrected. It passed all of seeds 710001 to 710150 at `74d1da8`. Of four seeds that had failed before, 1587 passes at both commits, 501121 showed H41
+and then passed, and 500807 and 501960 fail at both, with W12.
+
+The checks were then made stricter: a warning passes only for the cause that it names, there are [harsh histories](../testing/together/README.md#harsh-histories), and an archive lies on the wire.
+With test builds, that found two faults in later fixes, and both are mended. `recover read` said that objects which had rotted would still come (W46), and a gateway ran a fifth thread (H47).
+At `11c5b8a`, `testing/together` passed seeds 0 to 119, the harsh seeds 830000 to 830049, and the four old seeds. Six recorded runs (8051 to 8053, and 8061 to 8063) breached only P112, with H47, and P111,
+of which a test build says little. In two of them the shell that had started the run also hung up on a paused archive.
+
+A second check followed, with release builds, under a load of 40 to 170. The later build is of a trial merge that lacks one fix of `3084e6f`, that of L20.
+
+| | At `6ed829b` | Just before `3084e6f` |
+|---|---|---|
+| `testing/recorded`: seeds | 8009 (which had shown W44), and 9001 to 9024 | 9011, 9023, and 9025 to 9030 |
+| Writes; reads; faults | 42,116; 26,889; 2,349 | 13,567; 9,956; 736 |
+| Breaches | One, of P101: H51 (9013) | One, of P23 (9028). It fits W50, which was then shown by a script. The record does not say which bytes were zeroed. |
+| `testing/together`: seeds | 900001 to 900120, and harsh 910001 to 910050 | 901001 to 901050, harsh 911001 to 911020, and 921001 to 921008 with `watch,lost_rows,kills` |
+| Bugs | W48 (910020), W49 (910026) | None |
+| Failures of the test itself, since mended | 8 | 1 (901041) |
+| `testing/promises`, seed 7402, which had shown H46 | All 31 checks held: 12,872 objects saved, 12,435 replicated, 662 faults | Not run |
+
+In seeds 9011 and 9023 an error of the recorder ended the liar early, so they were run again. `--trust-through` was refused in 10 of the first 14 thefts, each time because of the stolen laptop, so most runs say little about P83.
+The recorder had stopped spoiling large files by mistake. These runs spoiled them again, and `verify` was judged after every kind of damage.
+The harsh step that cuts a file's power may again leave no row. Seeds 820004 and 820015 then lose rows in silence at `6ed829b`, and pass with the later build.
+
+Last, at `3b9dcc1`, `testing/together` passed seeds 902001 to 902040, and recorded seeds 9031 to 9035 had one breach, of P26: H57 (9031).
+
+A third check ran the release build of `44a9ba3`, under a load of 50 to 100. `testing/recorded` had no breach in 36 runs from seed 11000, with 38,792 reads and 3,308 faults. `testing/together` passed 100 histories, and 50 harsh ones.
+Two runs of `testing/promises` with 24 gateways held all 31 checks. A third ran out of time, and showed H66. **Those passes say less than they seem to.** On the same build, a stricter recorder that was written for the occasion (89 runs, 207,490 reads, 4,824 faults)
+found L21, L23, W64, W66 and W70, and testers who read the code for ways to break a promise found over thirty more. None of them lost replicated data. Each has [its page](../journal/README.md#the-bugs).
+
+It was repeated after most of those had been fixed, mostly at `88bb3d4`. Of 22 recorded runs from seed 12000, only 12019 had breaches, and its record was deleted unread by mistake. Played three more times at `132b8dc`, it had as many once:
+they were W41, a log that is rewritten just as its gateway comes back from a power cut. `testing/together` passed 140 histories, of which 40 were harsh. The lab's `rough-storm`, `overload`, `bad-links`, `home-servers` and `revocation` held every promise that
+they test, four of them with fewer gateways. The stricter recorder found W95, W98 and H75, which `44a9ba3` has too. A few of its refusals after several disks were lost have not been traced. Fixes later than `88bb3d4` have had only a few runs.
+
+A fourth check ran the release build of `73729c0`, under a load of up to 110. `testing/recorded` played seeds 14001 to 14050 and 14052, with 84,603 writes, 53,441 reads and 4,663 faults. No replicated object was lost, and no read gave wrong bytes, or an old version in silence.
+Four runs had breaches that fit W41. In a fifth, 14031, objects that had never been replicated were lost with their card and their archives. A stricter checker read the same records, and led to W119. A recorder with mild faults judged 74,665 more answers, and none was wrong.
+`testing/together` failed 4 of 406 histories from seed 960001, and none of 88 harsh ones: two fit W108, and the others W116 and W121. Trying the exceptions that pages had added to promises found W99, H76 and H77, and later W129 and H94 to H98.
+**Again those passes say less than they seem to:** on the same build, three testers who read the code found some twenty-five more bugs, among them two ways to remove the last holder of replicated data (L24, L25).
+
+It was repeated after some sixty fixes, at `a8008ee`, under a load of 80 to 210. Of seeds 15001 to 15030, only 15016 had breaches: W137, and what fits W41. `testing/promises` held all 31 checks at fleet size (seed 15001).
+`testing/together` failed 6 of 707 histories, and none of 72 harsh ones. Two were W139 and W140, and three were faults of the test, since mended. In 974106, which fails now and then, reads briefly call objects lost while two running clones drain their backlogs.
+In seed 15010 an archive whose reads were failing raised `keys_lost` for two seconds. The first is [W142](../journal/bug-W142-backlog-of-a-running-clone.md), and the second was [H107](../journal/bug-H107-keys-lost-without-a-capsule.md).
+
+A fifth check ran the product of `a3d81bf`. Of recorded seeds 16011 to 16030, with 30,931 writes, 15,099 reads and 1,785 faults, three had breaches, all W41. `testing/together` failed 1 of 540 histories, by a race in the test.
+`testing/promises` held all 31 checks at fleet size. **On that build, too, testers who read the code found over twenty bugs,** many of them silent wrong answers.
+
+A sixth check followed those fixes, under a load of 100 to 290. No replicated object was lost, and no read gave wrong bytes.
+
+| | `6ea4f4c` | `b4bff2a` | `2d19303` | `c30496d` |
+|---|--:|--:|--:|--:|
+| `testing/recorded`: seeds, none with a breach | 17001 to 17012 | to 17022 | to 17030 | to 17038 |
+| Writes; reads; faults | 14,572; 4,811; 1,032 | 13,930; 6,668; 843 | 10,793; 4,211; 667 | 11,247; 4,375; 697 |
+| `testing/promises` at fleet size | All 31 held | | All 31 held | |
+| `testing/together`: histories; those that failed | 170; 3 | 194; 2 | 110; 1 | 60; 0 |
+
+One of the six that failed was H122. Three were faults of the test, which are not mended: 990048, 990118 and 990435. In 990119 and 990256, `get --stale` called an archive dark that took over 100 ms to answer.
+In four recorded runs a stricter checker found a `recover read` that exited 3 for a reason that has not been traced (17009, 17025, 17028 and 17037). Each of seven such exits in the next check was for a save that had never been replicated, and so was right.
+
+The last check ran before and after some forty more fixes. No replicated object was lost, and no read gave wrong bytes, or an old version in silence. One change followed `e72abf9`: a fix was undone, which brought back [H133](../journal/bug-H133-retraction-after-a-rotation-is-a-false-conflict.md).
+
+| | `60e0af6` | `9f8e676`, a test build | `e72abf9` |
+|---|--:|--:|--:|
+| `testing/recorded`: seeds | 18001 to 18040 | 18101 to 18128 | 18201 to 18224, 18241, 18242 |
+| Writes; reads; faults | 68,061; 46,160; 3,730 | 46,662; 30,869; 2,523 | 45,802; 29,371; 2,448 |
+| Runs with a breach | 3 of W41, 1 that fits W179 | 1 of W41; and P111 in all, as a test build does | 1 of W41 |
+| `testing/promises` at fleet size | All 31 held | | All 31 held |
+| `testing/together`: histories; those that failed | | 315; 2 | 97; 1 |
+
+In 1001048 and 1002080 the test does not know a true warning of W166's, which is not mended. 1001063 fits W142.
+**On `60e0af6`, testers who read the code again found over twenty bugs that these checks had passed.** More are likely to be there.
