@@ -87,9 +87,9 @@ class Reads:
         for name, expected in names.items():
             before, after = held.get(name), _read(folder / name)
             held[name], is_named = after, name in reply.error
-            is_left = before == after and (is_named or reply.code == 3)
             if before is not None and any(other != name and data.startswith(before) for other, data in copies.items()):
                 before = before if before == after else None  # The copy has followed its file to another name.
+            is_left = before == after and (is_named or reply.code == 3)
             has_own_cause |= _judge_change(expected, before, after, is_named, name in replaced)
             said = _about(name, reply.error, names)
             is_refused = reply.code == 3 and (expected.may_refuse or expected.is_rightly_refused(said))
