@@ -35,7 +35,8 @@ pub(crate) struct Overlap {
     /// Where it is listed.
     pub name: String,
     older: Side,
-    heirs: Vec<(Side, Heir)>,
+    /// Each with its own side, and its namesake's.
+    heirs: Vec<(Side, Option<Side>, Heir)>,
     reach: Reach,
     is_aside: bool,
     has_grown: bool,
@@ -71,9 +72,9 @@ impl Overlap {
         if heirs.is_empty() {
             return Ok(None);
         }
-        let with_side = |heir: Heir| {
-            Ok((Side::of(&Parts::new(heir.end.clone(), files.snapshot, files.visibility))?, heir))
-        };
+        let side = |end: &Object| Side::of(&Parts::new(end.clone(), files.snapshot, files.visibility));
+        let with_sides =
+            |heir: Heir| Ok((side(&heir.end)?, heir.namesake.as_ref().map(side).transpose()?, heir));
         // To settle an old part's own id would take its file out of the listing.
         let id = shown.last.key.id;
         let warning_id = if is_old(end) { id.as_join() } else { id };
@@ -81,7 +82,7 @@ impl Overlap {
             warning_id,
             name,
             older: Side::of(shown)?,
-            heirs: heirs.into_iter().map(with_side).collect::<Result<_>>()?,
+            heirs: heirs.into_iter().map(with_sides).collect::<Result<_>>()?,
             reach,
             is_aside,
             has_grown: files.had_grown(end)?,
@@ -91,14 +92,15 @@ impl Overlap {
 
     /// Whether an heir is the same file, as another disk went on with it.
     pub fn is_branch(&self) -> bool {
-        self.heirs.iter().any(|(heir, _)| heir.end.file_id() == self.older.end.file_id())
+        self.heirs.iter().any(|(heir, ..)| heir.end.file_id() == self.older.end.file_id())
     }
 
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
         let mut unsure = None;
-        for (heir, Heir { name, kind, .. }) in self.heirs.iter().filter(|(_, it)| it.may_hide) {
+        for (heir, namesake, Heir { name, kind, .. }) in self.heirs.iter().filter(|(.., it)| it.may_hide) {
             match self.older.is_start_of(heir, evidence).await {
+                Some(true) if is_anothers_copy(heir, namesake.as_ref(), evidence).await => {}
                 Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
                 Some(true) => return Finding::Repeated(name.clone()),
                 Some(false) => {}
@@ -108,13 +110,15 @@ impl Overlap {
         if self.is_settled {
             return Finding::Apart;
         }
-        for (heir, Heir { name, kind, .. }) in &self.heirs {
+        for (heir, namesake, Heir { name, kind, .. }) in &self.heirs {
             let Some(name) = name else { continue };
             // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
             if *kind == Kinship::Next && self.reach == Reach::Station {
                 continue;
             }
-            if self.shares_rows(heir, *kind, evidence).await != Some(false) {
+            if self.shares_rows(heir, *kind, evidence).await != Some(false)
+                && !is_anothers_copy(heir, namesake.as_ref(), evidence).await
+            {
                 return Finding::Shared(self.conflict_with(name));
             }
         }
@@ -287,6 +291,11 @@ impl Side {
         });
         query.await.ok()
     }
+}
+
+async fn is_anothers_copy(heir: &Side, namesake: Option<&Side>, evidence: &impl Evidence) -> bool {
+    let Some(namesake) = namesake else { return false };
+    namesake.is_start_of(heir, evidence).await == Some(true)
 }
 
 /// Digests that differ settle nothing, since each gateway has a key of its own for them.

@@ -138,7 +138,20 @@ class Places:
             if self._is.is_later(first, end) and (first.label.part.displaces or self._place(end) != end.label.name)
             if not self._is.is_on_disk_of(end, first) or first.label.name in names and said(first) == "unknown"
         ]
+        far = [first for first in far if not self._is_anothers_copy(first, end)]
         return [(self._follow(it), is_near) for some, is_near in [(near, True), (far, False)] for it in some]
+
+    def _is_anothers_copy(self, first: Part, end: Part) -> bool:
+        """Whether this file begins with the one whose name it took, which `end`'s disk had beside its own."""
+        earlier = [it for it in self._named[self._is.station(first), first.label.name] if self._is.is_later(first, it)]
+        other = earlier[-1] if earlier else None
+        if not other or file_of(other) in (None, file_of(end)) or other.end() < end.end():
+            return False
+        is_beside = self._is.is_on_disk_of(other, end) or self._is.is_on_disk_of(end, other)
+        if not is_beside or self._place(other) in (None, other.label.name):
+            return False
+        ours, theirs = self._read(self._follow(first)), self._read(other)
+        return ours is not None and theirs is not None and ours.startswith(theirs)
 
     def _follow(self, part: Part) -> Part:
         return next((it for it in reversed(self._later_ends(part)) if self._goes_on(part, it)), part)

@@ -234,6 +234,23 @@ fn nor_does_one_whose_log_has_grown_and_been_rotated_before_it_hears_of_any_arch
 }
 
 #[test]
+fn a_file_stays_listed_though_a_wiped_card_saves_again_another_that_has_the_same_bytes() -> Result<()> {
+    let station = Station::new()?;
+    station.watch(&[])?;
+    for row in ["1,0.0\n", "2,0.0\n"] {
+        ["north.csv", "south.csv"].iter().try_for_each(|name| station.log(name, row))?;
+    }
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    fs::remove_file(station.logger.join("north.csv"))?;
+    station.watch(&[])?;
+    station.log("south.csv", "3,0.2\n")?;
+    let files = [("north.csv", "1,0.0\n2,0.0\n"), ("south.csv", "1,0.0\n2,0.0\n3,0.2\n")];
+    assert_eq!(station.wait_to_list(&files)?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_begun_again_on_a_wiped_card_is_a_new_version_and_the_old_one_stays_listed() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;

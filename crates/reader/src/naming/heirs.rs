@@ -27,6 +27,9 @@ pub(crate) struct Heir {
     /// Whether the earlier file is left out if it is the start of this one. A version that has overwritten an heir may
     /// share its rows, and hides nothing.
     pub may_hide: bool,
+    /// The file whose name it took, if the earlier file's disk had that too. An heir that begins with that one is its
+    /// copy, and not the earlier file's: two rain gauges have the same bytes on a dry day.
+    pub namesake: Option<Object>,
 }
 
 /// Why a file is an heir.
@@ -73,7 +76,9 @@ impl Files<'_> {
         let is_log = !found.is_empty() && !overwrote && !is_old(end) && self.had_grown(end)?;
         let mut heirs = Vec::<Heir>::new();
         for (part, kind) in found {
-            for heir in self.as_heirs(part, kind, is_log)? {
+            let namesake = if kind == Kinship::Elsewhere { self.namesake_beside(&part, end)? } else { None };
+            for mut heir in self.as_heirs(part, kind, is_log)? {
+                heir.namesake.clone_from(&namesake);
                 // Of two files, only the earlier is left out, or warns.
                 if self.is_later(&heir.end, end)? && heirs.iter().all(|it| it.end.key.id != heir.end.key.id) {
                     heirs.push(heir);
@@ -81,6 +86,17 @@ impl Files<'_> {
             }
         }
         Ok(heirs)
+    }
+
+    /// The end of the file whose name this part's file began under, if that is another than `end`'s, of the same disk.
+    fn namesake_beside(&self, part: &Object, end: &Object) -> Result<Option<Object>> {
+        let Some(start) = self.start_of(part)? else { return Ok(None) };
+        let namesake = self.before(&start, |it| it.file_id() != start.file_id())?;
+        let Some(namesake) = namesake.filter(|it| it.part_end() >= end.part_end()) else { return Ok(None) };
+        let is_beside = namesake.file_id() != end.file_id()
+            && (self.is_on_disk_of(&namesake, end)? || self.is_on_disk_of(end, &namesake)?)
+            && matches!(self.place_of(&namesake)?, Place::Aside(_));
+        if is_beside { self.shown_end(&namesake) } else { Ok(None) }
     }
 
     /// This part's file as it is now and, if that has been overwritten, its last version.
@@ -98,7 +114,13 @@ impl Files<'_> {
     }
 
     fn as_heir(&self, last: &Object, place: &Place, kind: Kinship) -> Result<Option<Heir>> {
-        Ok(self.shown_end(last)?.map(|end| Heir { end, name: place.name(last), kind, may_hide: true }))
+        Ok(self.shown_end(last)?.map(|end| Heir {
+            end,
+            name: place.name(last),
+            kind,
+            may_hide: true,
+            namesake: None,
+        }))
     }
 
     /// Parts of the files that have since come under this file's names from an unknown past. A card that is put back can
