@@ -41,10 +41,13 @@ model shows that one round is not enough; and a gateway knows only its roster's 
 anyway, so no read from it would be certain. At first I had it refuse everybody, which broke the test that an object outlives any two of its signers. So it still answers an admin,
 who could force the other two out anyway.
 
-**A laptop does not wait four seconds for a frozen archive.** Once its read is certain, its other dials get 150 ms and six round trips. This is the one history that is weaker than before: the laptop's disk has forgotten a
+**A laptop still waits four seconds for a frozen archive.** We first built a shortcut: once its read was certain, its other dials got 150 ms and six round trips. That made one history weaker than before: the laptop's disk has forgotten a
 removal, which was never announced, and the only archives that have it are slower than that and reach none of the others. The alternative was four seconds on every `put --wait` beside a frozen archive.
 
-A gateway gets no such shortcut, since a thief's three archives could sign its findings, and one lost packet would then hide an honest archive. So it still pays the four seconds, once for each start. With two of nine archives frozen and no node running,
+We took the shortcut out again. We had two aims, half a second for `put --wait` and a revocation that is weaker in no history, and they exclude each other here, since a frozen archive looks like a slow one.
+A late save is made good by waiting, and a page that a removed reader can open is not. The shortcut is in commit `30e0887a`, and the laptop's figure below was measured with it.
+
+A gateway never had the shortcut, since a thief's three archives could sign its findings, and one lost packet would then hide an honest archive. So it still pays the four seconds, once for each start. With two of nine archives frozen and no node running,
 seven runs of `put --wait` took 0.25 to 0.77 s on a laptop, and 4.2 to 4.4 s on a gateway. That was a debug build, on a host whose load was about twice its cores.
 
 ## A wrong guess

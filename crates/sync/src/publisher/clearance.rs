@@ -35,8 +35,6 @@ const MARK: &str = "unfinished-run";
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// A link may always drop before a dial that hangs is given up. So no address is waited for after this many calls.
 const MOST_CUT_CALLS: usize = 8;
-/// How long a laptop whose read was certain waits for the dials to other members, on top of some round trips.
-const STRAGGLERS: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct Clearance {
@@ -233,12 +231,7 @@ impl Clearance {
             if is_first && !is_connected && cx.roster.member(archive).is_none() {
                 cx.tell(News::Dial { archive, fast_open: false });
             }
-            let is_needless = self.read == Read::Certain && cx.roster.member(archive).is_some();
-            let longest = match (is_connected, is_needless) {
-                (true, _) => LONGEST_HOLD,
-                (false, false) => SILENCE,
-                (false, true) => STRAGGLERS,
-            };
+            let longest = if is_connected { LONGEST_HOLD } else { SILENCE };
             let is_missed = !is_connected && self.missed.contains(&archive);
             is_waiting |= !is_missed && !cx.is_due(since + longest + 6 * rtt);
         }

@@ -286,7 +286,7 @@ fn a_laptops_first_page_waits_until_each_archive_has_answered_or_cannot_be_reach
 }
 
 #[test]
-fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_only_if_that_is_not_certain() {
+fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_even_if_that_is_certain() {
     for is_certain in [false, true] {
         let mut laptop = Gateway::named(ADMIN);
         laptop.save(100);
@@ -298,7 +298,8 @@ fn a_laptops_first_page_waits_for_its_read_and_for_dials_that_hang_only_if_that_
         assert!(laptop.upload(conn).batches.is_empty());
         laptop.publisher.on_roster_read(&mut laptop.kit.cx(), is_certain);
         laptop.wait(4 * SECOND, Some(conn));
-        assert_eq!(laptop.upload(conn).batches.is_empty(), !is_certain);
+        assert!(laptop.upload(conn).batches.is_empty(), "a slow archive may be the only one with a removal");
+        assert!(publishes_within(11, &mut laptop, conn, &ARCHIVES[..3]));
     }
 }
 
