@@ -50,3 +50,18 @@ burst of writes, and only while someone follows. We left that on by default, sin
 The reader is asynchronous, with threads for SQLite, and the simulator is a plain loop. `--reads` lends the world to a runtime whose clock is paused, and steps it
 2 ms at a time. Time then passes only while every task waits and no thread works, so the machine's load changes nothing. Tokio picks among ready tasks at
 random, so a seed fixes the faults and not every frame. To make the reader a state machine, as the engine is, would have fixed that too, and meant rewriting it.
+
+In 600 seeds, 2,098 reads were answered and 910 refused, and no answer lacked an announced write.
+
+## Figures
+
+Thirty archives on loopback, no node running, a debug build, and a host whose load was above its cores. Each range is of seven commands.
+
+| | All up | Two frozen | Ten frozen |
+|---|---|---|---|
+| `get` | 0.07 to 0.31 s | 0.09 to 0.12 s | 0.06 to 0.11 s |
+| `put --wait` on a laptop | 0.08 to 0.41 s | 0.24 to 0.33 s | 0.22 to 0.27 s |
+| `put --wait` on a gateway | 0.06 to 0.37 s | 4.1 s, and 9.3 s the first time | 4.1 to 5.3 s, and 9.2 s the first time |
+
+The aim for a gateway was 0.5 s, and it is missed. The four seconds are its [dials at a start](start-check.md), which guard against a forgotten removal. We did not trace the first time's other five.
+Reads in a storm on poor links were not measured here.
