@@ -211,7 +211,9 @@ impl Tracker {
         let has_grown = is_added && cursor.saved.len > 0 && end > cursor.saved.len;
         let more_follows = end < len && len - from.len > MAX_PART_BYTES;
         self.has_backlog |= more_follows;
-        let is_of_a_stream = is_rows || from.len > 0;
+        // Any other file that never rests is promised to leave within the time that it takes to be finished.
+        let may_wait = is_named_for_rows(name) || self.options.gather_for <= self.options.finished_after;
+        let is_of_a_stream = (is_rows || from.len > 0) && may_wait;
         let piece = Piece { more_follows, is_of_a_stream, ..self.piece(name, number, cursor, found, to) };
         let piece = self.offer(piece, landmarks);
         self.cursors.update(number, |cursor| {
