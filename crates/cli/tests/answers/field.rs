@@ -46,6 +46,9 @@ pub fn insisting(node: &Node, args: &[&str]) -> Result<Output> {
     if first.status.code() == Some(UNHEALTHY) {
         attempt(node, &[args, &["--stale"]].concat())
     } else {
+        let said = String::from_utf8_lossy(&first.stderr);
+        let is_doubted = ["conflicting", "suspect", "has not all arrived"].iter().any(|it| said.contains(it));
+        assert!(!(first.status.success() && is_doubted), "a real doubt only warned: {said}");
         Ok(first)
     }
 }

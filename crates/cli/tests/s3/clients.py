@@ -273,7 +273,8 @@ def a_backlog_stops_no_read_and_no_listing():
         blindmesh("gateway-0", "sync")
     # Nor does one that will never come.
     blindmesh("analyst-0", "sync")
-    assert analyst.get_object(Bucket=BUCKET, Key=level)["Body"].read() == b"older"
+    reply = analyst.get_object(Bucket=BUCKET, Key=level)
+    assert reply["Body"].read() == b"older" and "lost" in (doubt(reply) or ""), doubt(reply)
     listed = analyst.list_objects_v2(Bucket=BUCKET, Prefix="gateway-0/l")["Contents"]
     assert [file["ETag"] == '"doubtful-1"' for file in listed] == [False, False], listed
 
