@@ -13,7 +13,7 @@ use super::{Finished, Knowledge, View};
 use crate::cx::Cx;
 use crate::job::Outcome;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, BACKLOG_BYTES, CALLS_PER_CONN, QUERY_SILENCE, QUERY_TIMEOUT,
+    ANNOUNCEMENT_PAGE_BYTES, ANSWER_BYTES, BACKLOG_BYTES, CALLS_PER_CONN, HEDGE, QUERY_SILENCE, QUERY_TIMEOUT,
 };
 use crate::refusal::Handled;
 use crate::wire::{Call, Message, Piece, Response};
@@ -173,8 +173,18 @@ impl Responses {
         });
     }
 
-    pub fn expire(&mut self, cx: &Cx) {
-        self.passed_on.retain(|_, it| cx.now < it.heard_at + QUERY_TIMEOUT);
+    /// A caller cannot tell an answer that is arriving from all else that we send it, so we say when none will come.
+    pub fn expire(&mut self, cx: &mut Cx) {
+        self.passed_on.retain(|&(to, nonce), it| {
+            let is_silent = cx.conns.get(to).is_none_or(|open| {
+                cx.now > it.heard_at.max(open.heard_at) + QUERY_SILENCE + HEDGE + 3 * open.rtt
+            });
+            let is_over = is_silent || cx.now >= it.heard_at + QUERY_TIMEOUT;
+            if is_over {
+                cx.send(it.caller, &Message::Called { nonce, piece: Piece::Unreached });
+            }
+            !is_over
+        });
     }
 }
 
