@@ -73,3 +73,10 @@ boot is not checked by name. A run that is lost before it is announced would mak
 
 Wholeness and its four footings, the lacks that archives passed on for each other, and the rule that a new archive signs nothing until it is established.
 A liar's invented lack or claim now holds nothing up, since only three pledges make a reader, or an archive that is catching up, wait.
+
+## What the whole suite found
+
+- **A busy go-between kept a call waiting for nine minutes.** Whatever it sent earned time, as if that were the answer of the mute archive behind it. Only the go-between can tell the two apart, so it now says when none will come.
+- **A mesh of one or two archives announces nothing,** and its certain reads said "not found" of what it held. There a read also takes what the archives claim.
+- **The last of three archives gave no keys after a restart,** since it may have missed a removal. That broke the promise that data outlives any two losses. It now answers an admin, who could force the other two out anyway.
+- **Six is the weakest size.** With two dark, one more restart leaves three sure archives where four are needed, and four steady ones where five are. Seven can stand that.

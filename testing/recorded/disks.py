@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from blindmesh_reader import labels, objects
-from blindmesh_reader.batches import Batch
+from blindmesh_reader.batches import Batch, read_batch
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, digest
 from blindmesh_reader.dataset import Dataset, _hash_at
@@ -68,7 +68,9 @@ def recovered():
 laptops = {name: chains_open_to(Path(path)) for name, path in (word.split("=") for word in sys.argv[4:])}
 held, opened, large = set(), {name: set() for name in laptops}, set()
 for data, place in folder.batches():
-    batch = Batch(mesh, data)
+    batch = read_batch(mesh, data)
+    if not isinstance(batch, Batch):  # An account of losses has no objects.
+        continue
     if batch.is_large:
         place = folder.large(batch.id)
         large.add(place.path.name)

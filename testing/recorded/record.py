@@ -778,8 +778,10 @@ class Run:
                 with m.switched_off():
                     if m.disk:
                         m.disk.cut_power()
-                    self.examine(m, "blackout", t0)
-                    together.wait()
+                    try:
+                        self.examine(m, "blackout", t0)
+                    finally:  # Or the others would wait for ever.
+                        together.wait()
 
         each(black, self.archives, at_once=len(self.archives))
 
