@@ -1,6 +1,6 @@
 # A21: one hostile archive makes every read wait a minute, one after another
 
-**This bug is open.** It costs only time.
+**This bug has ended,** as the end of this page says.
 
 **How it showed.** A tester of the core found it, on real processes. An archive named a run that did not exist, never answered when asked for it, and kept its connection busy. Two reads took 61 s and 124 s. Their bytes were right, and they named that archive as dark.
 

@@ -1,6 +1,6 @@
 # H105: an archive that never starts stops a mesh that two admins found
 
-**This bug is open.**
+**This bug has ended,** as the end of this page says.
 
 **How it showed.** A tester who attacked the last fix of [W52](bug-W52-admitted-in-a-split.md) found it, on real processes. One admin admitted three archives offline, and another a fourth. The rosters were merged before the three first met,
 and the fourth never started. Nothing was replicated, where `73729c0` replicates. Alerts named the fourth. Starting it, or `remove --force`, cured it at once.

@@ -1,6 +1,6 @@
 # H133: retracting a rotated log's last row makes the live log warn of lost rows
 
-**This bug is open.**
+**The warning no longer exists.** It went with the search for lost rows, when [each file got one key](one-file-one-key.md). This bug's own script was not played on that build.
 
 **How it showed.** A tester who attacked [W189](bug-W189-retracted-row-takes-the-name-along.md) found it. While the gateway was stopped, a log gained a bad row and was rotated. An admin retracted that row.
 The rotated name read rightly, but the live log warned that it lacked rows, until `settle`. It did so before W189's fix too.

@@ -1,6 +1,6 @@
 # H136: commands cannot reach a node whose socket has been deleted
 
-**This bug is open.**
+**This bug has ended,** as the end of this page says.
 
 **How it showed.** A tester deleted `run/socket` under a running gateway. A `put` was silent for a minute, and then failed, saying that the node was still starting.
 With all of `run` deleted, it said after five seconds that it was waiting for another command, and went on waiting. That breaks P109, and the second case P113 too. Nothing is confirmed that was not saved.

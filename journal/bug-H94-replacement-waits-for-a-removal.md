@@ -1,6 +1,6 @@
 # H94: in a mesh of three, a replacement signs nothing until the dead archive is removed
 
-**This bug is open.**
+**This bug has ended,** as the end of this page says.
 
 **How it showed.** A tester who checked the promises found it, on real processes. One of three archives was dead, and a new one was admitted. Three held a write, but it was not called replicated until the dead one had been removed. P6 says that this takes no help.
 

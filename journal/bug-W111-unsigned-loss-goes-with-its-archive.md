@@ -1,6 +1,6 @@
 # W111: a loss that an earlier build reported goes with the archive that heard it
 
-**This bug is open.**
+**This bug ended** when gateways began to sign their losses in their logs. What follows is from before that.
 
 **How it showed.** A tester of upgrades had a gateway of `313f794` report a loss at the end of its log to one archive, and never sync again. Reads warned. That archive was retired, and reads then gave the older version with no warning.
 

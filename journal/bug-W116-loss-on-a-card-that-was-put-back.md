@@ -1,6 +1,6 @@
 # W116: a loss on a card that was put back gave the older version in silence
 
-**This bug is open, in part.**
+**This bug ended** when gateways began to sign their losses in their logs. What follows is from before that.
 
 **How it showed.** A tester of the operator's tools found it. A gateway's card was put back from an image, and saved a name. That rotted, and was reported. `get` gave the version that the original card had saved after the image was taken, with no warning.
 In a second form, another image was put back after the loss. It sent an older save of that name, at a later position, and that was given.

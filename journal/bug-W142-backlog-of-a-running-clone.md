@@ -1,6 +1,6 @@
 # W142: the backlog of a clone that still runs is called lost
 
-**This bug is open.**
+**This bug ended** when gateways began to sign their losses in their logs. What follows is from before that.
 
 **How it showed.** A tester of the recorded check found it, in seed 974106 of `testing/together`. Two copies of a gateway each had a backlog. For a moment a read said that some objects were lost with a card that had been put back. They all arrived.
 

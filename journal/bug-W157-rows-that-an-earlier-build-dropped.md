@@ -1,6 +1,6 @@
 # W157: rows that an earlier build dropped from a name stay out after the upgrade
 
-**This bug is open.**
+**This bug is open,** and is now stated in [the threat model](../docs/THREAT_MODEL.md#what-looks-alike-to-a-gateway). Its script has been deleted.
 
 **How it showed.** A tester of upgrades found it. A gateway of `313f794` deleted a finished log under `--watch-delete`, and the logger made it again. After the upgrade `get` still gave only the later rows, with no warning. That breaks P31.
 

@@ -89,7 +89,7 @@ impl Engine {
         let awaited = lists.not_upgraded(self.list_keepers.hand_over.upgraded());
         let names = self.list_names(&awaited).map(|it| format!(": {it}"));
         Some(format!(
-            "the mesh has been upgraded, and all but two archives must announce what they hold{}",
+            "the mesh has been upgraded, and more archives must start and announce what they hold{}",
             names.unwrap_or_default()
         ))
     }
