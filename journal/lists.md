@@ -56,3 +56,11 @@ It leaves out timing, the first list, lists below three, forks among honest arch
 
 It can stop reads by backdating the removal of half of the archives, if any member hands that on. That is rule 1 of the roster, and was so before. If it had three archives on the list before it was removed, it can also lead a laptop that has not heard down a chain of its own.
 A restatement ends both.
+
+## Two faults that a tester found
+
+**A mesh that doubled stopped at a bare quorum.** Three archives admitted three more, and one started. Four of six is a quorum, so the list went live. But the newcomer was unsure, and an even list then needs one answer more,
+so nothing could be read, and the newcomer could never catch up. The vote had counted every archive in reach as sure. It now counts those on no list as unsure, and the old list serves until a fifth starts.
+Only the moment of a vote changes, on which the model's safety does not rest. Odd lists, and those of five or fewer, vote as before.
+
+**A hand-over of five cannot end beside a dead archive,** since a small list needs every answer, and a forced one every archive that stays. `remove` of a live one should refuse then. That is open, as H137.

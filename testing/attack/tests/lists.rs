@@ -122,6 +122,21 @@ fn alert(ring: &mut Ring, on: Who, code: &str) -> Option<String> {
 }
 
 #[test]
+fn a_mesh_that_doubles_can_be_read_and_written_however_few_of_the_new_archives_have_started() {
+    let archives = spares(6);
+    let (old, new) = archives.split_at(3);
+    let mut ring = mesh_of(old);
+    change(&mut ring, old[0], |roster| admit(roster, ADMIN, new));
+    for (objects, &archive) in (2..).zip(new) {
+        ring.start(archive, |_| {});
+        ring.run_for(10 * SECOND);
+        assert!(write(&mut ring), "object {objects} is not announced");
+        assert_eq!(read(&mut ring), Some(objects));
+    }
+    assert_eq!(live(&mut ring, old[0], SPARES), archives);
+}
+
+#[test]
 fn a_mesh_grows_one_archive_at_a_time_and_can_be_read_at_every_size() {
     let mut ring = Ring::under(founded(), [], |_| {});
     let archives = spares(7);

@@ -150,8 +150,10 @@ fn propose(cx: &mut Cx, lists: &mut LiveLists, in_reach: &BTreeSet<MachineId>) {
     if !lists.needs_proposal(cx) || lists.has_voted(Step::Proposal, roster.heads()) {
         return;
     }
+    // An archive that is on no list yet has not caught up, and can do so only by a certain read of the new one.
+    let heard = |&archive| (archive, Heard { is_sure: lists.lists().contains(archive), is_steady: true });
     let has_quorum =
-        Lists::from_iter([lists.members().clone()]).is_announced(&at_best(in_reach.iter().copied()));
+        Lists::from_iter([lists.members().clone()]).is_announced(&in_reach.iter().map(heard).collect());
     // A flood of records can keep some out of the heads.
     let is_latest = |ours: Edition| lists.succession().live().all(|list| ours.is_later_than(&list.edition));
     if has_quorum && roster.edition(roster.heads()).is_some_and(is_latest) {
