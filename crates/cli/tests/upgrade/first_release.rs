@@ -115,9 +115,10 @@ fn the_later_version_of_a_spare_card_is_warned_of_if_that_is_upgraded_before_it_
         upgrade(gateway)?;
         succeed(gateway, &["export", &stick.to_string_lossy()])?;
         succeed(analyst, &["import", &stick.to_string_lossy()])?;
-        let read = succeed(analyst, &["get", &format!("{name}/level")])?;
-        let is_warned = String::from_utf8_lossy(&read.stderr).contains("An older blindmesh saved it too");
-        assert!(read.stdout == b"later" || is_warned, "{read:?}");
+        let read = analyst.plain_command(["get", &format!("{name}/level")]).output()?;
+        let is_refused = read.status.code() == Some(3)
+            && String::from_utf8_lossy(&read.stderr).contains("has a conflicting version");
+        assert!(read.status.success() && read.stdout == b"later" || is_refused, "{read:?}");
     }
     Ok(())
 }
@@ -133,7 +134,8 @@ fn the_later_version_of_a_spare_card_is_warned_of_though_it_is_suspect() -> Resu
     succeed(gateway, &["export", &stick.to_string_lossy()])?;
     succeed(analyst, &["remove", "gateway-0", "--yes"])?;
     succeed(analyst, &["import", &stick.to_string_lossy()])?;
-    let read = succeed(analyst, &["get", "gateway-0/level"])?;
+    assert_eq!(analyst.plain_command(["get", "gateway-0/level"]).output()?.status.code(), Some(3));
+    let read = succeed(analyst, &["get", "--stale", "gateway-0/level"])?;
     assert!(read.stdout == b"older" && String::from_utf8_lossy(&read.stderr).contains("suspect"), "{read:?}");
     Ok(())
 }
