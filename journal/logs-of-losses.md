@@ -45,3 +45,11 @@ An id has the hole's end and the named object's life, and not the hole's start. 
 - The report's `takeover`, by which a new card gave up the last one's backlog. A backlog was never confirmed as replicated, and stops no read, so it is only called unsent (W142).
 - The leniency for what a new card saves before it has heard of a loss. It could have lain in a drawer meanwhile, so reads exit 3 (W116). A card that syncs before it saves is not affected.
 - Unsigned losses (W111). None can arise now, and those in old files are dropped, so no admin has to judge them. A loss that `090a275` signed becomes a batch with that very signature, since its digest serves as the id.
+
+## A loss that a removal does not trust
+
+We first let a suspect account say nothing, like any suspect batch. A tester then removed a gateway from a laptop with no link, just after its card had lost a file's latest version. The read that had exited 3 gave the older version in silence.
+So did a loss that came while `remove` asked, or by courier afterwards. That was [W54](bug-W54-removal-forgets-a-loss.md) again, and its rule is back: such an account adds its holes, and takes none away. The price is that a thief's account, if an archive takes it,
+stops that station's reads until an admin writes it off. A suspect version costs the same for one name.
+
+One case is unchecked. A log of losses whose first accounts are trusted counts as a whole, with any that a thief has added to it.

@@ -101,6 +101,8 @@ pub trait Store: Member {
 pub trait Logs: Member {
     /// A producer's listed runs, less those that are suspect from end to end.
     fn trusted_runs(&self, producer: MachineId) -> Vec<Run>;
+    /// Its listed logs of losses that are not among those.
+    fn suspect_losses(&self, producer: MachineId) -> Vec<Run>;
     /// The last positions of a claimed run whose batches are not listed. `None` if it all is.
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>>;
     /// The machines that are out, and of whose suspect data no more is taken.

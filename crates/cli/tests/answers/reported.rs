@@ -67,6 +67,34 @@ fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result
 }
 
 #[test]
+fn a_loss_that_a_removal_does_not_trust_still_stops_reads_until_it_is_written_off() -> Result<()> {
+    let fleet = after_a_loss()?;
+    let (admin, archive) = (&fleet["analyst-0"], &fleet["archive-0"]);
+    let listed = attempt(admin, &["ls", "--stale", "--versions", "--json", "gateway-0/rating.txt"])?;
+    let older: serde_json::Value = serde_json::from_slice(&listed.stdout).expect("one version is listed");
+    let removal = ["remove", "gateway-0", "--yes", "--trust-through", older["id"].as_str().unwrap()];
+    assert_eq!(exit_code(admin, &removal)?, 0);
+    for laptop in fleet.of(Role::Analyst) {
+        let read = doubted(laptop, &GET)?;
+        assert!(
+            read.stdout == b"older" && String::from_utf8_lossy(&read.stderr).contains("lost"),
+            "{read:?}"
+        );
+    }
+    archive.wait_for("the removal", |status| status.roster.removed == 1)?;
+    archive.stop();
+    let (code, _, said) = rescue(&fleet, &[])?;
+    assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
+
+    archive.start()?;
+    assert_eq!(exit_code(admin, &["write-off"])?, 0);
+    for laptop in fleet.of(Role::Analyst) {
+        assert_eq!(attempt(laptop, &GET)?.stdout, b"older");
+    }
+    Ok(())
+}
+
+#[test]
 fn recover_read_tells_of_a_reported_loss() -> Result<()> {
     let fleet = after_a_loss()?;
     fleet["archive-0"].stop();

@@ -14,6 +14,8 @@ use crate::{Absence, Absent, Doubt, Doubts, Result};
 #[derive(Default)]
 pub(super) struct Chains {
     runs: BTreeMap<MachineId, Vec<Run>>,
+    /// The logs of losses that do not count, since no record trusts them.
+    suspect_losses: BTreeMap<MachineId, Vec<Run>>,
     /// The positions of the objects whose batch is here, and whose names cannot be read.
     nameless: BTreeMap<BatchRef, Vec<u64>>,
     /// How many places of the folder's files cannot be read.
@@ -94,6 +96,8 @@ impl Chains {
             for run in std::mem::take(runs) {
                 if counts(producer, &run)? {
                     runs.push(run);
+                } else if run.is_of_losses() {
+                    self.suspect_losses.entry(producer).or_default().push(run);
                 }
             }
         }
@@ -122,7 +126,9 @@ impl Chains {
                 Fate::Backlog | Fate::Abandoned => Absence::NotInFolder,
             };
             runs.sort_unstable();
-            let holes = all_holes(&Shelved(shelf, &runs), (roster, producer), &runs, &earlier);
+            let suspect = self.suspect_losses.remove(&producer).unwrap_or_default();
+            let log = Shelved(shelf, &[&runs[..], &suspect].concat());
+            let holes = all_holes(&log, (roster, producer), &runs, &earlier, &suspect);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);

@@ -3,7 +3,7 @@
 //! A gateway sends its newest objects first, in a batch that names the one before it, which is yet to come.
 //! After objects that its disk failed to read there is no such batch to name. So the batch after a hole says
 //! whether the hole is backlog. Its log of losses says what else is missing, and whether that has been given up.
-//! A thief can sign a batch anywhere, so what is suspect says nothing.
+//! A thief can sign a batch anywhere, so what is suspect explains no hole. But a suspect account may be true, so it adds its own.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -115,18 +115,29 @@ pub(crate) trait Log {
 }
 
 /// All that a producer's log lacks, by its batches, its accounts and the roster. Every way of reading goes by this.
-/// `unsent` are accounts that no run has.
+/// `unsent` are accounts that no run has, and `suspect` are logs of losses that no record trusts.
 pub(crate) fn all_holes(
     log: &impl Log,
     (roster, producer): (&Roster, MachineId),
     runs: &[Run],
     unsent: &[Account],
+    suspect: &[Run],
 ) -> Vec<Hole> {
     let of_objects = Vec::from_iter(runs.iter().copied().filter(|run| !run.is_of_losses()));
     let (told, outboxes) = (Told::of(log, runs, unsent), Outboxes::of(log, &of_objects));
     let mut holes = holes_of_log(log, &of_objects, &outboxes, roster.member(producer).is_none());
     holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
-    with_accounts(holes, &told, &outboxes)
+    let mut holes = with_accounts(holes, &told, &outboxes);
+    // Each by itself, so that a thief's takes nothing from an honest one.
+    for last in suspect.iter().filter(|run| run.is_last_among(suspect)) {
+        let told = Told::of(log, &[&of_objects[..], &[*last]].concat(), &[]);
+        for hole in with_accounts(Vec::new(), &told, &outboxes) {
+            if !holes.contains(&hole) {
+                holes.push(hole);
+            }
+        }
+    }
+    holes
 }
 
 /// What a producer's accounts make of the holes that its batches show, and those that they add.
@@ -311,7 +322,8 @@ impl Losses {
     /// A producer's runs, and their holes.
     fn log_of(&self, producer: MachineId) -> (Vec<Run>, Vec<Hole>) {
         let (runs, unsent) = (self.logs.trusted_runs(producer), [self.logs.unsent_account(producer)]);
-        let holes = all_holes(&Listed(self, producer), (&self.logs.roster(), producer), &runs, &unsent);
+        let (roster, suspect) = (self.logs.roster(), self.logs.suspect_losses(producer));
+        let holes = all_holes(&Listed(self, producer), (&roster, producer), &runs, &unsent, &suspect);
         (runs, holes)
     }
 

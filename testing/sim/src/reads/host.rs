@@ -215,6 +215,10 @@ impl Logs for Laptop {
         self.with_engine(|engine, _| engine.trusted_runs(producer))
     }
 
+    fn suspect_losses(&self, producer: MachineId) -> Vec<Run> {
+        self.with_engine(|engine, _| engine.suspect_losses(producer))
+    }
+
     fn last_unlisted(&self, producer: MachineId, run: &Run) -> Option<Range<u64>> {
         self.with_engine(|engine, _| engine.last_unlisted(producer, run))
     }
