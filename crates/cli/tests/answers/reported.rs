@@ -68,12 +68,18 @@ fn every_laptop_warns_of_a_reported_loss_once_its_gateway_is_removed() -> Result
 
 #[test]
 fn a_loss_that_a_removal_does_not_trust_still_stops_reads_until_it_is_written_off() -> Result<()> {
-    let fleet = after_a_loss()?;
-    let (admin, archive) = (&fleet["analyst-0"], &fleet["archive-0"]);
-    let listed = attempt(admin, &["ls", "--stale", "--versions", "--json", "gateway-0/rating.txt"])?;
-    let older: serde_json::Value = serde_json::from_slice(&listed.stdout).expect("one version is listed");
-    let removal = ["remove", "gateway-0", "--yes", "--trust-through", older["id"].as_str().unwrap()];
-    assert_eq!(exit_code(admin, &removal)?, 0);
+    let mut fleet = mesh()?;
+    fleet.enrol(Role::Analyst, 1)?;
+    let (admin, archive, gateway) = (&fleet["analyst-0"], &fleet["archive-0"], &fleet["gateway-0"]);
+    admin.sync()?;
+    gateway.put_replicated("rating.txt", b"older")?;
+    lose(gateway, "rating.txt")?;
+    let stick = fleet.root().join("stick").to_string_lossy().into_owned();
+    assert_eq!(exit_code(gateway, &["verify"])?, UNHEALTHY);
+    attempt(gateway, &["export", &stick])?;
+    assert_eq!(exit_code(admin, &["remove", "gateway-0", "--yes", "--not-stolen"])?, 0);
+    assert_eq!(exit_code(admin, &["import", &stick])?, 0);
+    wait_until("the account", || Ok(exit_code(&fleet["analyst-1"], &GET)? == UNHEALTHY))?;
     for laptop in fleet.of(Role::Analyst) {
         let read = doubted(laptop, &GET)?;
         assert!(
@@ -82,6 +88,7 @@ fn a_loss_that_a_removal_does_not_trust_still_stops_reads_until_it_is_written_of
         );
     }
     archive.wait_for("the removal", |status| status.roster.removed == 1)?;
+    archive.sync()?;
     archive.stop();
     let (code, _, said) = rescue(&fleet, &[])?;
     assert!(code == UNHEALTHY && said.contains("is lost"), "{code}: {said}");
