@@ -112,3 +112,30 @@ The last check ran before and after some forty more fixes. No replicated object 
 
 In 1001048 and 1002080 the test does not know a true warning of W166's, which is not mended. 1001063 fits W142.
 **On `60e0af6`, testers who read the code again found over twenty bugs that these checks had passed.** More are likely to be there.
+
+## After the quorums, the lazy laptop and the new watcher
+
+**The recorded check** played seeds 31001 and 31002 on a test build, and 31011 to 31013 on a release build. The last three had 8,193 writes, 4,614 reads and 403 faults.
+It found three faults of its own. It hung on a signed loss. It named a replacement's objects by their machine, and not by their station. And it did not know a rescued part that has an aside name. All three are mended.
+Of the product it found two things. In 31002, `verify` passed a damaged file of keys, which fits flipped bits in seals that had been erased. In 31012, a laptop's S3 port stayed shut for 33 s after a start, since `run` waited for a command that was using the folder.
+
+**The lab's `churn`** was played three times each, alternately, on `090a275` and on `4852c20`, with release builds, `--links packet` and `--quiet-spell 0s`, on a host that did nothing else. No promise broke.
+The last run of `4852c20` read by name, and all its 769 reads were certain. The host still waited for its processors in the second run of `4852c20` and in both third runs, so the first pair is the cleanest.
+
+| | `090a275` | `4852c20` |
+|---|--:|--:|
+| The slowest 1%'s wait over the floor | 1.74, 1.63, 1.73 | 1.82, 1.81, 1.95 |
+| The worst gateway's | 4.8, 4.4, 5.0 | 6.2, 6.4, 7.7 |
+| Link bytes over payload | 1.197, 1.197, 1.189 | 1.194, 1.181, 1.202 |
+| The median read, in seconds | 11.3, 11.4, 10.4 | 0.51, 0.85, 0.42 |
+| The slowest read | 24.7, 24.7, 23.1 | 17.8, 52.2, 17.9 |
+| Processor time for each copy, in ms | 2.69, 2.56, 2.50 | 3.09, 3.46, 3.38 |
+| An archive's peak, in MiB | 64.5, 65.6, 65.5 | 72.1, 75.3, 73.7 |
+| Until all agree, in seconds | 102, 102, 103 | 112, 120, 114 |
+| Until the alarm, in seconds | none reported | 17, 27, 41 |
+
+Reads gained much, and the drain lost 5% in the cleanest pair. We have not found which change costs that. Announcements and the repair of the scarcest first are the likeliest, since both use the archives' lines.
+
+**A review of the changed tests,** by a model that had not written them, found eight that had become looser. Three are strict again, one of them only in part: the model of histories no longer excuses a file that moved *before* its last write, but does not check that a longer copy is listed.
+These remain. `testing/together` looks for lost rows only just after the steps that could lose them. The recorded judge does not check that a row is listed once. One test of recovery reads by id before it reads by name.
+No test brings a removed archive back by a restatement. And A12, H18, H90 and H133 have lost their scripts.

@@ -60,7 +60,7 @@ def recovered():
     dataset = Dataset(recovery_key, [folder], lambda *_: None, with_hidden=True)
     for found in dataset.objects:
         if place := found.sound_place():
-            producer, data = dataset.roster.machines[found.producer].name, b"".join(found.plaintext(place))
+            producer, data = dataset.roster.machines[found.producer].station, b"".join(found.plaintext(place))
             name, offset = f"{producer}/{found.label.name}", found.label.part.offset if found.label.part else 0
             yield found.id.hex()[:16], {"name": name, "offset": offset, "size": len(data), "sha": sha(data)}
 

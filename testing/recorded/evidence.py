@@ -1,5 +1,6 @@
 """What the judge knows of a record, as its parts in other files see it."""
 
+import re
 from collections.abc import Collection
 from functools import lru_cache
 from typing import Any, Protocol
@@ -7,6 +8,8 @@ from typing import Any, Protocol
 from .content import body, sha
 
 Event = dict[str, Any]
+# What the name of a file that is aside has before its ending.
+KEY = re.compile(r"~[0-9a-f]{16}")
 
 
 class Evidence(Protocol):

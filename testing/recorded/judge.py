@@ -15,7 +15,7 @@ from itertools import product
 from math import inf
 
 from .content import MARK, ROW
-from .evidence import digest
+from .evidence import KEY, digest
 from .judge_ending import ending
 from .judge_events import confirm_writes, receipts
 
@@ -30,8 +30,6 @@ LASTING = re.compile(
     r"has a conflicting version|is joined from|that is suspect|has only suspect|has since been removed"
     r"|has not all arrived|suspect, and|known to an archive"
 )
-# What the name of a file that is aside has before its ending.
-KEY = re.compile(r"~[0-9a-f]{16}")
 HARMLESS = ("cut", "partition", "clock", "busy", "thin", "throttle")  # To a machine's own work.
 BULKY = ("files", "lines", "held", "opened", "opened_by", "recovered", "ids", "uncopied")  # Left out of a breach.
 WEAR = ("card-rot", "any-rot", "glitch")

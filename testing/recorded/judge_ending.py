@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from .evidence import Event, Evidence, is_written_in, last_disks, survivors
+from .evidence import KEY, Event, Evidence, is_written_in, last_disks, survivors
 
 
 def ending(evidence: Evidence) -> None:
@@ -68,8 +68,9 @@ def _rescues(evidence: Evidence, kept: set[str]) -> None:
     for disk in (disk for disk in last_disks(evidence) if "recovered" in disk):
         for id in kept:
             found, known = disk["recovered"].get(id), evidence.by_id.get(id)
-            writes = [known] if known else evidence.writes.get(found["name"], []) if found else []
-            is_right = found and any(it["name"] == found["name"] and is_written_in(found, it) for it in writes)
+            name = KEY.sub("", found["name"]) if found else ""
+            writes = [known] if known else evidence.writes.get(name, [])
+            is_right = found and any(it["name"] == name and is_written_in(found, it) for it in writes)
             what = "the phrase does not give an object back as it was written"
             evidence.check("P46 P48", is_right, what, who=disk["who"], id=id, found=found)
 
