@@ -128,6 +128,8 @@ pub const CUT_SHORT_BYTES: usize = 16 * MIB;
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].
 pub const UNMADE_SPOOLS_PER_MEMBER: usize = 64;
+/// Batches that an archive is collecting from one archive for another.
+pub const COLLECTIONS: usize = 8_192;
 /// Batches queued in one lane of a connection.
 pub const LANE_BATCHES: usize = 8_192;
 /// Capsules that we remember having sent on a connection.

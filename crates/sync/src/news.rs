@@ -10,7 +10,7 @@ use crate::membership::Share;
 use crate::query::Asker;
 use crate::quorum::{CallId, Caller, Roll};
 use crate::statement::VerifiedReceipt;
-use crate::transfer::Stored;
+use crate::transfer::{Outline, Stored};
 use crate::wire::{Query, Reply};
 use crate::{ConnId, Nonce, Now};
 
@@ -65,7 +65,7 @@ pub(crate) enum News {
     Push {
         conn: ConnId,
         batch: BatchRef,
-        size: u64,
+        outline: Outline,
     },
     /// A partner need no longer be sent it.
     Unpush {

@@ -151,7 +151,7 @@ impl Engine {
     /// False if the store has to read something first. It is then to be begun again.
     pub fn deliver(&mut self, now: Now, parcel: CheckedParcel) -> bool {
         self.begin_activity(now);
-        let (batch, size) = (parcel.batch.reference(), parcel.batch.body_bytes());
+        let (batch, outline) = (parcel.batch.reference(), crate::transfer::Outline::of(&parcel.batch));
         if !self.deliveries.begin(&parcel.batch) {
             return true;
         }
@@ -161,7 +161,7 @@ impl Engine {
         }
         let stored = self.store_carried(parcel);
         if matches!(stored, Ok(true)) {
-            self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, size));
+            self.side.with_holder(|it| it.start_relay(cx!(self), holder_view!(self), None, batch, outline));
         } else {
             self.deliveries.on_ended(cx!(self), batch.id, &[]);
         }

@@ -3,12 +3,16 @@
 //! - `frontier` shows a publisher what its disk has forgotten.
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
+//! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 //! - `stamps` remembers when.
 
+mod bookings;
+mod collect;
 mod frontier;
 mod gathering;
 mod partners;
+mod placement;
 mod receipts;
 mod relay;
 mod reread;
@@ -21,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
+use bookings::Bookings;
+use collect::Collections;
 pub(crate) use frontier::Known;
 pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
@@ -33,13 +39,13 @@ use reread::Rereads;
 use stamps::Stamps;
 use visits::Visits;
 
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
 use crate::peers::UsualWait;
 use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
+use crate::{ConnId, Now};
 
 #[derive(Default)]
 pub(crate) struct Holder {
@@ -48,6 +54,8 @@ pub(crate) struct Holder {
     needed_pushes: BTreeSet<(ConnId, BatchId)>,
     /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
     usual_wait: UsualWait,
+    bookings: Bookings,
+    collections: Collections,
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
@@ -79,18 +87,34 @@ enum Asker {
 
 impl Holder {
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
-    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, size, .. }: Stored) {
+    pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, outline, .. }: Stored) {
+        self.end_collection(cx, batch);
         if sender.is_archive() {
             self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
             // It may be what a relay of ours has pulled.
             self.advance(cx, view, batch.id);
         } else {
-            self.start_relay(cx, view, Some(sender.conn), batch, size);
+            self.start_relay(cx, view, Some(sender.conn), batch, outline);
         }
+    }
+
+    pub fn on_booked(&mut self, now: Now, conn: ConnId, queue_ms: u32, uploads_ms: u32) {
+        self.bookings.on_booked(now, conn, queue_ms, uploads_ms);
+    }
+
+    /// Whether our visitors bring more than our line passes on.
+    pub fn is_crowded(&self, now: Now) -> bool {
+        self.bookings.is_crowded(now)
+    }
+
+    pub fn is_partner_crowded(&self, conn: ConnId, now: Now) -> bool {
+        !self.bookings.uploads_at(conn, now).is_zero()
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
+        self.bookings.forget(conn);
+        self.drop_failed_collections(cx);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));
         for id in self.relays.keys().copied().collect::<Vec<_>>() {
             let partner = self.relays.get_mut(&id).and_then(|relay| relay.partners.remove(&conn));
@@ -102,6 +126,8 @@ impl Holder {
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tell_if_consulted(cx);
+        self.bookings.keep_house(cx, view, self.visits.awaited_bytes(view));
+        self.drop_failed_collections(cx);
         self.withdraw_overtaken_pushes(cx, view);
         self.tend_relays(cx, view);
         self.tend_visitors(cx, view);

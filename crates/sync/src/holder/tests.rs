@@ -7,6 +7,7 @@ use crate::limits::HEDGE;
 use crate::news::News;
 use crate::peers::Peer;
 use crate::statement::{VerifiedReceipt, prefix};
+use crate::transfer::Outline;
 use crate::wire::{Lane, Message, ProducerRuns};
 
 /// The first archive, connected to all the others and to a gateway, whose batch it has written.
@@ -44,7 +45,7 @@ impl Scene {
         call(holder, &mut kit.cx(), view);
         for outcome in kit.run_jobs() {
             match outcome {
-                Outcome::Signed(signed) => holder.on_signed(&mut kit.cx(), signed),
+                Outcome::Signed(signed) => holder.on_signed(&mut kit.cx(), view, signed),
                 Outcome::PartnerReceipt(it) => holder.on_partner_receipt(&mut kit.cx(), view, it.unwrap()),
                 _ => unreachable!("a small batch needs no other job"),
             }
@@ -56,7 +57,7 @@ impl Scene {
             sender,
             lane: Lane::Urgent,
             batch: self.sample.batch.reference(),
-            size: 1_000,
+            outline: Outline::of(&self.sample.batch),
             cost: Default::default(),
         };
         self.call(|holder, cx, view| holder.on_stored(cx, view, stored));
@@ -339,7 +340,7 @@ fn a_push_that_waits_is_withdrawn_once_its_partner_has_the_batch_even_if_the_rel
         scene.store_from(scene.gateway);
         let (conn, batch, gateway) = (scene.pushed()[0], scene.sample.batch.reference(), scene.gateway.conn);
         for batch in [Sample::new(GATEWAYS[1], 0, 10).batch.reference(), batch] {
-            scene.transfer.push(&mut scene.kit.cx(), conn, batch, 1_000);
+            scene.transfer.push(&mut scene.kit.cx(), conn, batch, Outline::of(&scene.sample.batch));
         }
         if is_relay_over {
             scene.call(|holder, cx, view| holder.on_closed(cx, view, gateway));

@@ -39,6 +39,15 @@ impl Visits {
         cx.conns.get(conn).map(|_| self.visitors.entry(conn).or_default())
     }
 
+    /// What the visitors that are at work have yet to send.
+    pub fn awaited_bytes(&self, view: View) -> u64 {
+        let at_work =
+            self.visitors.iter().filter(|&(&conn, it)| it.relays > 0 || view.transfer.is_receiving(conn));
+        at_work
+            .map(|(&conn, it)| it.backlog_ends_at_bytes.saturating_sub(view.transfer.received_bytes(conn)))
+            .sum()
+    }
+
     pub fn forget(&mut self, conn: ConnId) {
         self.visitors.remove(&conn);
         self.ungreeted.remove(&conn);
@@ -74,6 +83,8 @@ pub(super) struct Visitor {
     frontier: Frontier,
     /// We have told it which archives are fast.
     is_referred: bool,
+    /// What its connection will have brought once it has sent the backlog that it last reported.
+    backlog_ends_at_bytes: u64,
     told_at: Now,
     progress_every: Duration,
 }
@@ -105,6 +116,13 @@ impl Holder {
             visitor.challenge = Some(Gathering::new(cx, conn, challenge));
         }
         *self.visits.ungreeted.entry(conn).or_default() += 1;
+    }
+
+    /// A visitor has said how much it has to send.
+    pub fn on_backlog(&mut self, cx: &Cx, view: View, conn: ConnId, size_kb: u32) {
+        if let Some(visitor) = self.visits.visitor(cx, conn) {
+            visitor.backlog_ends_at_bytes = view.transfer.received_bytes(conn) + 1000 * u64::from(size_kb);
+        }
     }
 
     /// Holds a visitor's welcome back until all that is written now is durable.

@@ -31,8 +31,14 @@ const CALM: Duration = Duration::from_secs(5);
 pub(crate) enum Priority {
     /// Control messages to an archive that are too long to go at once.
     Control,
-    /// First copies.
+    /// First copies of live writes.
+    Fresh,
+    /// First copies of what its producer sends ahead of the rest.
+    High,
+    /// Ordinary first copies.
     Urgent,
+    /// First copies of what its producer sends last, such as pictures, and uploads that are being forwarded.
+    Low,
     /// Further copies.
     Bulk,
     /// What is sent only to measure the line.
@@ -40,7 +46,8 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    const ALL: [Self; 4] = [Self::Control, Self::Urgent, Self::Bulk, Self::Padding];
+    pub const ALL: [Self; 7] =
+        [Self::Control, Self::Fresh, Self::High, Self::Urgent, Self::Low, Self::Bulk, Self::Padding];
 }
 
 pub(crate) struct Uplink {
@@ -137,6 +144,11 @@ impl Uplink {
 
     pub fn bytes_per_s(&self) -> u64 {
         self.gauge.bytes_per_s().max(LEAST_BYTES_PER_S)
+    }
+
+    /// How long the line takes to carry this much.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s() as f64)
     }
 
     pub fn budget_bytes(&self) -> u64 {

@@ -61,6 +61,8 @@ pub(crate) struct Conn {
     pub checked_at: Now,
     /// It is an archive whose uplink is thin, so it is the last choice to take a first copy.
     pub is_thin: bool,
+    /// It is an archive whose own visitors fill its line just now.
+    pub is_crowded: bool,
     /// Between two archives, if either cannot see what the other has received.
     pub lead: Option<Lead>,
 
@@ -101,6 +103,7 @@ impl Conn {
             least_rtt: UNMEASURED,
             checked_at: Now::ZERO,
             is_thin: false,
+            is_crowded: false,
             lead: None,
             their_heads: None,
             our_heads: heads,
@@ -241,6 +244,12 @@ impl Conns {
     pub fn set_thin(&mut self, is_thin: impl Fn(ConnId) -> bool) {
         for (&id, conn) in &mut self.open {
             conn.is_thin = is_thin(id);
+        }
+    }
+
+    pub fn set_crowded(&mut self, is_crowded: impl Fn(ConnId) -> bool) {
+        for id in self.archives.values() {
+            self.open.entry(*id).and_modify(|conn| conn.is_crowded = is_crowded(*id));
         }
     }
 

@@ -67,6 +67,12 @@ impl Speeds {
         self.theirs.get(&archive).is_some_and(|&speed| self.is_thin_speed(speed))
     }
 
+    /// How long an archive's uplink takes to carry this much. One that has not said is taken to be like ours.
+    pub fn time_for(&self, archive: ConnId, bytes: u64) -> Duration {
+        let speed = self.theirs.get(&archive).copied().or(self.ours).unwrap_or(AMPLE_BYTES_PER_S);
+        Duration::from_millis(bytes.saturating_mul(1000) / speed.max(1))
+    }
+
     fn is_thin_speed(&self, speed: u64) -> bool {
         self.thin_up_to.is_some_and(|limit| speed <= limit)
     }

@@ -42,6 +42,7 @@ fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> 
         (conn.is_being_checked(), conn.is_thin, succession(cx.roster, gateway, cx.me(), conn.peer))
     });
     dialable.truncate(STANDBYS);
+    dialable.retain(|(_, conn)| !conn.is_crowded);
     if let Contents::Small { .. } = contents {
         let near_rtt = cx.conns.near_rtt();
         dialable.retain(|(_, conn)| conn.least_rtt <= near_rtt);
@@ -50,6 +51,14 @@ fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> 
 }
 
 impl Transfer {
+    /// While our line is full, partners are chosen by their lines, and what had been forwarded would be wasted.
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
+        if is_crowded {
+            self.outbound.values_mut().for_each(|outbound| outbound.turns.clear());
+        }
+    }
+
     /// A publisher's upload has grown by this many bytes.
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, lane: Lane, bytes: u64) {
         let Some(staged) = self.staged(publisher.conn, lane) else { return };
@@ -59,7 +68,7 @@ impl Transfer {
             Contents::Small { .. } => cx.now >= staged.offered_at + SLOW_UPLOAD,
             Contents::Large { id, .. } => !self.is_proposed(id),
         };
-        if earned == 0 || !is_worth_it {
+        if earned == 0 || !is_worth_it || self.is_crowded {
             return;
         }
         for standby in standbys_for(cx, publisher.id, staged.contents) {

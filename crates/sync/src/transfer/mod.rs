@@ -3,13 +3,15 @@
 //! The batch comes last, because it holds the page, and a page must follow its bodies. Until then the
 //! bytes are unverified, and wait in memory or in a spool file.
 //!
-//! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `send` reads
-//! parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
+//! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `push` puts first copies
+//! in a `queue`, and `send` reads parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
 //! arriving already.
 
 mod accept;
 mod duplicates;
 mod forward;
+mod push;
+mod queue;
 mod receive;
 mod send;
 mod spooler;
@@ -20,6 +22,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub(crate) use self::duplicates::LEAST_BYTES_PER_S;
+pub(crate) use self::push::Outline;
 pub(crate) use self::send::UNASKED_BYTES;
 use accept::Arrival;
 pub(crate) use accept::{Hashed, Stored, VerifiedParcel};
@@ -49,13 +52,23 @@ pub(crate) struct Transfer {
     cold: Vec<(Arrival, Bodies, Now)>,
     /// The size of the last upload that there was no room for, and when it was offered.
     turned_away: Option<(u64, Now)>,
+    /// First copies fill our line, so nothing is forwarded.
+    is_crowded: bool,
 }
 
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, spooler, cold, turned_away) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), spooler, cold, turned_away }
+        let (inbound, outbound, spooler, cold, turned_away, is_crowded) = Default::default();
+        Self {
+            inbound,
+            outbound,
+            staging: Staging::new(store.spools()),
+            spooler,
+            cold,
+            turned_away,
+            is_crowded,
+        }
     }
 
     /// Goes on with whatever was waiting for the disk.

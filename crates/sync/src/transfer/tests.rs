@@ -149,7 +149,7 @@ fn a_small_batch_is_forwarded_only_once_it_has_been_slow_to_arrive() {
         }
         let (cx, more) = (&mut scene.kit.cx(), &sample.body[10_000..40_000]);
         scene.transfer.on_data(cx, scene.gateway, Lane::Urgent, more).unwrap();
-        scene.transfer.transmit(cx, standby, crate::line::Priority::Urgent, &mut out, usize::MAX);
+        scene.transfer.transmit(cx, standby, crate::line::Priority::Low, &mut out, usize::MAX);
         let forwarded = frames(&out).into_iter().flat_map(|frame| match frame {
             Frame::Message(Message::Forward(forward)) => forward.bytes,
             _ => panic!("nothing else is due"),
@@ -229,7 +229,9 @@ fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
     let (Scene { mut kit, mut transfer, .. }, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
     let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
     sample.put(&mut kit.store);
-    (0..2).for_each(|_| transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), 1_000));
+    (0..2).for_each(|_| {
+        transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), Outline::of(&sample.batch))
+    });
     transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
     let kinds = frames(&out).into_iter().map(|frame| match frame {
         Frame::Message(Message::Offer { .. }) => "offer",
@@ -247,7 +249,7 @@ fn nothing_is_kept_for_a_connection_that_has_closed() {
     let closed = scene.gateway.conn;
     scene.upload(&sample, 0, 10).unwrap();
     scene.redial();
-    scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), 1_000);
+    scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), Outline::of(&sample.batch));
     assert!(!scene.transfer.is_sending(closed) && !scene.transfer.is_receiving(closed));
 }
 

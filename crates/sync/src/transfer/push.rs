@@ -1,0 +1,114 @@
+//! Queuing first copies for partners, in the order of their priorities.
+
+use blindmesh_seal::{Batch, BatchRef, MachineId};
+
+use super::Transfer;
+use super::queue::{Item, Queue};
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::limits::LANE_BATCHES;
+use crate::line::Priority;
+use crate::wire::{Contents, Lane, Message};
+
+/// A backlog is cut into larger batches than this, so a smaller one is a live write, or a backlog's end.
+const FRESH_BYTES: u64 = 32 << 10;
+pub(super) const PUSH_LANES: [Lane; 3] = [Lane::Newest, Lane::Urgent, Lane::UrgentLarge];
+
+/// What has to be known of a batch to say where it goes, and how soon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Outline {
+    pub contents: Contents,
+    /// The length of the batch and its bodies.
+    pub size: u64,
+    /// That of its first copies.
+    pub priority: Priority,
+}
+
+impl Outline {
+    pub fn of(batch: &Batch) -> Self {
+        use blindmesh_seal::Priority::{HeldBack, High, Low, Normal};
+        let size = batch.body_bytes() + batch.bytes().len() as u64;
+        let priority = match batch.priority() {
+            High | Normal if size <= FRESH_BYTES => Priority::Fresh,
+            High => Priority::High,
+            Normal => Priority::Urgent,
+            Low | HeldBack => Priority::Low,
+        };
+        Self { contents: Contents::of(batch), size, priority }
+    }
+
+    /// What is fresh has a lane to itself, so it does not wait even for a parcel that has begun.
+    fn lane(self) -> Lane {
+        match (self.contents, self.priority) {
+            (Contents::Large { .. }, _) => Lane::UrgentLarge,
+            (_, Priority::Fresh) => Lane::Newest,
+            _ => Lane::Urgent,
+        }
+    }
+}
+
+impl Transfer {
+    fn push_queues(&self, conn: ConnId) -> impl Iterator<Item = &Queue> {
+        self.outbound.get(&conn).into_iter().flat_map(|it| PUSH_LANES.map(|lane| &it.lanes[lane as usize]))
+    }
+
+    /// Whether [`push`](Self::push) would take one more batch.
+    pub fn can_push(&self, conn: ConnId) -> bool {
+        self.push_queues(conn).all(|queue| queue.items().len() < LANE_BATCHES)
+    }
+
+    /// Queues a batch for a partner, which will sign for it.
+    pub fn push(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, outline: Outline) {
+        if cx.conns.get(conn).is_some() && self.can_push(conn) {
+            let lanes = &mut self.outbound.entry(conn).or_default().lanes;
+            lanes[outline.lane() as usize].add(Item::Push(batch, outline));
+            cx.wake(conn);
+        }
+    }
+
+    /// An archive asks for a batch, ahead of further copies. If we cannot send it, somebody else will.
+    pub fn on_pull(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) {
+        if self.pushed_bytes(conn, batch).is_none()
+            && let Ok(found) = cx.store.batch(&batch)
+        {
+            self.push(cx, conn, batch, Outline::of(&found));
+        }
+    }
+
+    /// How much of a producer's upload a partner has been forwarded, and so need not be pushed.
+    pub fn forwarded_bytes(&self, conn: ConnId, producer: MachineId, contents: Contents) -> u64 {
+        self.outbound.get(&conn).map_or(0, |outbound| outbound.hinted(contents, producer))
+    }
+
+    /// What a partner has yet to be pushed, of at least this priority.
+    pub fn unpushed_bytes(&self, conn: ConnId, priority: Priority) -> u64 {
+        self.push_queues(conn).map(|queue| queue.unsent_bytes(priority)).sum()
+    }
+
+    /// How much of a batch a partner has been sent, if some of it is still waiting.
+    pub fn pushed_bytes(&self, conn: ConnId, batch: BatchRef) -> Option<u64> {
+        self.push_queues(conn).find_map(|queue| {
+            let place = queue.place_of(batch)?;
+            Some(queue.open.as_ref().filter(|_| place == 0).map_or(0, |open| open.sent))
+        })
+    }
+
+    /// The batches that are queued for partners behind another.
+    pub fn waiting_pushes(&self) -> impl Iterator<Item = (ConnId, BatchRef)> {
+        self.outbound.keys().flat_map(|&conn| {
+            let items = self.push_queues(conn).flat_map(|queue| queue.items().iter().skip(1));
+            items.filter_map(move |item| Some((conn, item.batch()?)))
+        })
+    }
+
+    /// A partner need no longer be sent a batch.
+    pub fn unpush(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) {
+        let Some(outbound) = self.outbound.get_mut(&conn) else { return };
+        for lane in PUSH_LANES {
+            let queue = &mut outbound.lanes[lane as usize];
+            if queue.place_of(batch).and_then(|place| queue.withdraw(place..place + 1)).is_some() {
+                cx.send(conn, &Message::Abort(lane));
+            }
+        }
+    }
+}
