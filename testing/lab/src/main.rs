@@ -38,6 +38,9 @@ struct Run {
     /// On packet links, the hosts take TCP Fast Open, as they do once the Debian package is installed
     #[arg(long)]
     fast_open: bool,
+    /// Also says where the longest waits went. Every node then keeps a debug log
+    #[arg(long)]
+    trace: bool,
     /// Also draws the drain against its floor, as SVG
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
@@ -115,6 +118,7 @@ impl Run {
             keep_files: self.keep,
             quiet_spell: self.quiet_spell,
             patience: self.patience,
+            trace: self.trace,
             verbose: true,
             ..Options::new(self.binary.as_ref().map_or_else(beside_us, std::path::absolute)?)
         })

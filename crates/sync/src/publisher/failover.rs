@@ -107,7 +107,7 @@ impl Publisher {
         let Some(session) = &mut self.session else { return };
         if cx.role == Role::Gateway {
             tracing::debug!(?hedge, "dialling a rival");
-            session.watch().begin_hedge(hedge);
+            session.watch().begin_hedge(cx.now, hedge);
             self.route.call_off_dials(cx);
             cx.wake_by(cx.now);
         } else if cx.conns.archives().nth(1).is_some() {

@@ -357,6 +357,11 @@ impl Session {
         self.watch.hedge(cx.conns.get(self.conn)?)
     }
 
+    /// If we are hedging against silence: when that began, and when we noticed it.
+    pub fn silence(&self, cx: &Cx) -> Option<(Now, Now)> {
+        self.watch.silence(cx.conns.get(self.conn)?)
+    }
+
     /// Whether the archive has said nothing lately.
     pub fn is_quiet(&self, cx: &Cx) -> bool {
         cx.conns.get(self.conn).is_some_and(|open| cx.now > open.heard_at + PROGRESS)

@@ -93,6 +93,7 @@ pub(super) struct Watch {
     /// When we asked for a prompt word, and how long that may take, until something is heard.
     prompt: Option<(Now, Duration)>,
     hedge: Option<Hedge>,
+    hedged_at: Now,
     /// How much later its answers may be, for the queue that it says it has.
     queue_wait: Duration,
     /// How late it has been in all, since we last had nothing to publish.
@@ -155,8 +156,14 @@ impl Watch {
         self.lateness = Duration::ZERO;
     }
 
-    pub fn begin_hedge(&mut self, hedge: Hedge) {
-        self.hedge = Some(hedge);
+    pub fn begin_hedge(&mut self, now: Now, hedge: Hedge) {
+        (self.hedge, self.hedged_at) = (Some(hedge), now);
+    }
+
+    /// If we are hedging against silence: when that began, and when we noticed it.
+    pub fn silence(&self, open: &Conn) -> Option<(Now, Now)> {
+        let Hedge::Silent(heard_at) = self.hedge(open)? else { return None };
+        Some((self.waiting_since?.max(heard_at), self.hedged_at))
     }
 
     /// The hedge, unless the archive has just ended it by speaking.

@@ -29,6 +29,13 @@ pub struct Wait {
     round_trips: Duration,
 }
 
+impl Wait {
+    /// When it began.
+    pub fn start(&self) -> Instant {
+        self.start
+    }
+}
+
 /// The waits of each gateway, in the order in which its objects were replicated.
 #[derive(Debug)]
 pub struct Waits(Vec<Vec<Wait>>);
@@ -49,6 +56,11 @@ impl Waits {
     /// Every wait.
     pub fn iter(&self) -> impl Iterator<Item = &Wait> {
         self.0.iter().flatten()
+    }
+
+    /// Each gateway's number, and its waits.
+    pub fn by_gateway(&self) -> impl Iterator<Item = (usize, &[Wait])> {
+        self.0.iter().map(Vec::as_slice).enumerate()
     }
 
     /// Each object's floor, or what the archives' lines need for it if that is more.

@@ -6,7 +6,7 @@ use super::stage::Stage;
 use super::watch::{Metered, Repairs, RosterNews};
 use crate::dataset::Phase;
 use crate::harness::{Role, side_by_side};
-use crate::measure::{DiskFloor, Spread, Waits, disk_bytes, own_cpu};
+use crate::measure::{Activities, DiskFloor, Spread, Trace, Waits, disk_bytes, own_cpu};
 use crate::record::{Answer, Fate};
 use crate::report::{ByRole, Counts, Curve, IdleBytes, LabCost, LiveWait, Moment, Report};
 use crate::workload::Name;
@@ -126,7 +126,13 @@ impl Stage {
             lab: lab_cost(setup, *self.record.slowest_nudge.lock(), &played),
             timeline: self.timeline(&played),
             curve: Curve::new(waits.iter().map(|wait| wait.wait_s), waits.iter().map(|wait| wait.floor_s)),
+            trace: self.options.trace.then(|| self.trace(&waits)),
         }
+    }
+
+    fn trace(&self, waits: &Waits) -> Trace {
+        let logs = self.of(Role::Gateway).map(|gateway| Activities::parse(&gateway.node.log()));
+        Trace::new(waits, &Vec::from_iter(logs))
     }
 
     fn link_kind(&self) -> &'static str {

@@ -58,6 +58,8 @@ pub struct Options {
     pub quiet_spell: Duration,
     /// How long anything may stand still before the run gives up on it.
     pub patience: Duration,
+    /// Whether to say where the longest waits went. Every node then keeps a debug log.
+    pub trace: bool,
     /// Variables for every process.
     pub env: Vec<(String, String)>,
     /// Whether to tell standard error how far the run is.
@@ -78,6 +80,7 @@ impl Options {
             keep_files: false,
             quiet_spell: Duration::ZERO,
             patience: Duration::from_secs(60),
+            trace: false,
             env: Vec::new(),
             verbose: false,
             interrupt: Arc::default(),

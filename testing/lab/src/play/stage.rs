@@ -78,6 +78,7 @@ impl Stage {
             .env
             .iter()
             .fold(Launcher::new(&options.binary)?, |it, (key, value)| it.with_env(key, value));
+        let launcher = if options.trace { launcher.with_env("BLINDMESH_LOG", "debug") } else { launcher };
         let mut fleet = Fleet::empty(launcher, &options.work_dir)?;
         if options.keep_files {
             fleet.keep_files();

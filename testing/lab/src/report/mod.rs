@@ -11,7 +11,7 @@ use serde::Serialize;
 pub use curve::Curve;
 
 use crate::check::{Evidence, Promise, Verdict};
-use crate::measure::Spread;
+use crate::measure::{Spread, Trace};
 use crate::workload::FleetSize;
 
 /// What a run found. `Display` gives the table.
@@ -57,6 +57,7 @@ pub struct Report {
     pub lab: LabCost,
     pub timeline: Vec<Moment>,
     pub curve: Curve,
+    pub trace: Option<Trace>,
 }
 
 impl Report {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::{ByRole, Census, Counts, LabCost, Report};
-use crate::measure::Spread;
+use crate::measure::{Group, Spent, Spread, Trace};
 use crate::workload::FleetSize;
 
 const LABEL_WIDTH: usize = 28;
@@ -19,6 +19,7 @@ impl fmt::Display for Report {
         writeln!(f, "{new} new objects ({}) over {history} of history\n", bytes(new_payload_bytes as f64))?;
         write!(f, "{}", self.curve)?;
         section(f, "The drain", &self.drain())?;
+        self.trace.iter().try_for_each(|trace| write_trace(f, trace))?;
         section(f, "Costs", &self.costs())?;
         section(f, "Live load", &self.live())?;
         section(f, "Faults", &self.faults())?;
@@ -132,6 +133,31 @@ fn section(f: &mut fmt::Formatter<'_>, title: &str, rows: &[Row]) -> fmt::Result
     }
     let mut rows = rows.iter().filter_map(|(label, value)| Some((label, value.as_ref()?)));
     rows.try_for_each(|(label, value)| writeln!(f, "  {label:<LABEL_WIDTH$}{value}"))
+}
+
+fn write_trace(f: &mut fmt::Formatter<'_>, trace: &Trace) -> fmt::Result {
+    let groups = [
+        ("All objects, and those furthest behind their floors", &trace.all),
+        ("The slowest 1%", &trace.slowest),
+        ("The slowest 1% of fresh readings", &trace.slowest_fresh),
+        ("The worst 1% of gateways", &trace.worst_gateways),
+    ];
+    for (title, Group { mean, examples }) in groups {
+        writeln!(f, "\n{title}\n  {:<LABEL_WIDTH$}{}", "mean", spent(mean))?;
+        for it in examples {
+            let time_of_day = it.from.split_once('T').map_or("", |(_, time)| time);
+            writeln!(f, "  {:<LABEL_WIDTH$}{}", format!("{} {time_of_day}", it.gateway), spent(&it.spent))?;
+        }
+    }
+    Ok(())
+}
+
+/// The longest activities come first, and those under 1% are left out.
+fn spent(Spent { wait_s, floor_s, on }: &Spent) -> String {
+    let mut parts = Vec::from_iter(on.iter().filter(|(_, time)| **time >= wait_s / 100.0));
+    parts.sort_by(|a, b| b.1.total_cmp(a.1));
+    let parts = Vec::from_iter(parts.iter().map(|(activity, time)| format!("{activity} {time:.2}")));
+    format!("{wait_s:.2} s (floor {floor_s:.2}): {}", parts.join(", "))
 }
 
 fn some(count: u64) -> Option<String> {
