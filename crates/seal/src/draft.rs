@@ -2,15 +2,20 @@
 
 use crate::{
     AccessRecord, Batch, BatchId, CapsuleId, Chain, Era, Item, LabelVersion, MachineId, MeshId, ObjectId,
-    SUITE, Signature, Signer,
-    batch::header::{BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OUTBOX_START, HAS_PREV, IS_BEFORE_LIVES},
+    Priority, SUITE, Signature, Signer,
+    batch::header::{
+        BATCH_VERSION, HAS_COVER, HAS_OLD_LABELS, HAS_OPTIONAL_FIELDS, HAS_OUTBOX_START, HAS_PREV,
+        IS_BEFORE_LIVES,
+    },
     batch::id_of,
+    batch::optional::{self, Optional},
     era::MAX_ERA_BYTES,
     layout::{flag, put_u16, put_varint, varint_len},
 };
 
 /// The most that a batch has besides its items: the longest header, and the signature.
-pub const BATCH_OVERHEAD_BYTES: usize = 80 + 32 + 34 + MAX_ERA_BYTES + 9 + Signature::BYTES;
+pub const BATCH_OVERHEAD_BYTES: usize =
+    80 + 32 + 34 + MAX_ERA_BYTES + 9 + optional::MAX_WRITTEN_BYTES + Signature::BYTES;
 
 /// An [`Item`] that is not in a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,13 +64,33 @@ pub struct Draft {
     pub outbox_start: Option<u64>,
     /// Whether a build saved them whose capsules named no earlier lives. See [`Batch::has_life`].
     pub is_before_lives: bool,
+    /// That of their outbox.
+    pub priority: Priority,
+    /// How much greater their [ordinals](Batch::ordinal) are than their positions.
+    pub lead: i64,
 }
 
 impl Draft {
     /// A draft with no objects yet.
     pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
-        let (items, records, era, outbox_start, is_before_lives) = Default::default();
-        Self { first, capsule, first_link, items, records, era, outbox_start, is_before_lives }
+        let (items, records, era, outbox_start, is_before_lives, priority, lead) = Default::default();
+        Self {
+            first,
+            capsule,
+            first_link,
+            items,
+            records,
+            era,
+            outbox_start,
+            is_before_lives,
+            priority,
+            lead,
+        }
+    }
+
+    /// See [`Batch::ordinal`].
+    pub fn ordinal(&self) -> u64 {
+        self.first.saturating_add_signed(self.lead)
     }
 
     /// Signs the batch. A `cover` seals the records a second time, under its next link, so that a
@@ -109,11 +134,14 @@ impl Draft {
         has_cover: bool,
     ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
+        let optional = Optional { priority: self.priority, ordinal: self.ordinal() };
+        let has_optional = optional != Optional::none(self.first);
         let flags = flag(HAS_PREV, prev.is_some())
             | flag(HAS_COVER, has_cover)
             | flag(HAS_OLD_LABELS, has_old_labels)
             | flag(HAS_OUTBOX_START, self.outbox_start.is_some())
             | flag(IS_BEFORE_LIVES, self.is_before_lives && !has_old_labels)
+            | flag(HAS_OPTIONAL_FIELDS, has_optional)
             | self.era.flags();
         out.extend_from_slice(&[BATCH_VERSION, SUITE]);
         put_varint(out, flags);
@@ -124,6 +152,9 @@ impl Draft {
         self.era.put(out);
         if let Some(start) = self.outbox_start {
             put_varint(out, self.first.checked_sub(start).expect("an outbox begins before its objects"));
+        }
+        if has_optional {
+            optional.put(out, self.first);
         }
     }
 

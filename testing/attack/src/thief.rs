@@ -66,7 +66,7 @@ impl Forged {
         } else {
             Contents::Small { first: self.batch.first(), size }
         };
-        Message::Offer { lane, contents, offset: 0, producer: None }
+        Message::Offer { lane, contents, offset: 0, producer: None, priority: Default::default() }
     }
 
     /// The frames of its whole parcel.

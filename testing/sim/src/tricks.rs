@@ -195,7 +195,13 @@ impl World {
             Message::Served(_) if has(Drips) => {
                 self.liar.as_mut()?.dripping.insert((process, conn));
                 let (contents, producer) = (self.made_up_object(), self.any_producer());
-                message = Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer: Some(producer) };
+                message = Message::Offer {
+                    lane: Lane::Bulk,
+                    contents,
+                    offset: 0,
+                    producer: Some(producer),
+                    priority: Default::default(),
+                };
             }
             Message::Progress(bytes) if has(AdmitsSlowly) => *bytes = (120 * age.as_secs()).min(*bytes),
             Message::Receipts { .. } if has(AdmitsSlowly) || has(ClaimsAQueue) => return None,

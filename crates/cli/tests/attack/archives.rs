@@ -158,7 +158,16 @@ fn parcels_that_never_end(line: &mut Intruder, _: &Roster) -> io::Result<()> {
             producer[..8].copy_from_slice(&n.to_be_bytes());
             let (contents, producer) =
                 (Contents::Small { first: 0, size: 2 }, Some(MachineId::from_bytes(producer)));
-            wire::put_message(&mut out, &Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer });
+            wire::put_message(
+                &mut out,
+                &Message::Offer {
+                    lane: Lane::Bulk,
+                    contents,
+                    offset: 0,
+                    producer,
+                    priority: Default::default(),
+                },
+            );
             wire::put_data(&mut out, Lane::Bulk, &[0]);
         }
         line.write(&out)
@@ -307,7 +316,10 @@ fn a_storms_uploads_cost_an_empty_archive_none_of_the_long_lists_of_the_others()
     let mut upload = Vec::new();
     for lane in Lane::ALL {
         let contents = Contents::Small { first: 0, size: SIZE as u64 };
-        wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });
+        wire::put_message(
+            &mut upload,
+            &Message::Offer { lane, contents, offset: 0, producer: None, priority: Default::default() },
+        );
         vec![0; SIZE - 1].chunks(1 << 16).for_each(|chunk| wire::put_data(&mut upload, lane, chunk));
     }
     let send = |key, bytes: &[u8]| {
@@ -335,7 +347,13 @@ fn it_cannot_write_to_a_laptops_disk_what_was_never_asked_for() {
     let fleet = Fleet::running(BINARY, 1, 4, 1).unwrap();
     let (lair, analyst) = (Lair::seize(&fleet), &fleet["analyst-0"]);
     let contents = Contents::Large { id: ObjectId::of(b""), size: 1 << 26 };
-    let mut junk = frames([Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer: None }]);
+    let mut junk = frames([Message::Offer {
+        lane: Lane::Bulk,
+        contents,
+        offset: 0,
+        producer: None,
+        priority: Default::default(),
+    }]);
     (0..512).for_each(|_| wire::put_data(&mut junk, Lane::Bulk, &[1; 1 << 16]));
     let mut line = lair.catch(analyst);
     _ = line.write(&junk).and_then(|()| line.settle());

@@ -53,7 +53,13 @@ fn a_stolen_gateways_floods_take_bounded_memory_while_honest_objects_are_replica
     };
     let offer = |n: u128| {
         let contents = Contents::Large { id: ObjectId::of(&n.to_le_bytes()), size: 1 << 20 };
-        Message::Offer { lane: Lane::UrgentLarge, contents, offset: 0, producer: None }
+        Message::Offer {
+            lane: Lane::UrgentLarge,
+            contents,
+            offset: 0,
+            producer: None,
+            priority: Default::default(),
+        }
     };
     let floods = [
         frames((0..100_000).map(Message::Ping)),
@@ -96,7 +102,13 @@ fn thousands_who_upload_at_once_take_bounded_memory_and_are_all_served() {
     drop(spy);
 
     let contents = Contents::Small { first: 0, size: SIZE as u64 };
-    let mut upload = frames([Message::Offer { lane: Lane::Urgent, contents, offset: 0, producer: None }]);
+    let mut upload = frames([Message::Offer {
+        lane: Lane::Urgent,
+        contents,
+        offset: 0,
+        producer: None,
+        priority: Default::default(),
+    }]);
     vec![0; SIZE].chunks(8 << 10).for_each(|chunk| wire::put_data(&mut upload, Lane::Urgent, chunk));
     let (most, rest) = upload.split_at(SIZE - 1_000);
     let mut crowd: Vec<_> =

@@ -11,7 +11,7 @@ mod saver;
 mod tests;
 mod upload;
 
-use blindmesh_seal::{ObjectId, Part};
+use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
 pub use held::Gatherer;
@@ -38,6 +38,8 @@ pub struct Meta {
     pub checksum: Option<blindmesh_seal::Checksum>,
     /// HTTP headers to give back with the object: lower-case names, and their values.
     pub headers: Vec<(String, String)>,
+    /// Without one, a gateway goes by the object's size. It chooses a log, and is not sealed.
+    pub priority: Option<Priority>,
 }
 
 /// An object that is durably on this machine's disk.

@@ -117,7 +117,7 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(size);
         }
-        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers } = meta;
+        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority: _ } = meta;
         let label = Label {
             name,
             time_ns: now_ns(),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::header::{BATCH_VERSION, Place, read_flags};
 use crate::layout::Fields;
-use crate::{Batch, BatchId, BatchRef, Domain, Era, Error, MachineId, MeshId, Point, Signature};
+use crate::{Batch, BatchId, BatchRef, Domain, Era, Error, MachineId, MeshId, Point, Priority, Signature};
 
 /// The signed head of a batch: its producer, its positions, its predecessor, and the hash of all else.
 ///
@@ -94,6 +94,16 @@ impl Head {
     /// See [`Batch::outbox_start`].
     pub fn outbox_start(&self) -> Option<u64> {
         self.place.outbox_start
+    }
+
+    /// Which of its producer's logs it is in.
+    pub fn priority(&self) -> Priority {
+        self.place.optional.priority
+    }
+
+    /// See [`Batch::ordinal`].
+    pub fn ordinal(&self) -> u64 {
+        self.place.optional.ordinal
     }
 }
 

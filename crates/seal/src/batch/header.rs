@@ -1,6 +1,7 @@
 //! The fields before a batch's items, in each version of the format.
 
-use super::{Account, LOSS_LOG, MAX_BATCH_OBJECTS, Missed, optional};
+use super::optional::Optional;
+use super::{Account, LOSS_LOG, MAX_BATCH_OBJECTS, Missed};
 use crate::layout::Fields;
 use crate::{BatchId, CapsuleId, Era, Error, LabelVersion, MAX_LINKS, MAX_POSITION, MachineId, SUITE, era};
 
@@ -13,7 +14,7 @@ pub(crate) const HAS_PREV: u64 = 1;
 pub(crate) const HAS_COVER: u64 = 2;
 pub(crate) const HAS_OLD_LABELS: u64 = 4;
 pub(crate) const HAS_OUTBOX_START: u64 = 32;
-const HAS_OPTIONAL_FIELDS: u64 = 64;
+pub(crate) const HAS_OPTIONAL_FIELDS: u64 = 64;
 pub(super) const IS_ACCOUNT: u64 = 128;
 pub(crate) const IS_BEFORE_LIVES: u64 = 256;
 
@@ -26,6 +27,7 @@ pub(super) struct Place {
     pub prev: Option<BatchId>,
     pub era: Option<Era>,
     pub outbox_start: Option<u64>,
+    pub optional: Optional,
 }
 
 /// What opens a batch's items.
@@ -89,8 +91,15 @@ impl Header {
     fn read_earlier_loss(fields: &mut Fields) -> Result<Self, Error> {
         let (producer, lost) = (MachineId::from_bytes(fields.array()?), Missed::read(fields)?);
         let first = LOSS_LOG + lost.position;
-        let place =
-            Place { producer, first, count: 1, prev: None, era: Some(Era::default()), outbox_start: None };
+        let place = Place {
+            producer,
+            first,
+            count: 1,
+            prev: None,
+            era: Some(Era::default()),
+            outbox_start: None,
+            optional: Optional::none(first),
+        };
         Ok(Self { place, keying: Keying::NONE, contents_at: None, account: Some(Account::of(lost).into()) })
     }
 
@@ -106,7 +115,15 @@ impl Header {
             _ => Some(Era::read(fields, flags)?),
         };
         Ok(Self {
-            place: Place { producer, first, count, prev, era, outbox_start: None },
+            place: Place {
+                producer,
+                first,
+                count,
+                prev,
+                era,
+                outbox_start: None,
+                optional: Optional::none(first),
+            },
             keying: Keying::new(chain, cover, flags),
             contents_at: None,
             account: None,
@@ -127,8 +144,12 @@ impl Place {
         let outbox_start = fields.optional(flags & HAS_OUTBOX_START != 0, |fields| {
             first.checked_sub(fields.varint()?).ok_or(Error::OutOfBounds("position"))
         })?;
-        fields.optional(flags & HAS_OPTIONAL_FIELDS != 0, optional::skip)?;
-        Ok(Self { producer, first, count, prev, era, outbox_start })
+        let optional = if flags & HAS_OPTIONAL_FIELDS != 0 {
+            Optional::read(fields, first)?
+        } else {
+            Optional::none(first)
+        };
+        Ok(Self { producer, first, count, prev, era, outbox_start, optional })
     }
 }
 

@@ -3,7 +3,7 @@
 mod account;
 mod head;
 pub(crate) mod header;
-mod optional;
+pub(crate) mod optional;
 
 use std::{fmt, sync::Arc};
 
@@ -15,7 +15,7 @@ use header::{Header, Keying, Place};
 
 use crate::{
     AccessRecord, BatchId, BatchRef, CapsuleId, Domain, Dot, Era, Error, Label, LabelVersion, MachineId,
-    MeshId, ObjectId, OwnedItem, Point, Signature, layout::Fields, object, saturating_usize, small,
+    MeshId, ObjectId, OwnedItem, Point, Priority, Signature, layout::Fields, object, saturating_usize, small,
 };
 
 /// An object with more ciphertext than this is alone in its batch. Any other batch's objects total no more.
@@ -275,6 +275,17 @@ impl Batch {
     /// is that outbox's. A batch before version 4 does not say.
     pub fn outbox_start(&self) -> Option<u64> {
         self.0.place.outbox_start
+    }
+
+    /// Which of its producer's logs it is in.
+    pub fn priority(&self) -> Priority {
+        self.0.place.optional.priority
+    }
+
+    /// Its first object's number among all that its disk has saved, in any log. The others' follow.
+    /// Ordinals order the objects of one era. While a disk has one log, they are its positions.
+    pub fn ordinal(&self) -> u64 {
+        self.0.place.optional.ordinal
     }
 
     /// Whether its capsule says what was saved before it. Until `313f794` none did, so those objects are no part of any proof.

@@ -134,7 +134,8 @@ impl Upload<'_> {
         let contents = flight.contents();
         let offset = flight.choose_start(self.session.resume_at(contents));
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
-        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
+        let priority = flight.cut.draft.priority;
+        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None, priority });
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(cx.now));
         if flight.begin_attempt(offset) {
             self.route.on_success();

@@ -1,5 +1,6 @@
 use blindmesh_seal::{
     BATCH_OVERHEAD_BYTES, Batch, BatchId, CHAIN_LINKS, Error as FormatError, Head, ObjectKey, OwnedItem,
+    Priority,
 };
 use blindmesh_unseal::{Error, decrypt, object_key, object_keys, open_label};
 
@@ -34,6 +35,39 @@ fn every_link_of_a_chain_opens_in_any_order() {
         assert_eq!(names(&mesh, &batch, &keys).unwrap(), ["a", "bb", "ccc"].repeat(7));
         let key = object_key(&batch, 20, &seed, None).unwrap();
         assert_eq!(decrypt(mesh.id, batch.producer(), &key, last).unwrap(), b"ccc");
+    }
+}
+
+#[test]
+fn a_batch_and_its_head_say_their_priority_and_a_normal_one_costs_nothing() {
+    let mut mesh = Mesh::new();
+    let generation = mesh.generation(1);
+    let mut chain = mesh.chain(&generation);
+    let (mut draft, _) = mesh.save(&mut chain, &["a"]);
+    let plain_len = draft.sign(&mesh.gateway, None, None).bytes().len();
+    for priority in Priority::ALL {
+        draft.priority = priority;
+        let batch = Batch::verify(mesh.id, draft.sign(&mesh.gateway, None, None).bytes().clone()).unwrap();
+        let head = Head::verify(mesh.id, batch.head().bytes().clone()).unwrap();
+        assert_eq!((batch.priority(), head.priority()), (priority, priority));
+        assert_eq!(batch.bytes().len() - plain_len, if priority.is_normal() { 0 } else { 4 });
+        assert_eq!(priority.to_string().parse(), Ok(priority));
+    }
+}
+
+#[test]
+fn a_batch_of_any_log_says_its_ordinal() {
+    let mut mesh = Mesh::new();
+    let generation = mesh.generation(1);
+    let mut chain = mesh.chain(&generation);
+    let (mut draft, _) = mesh.save(&mut chain, &["a"]);
+    for (priority, ordinal) in Priority::ALL.into_iter().flat_map(|it| [(it, 0), (it, 900), (it, 1 << 52)]) {
+        draft.first = priority.first_position() + 900;
+        draft.lead = ordinal - draft.first.cast_signed();
+        let batch = Batch::verify(mesh.id, draft.sign(&mesh.gateway, None, None).bytes().clone()).unwrap();
+        let head = Head::verify(mesh.id, batch.head().bytes().clone()).unwrap();
+        assert_eq!([batch.ordinal(), head.ordinal()], [ordinal.cast_unsigned(); 2]);
+        assert_eq!(Priority::at(batch.first()), priority);
     }
 }
 

@@ -65,6 +65,8 @@ fn the_longest_header_and_each_item_take_the_bytes_that_are_planned_for() {
     let draft = Draft {
         first: MAX_POSITION - 3,
         outbox_start: Some(0),
+        priority: blindmesh_seal::Priority::Low,
+        lead: -1,
         is_before_lives: true,
         era: Era { id, heard: Some(heard) },
         ..draft(&[(127, 127), (128, 128), (20_000, 40)])

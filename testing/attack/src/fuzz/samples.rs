@@ -76,7 +76,13 @@ fn rare_messages() -> Vec<Message> {
     let others = [
         Message::KnownRecords(CAST.roster.ids().take(1).collect()),
         Message::Records { records: Vec::new(), heads: Some(Heads::default()) },
-        Message::Offer { lane: Lane::Bulk, contents: large, offset: 0, producer: Some(producer) },
+        Message::Offer {
+            lane: Lane::Bulk,
+            contents: large,
+            offset: 0,
+            producer: Some(producer),
+            priority: Default::default(),
+        },
         Message::Propose { lane: Lane::UrgentLarge, batch, id, size: 300_000 },
         Message::Abort(Lane::Urgent),
         forward(large),

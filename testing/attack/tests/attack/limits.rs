@@ -43,11 +43,17 @@ fn an_archive_that_replays_a_batch_which_it_withholds_does_not_spend_the_gateway
     let producer = Some(upload.batch.producer());
     // While one lane has the spool, another can "resume" at the end, with no bodies.
     let (lane, offset, mut replay) = (Lane::UrgentLarge, upload.batch.body_bytes(), Vec::new());
-    wire::put_message(&mut replay, &Message::Offer { lane, contents, offset, producer });
+    wire::put_message(
+        &mut replay,
+        &Message::Offer { lane, contents, offset, producer, priority: Default::default() },
+    );
     wire::put_batch(&mut replay, lane, upload.batch.bytes());
     for &victim in honest {
         let line = ring.break_in(hostile, victim);
-        ring.say(line, &Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer });
+        ring.say(
+            line,
+            &Message::Offer { lane: Lane::Bulk, contents, offset: 0, producer, priority: Default::default() },
+        );
         (0..100).for_each(|_| ring.write(line, &replay));
         ring.hang_up(line);
     }
@@ -91,7 +97,10 @@ fn what_an_archive_forwards_in_a_gateways_name_does_not_spend_its_allowance() {
 fn begin_upload(ring: &mut Ring, line: Line, lane: Lane, size: usize) -> usize {
     let id = ObjectId::of(format!("{line:?} {lane:?}").as_bytes());
     let contents = Contents::Large { id, size: size as u64 + 1 };
-    ring.say(line, &Message::Offer { lane, contents, offset: 0, producer: None });
+    ring.say(
+        line,
+        &Message::Offer { lane, contents, offset: 0, producer: None, priority: Default::default() },
+    );
     for chunk in vec![0; size].chunks(DATA_FRAME_BYTES) {
         let mut frame = Vec::new();
         wire::put_data(&mut frame, lane, chunk);

@@ -19,7 +19,16 @@ fn contents_of(forged: &Forged) -> Contents {
 
 fn send_part(ring: &mut Ring, line: Line, contents: Contents, at: usize, name: MachineId, bytes: &[u8]) {
     let (lane, mut out) = (Lane::UrgentLarge, Vec::new());
-    wire::put_message(&mut out, &Message::Offer { lane, contents, offset: at as u64, producer: Some(name) });
+    wire::put_message(
+        &mut out,
+        &Message::Offer {
+            lane,
+            contents,
+            offset: at as u64,
+            producer: Some(name),
+            priority: Default::default(),
+        },
+    );
     wire::put_data(&mut out, lane, bytes);
     ring.write(line, &out);
 }

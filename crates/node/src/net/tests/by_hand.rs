@@ -78,7 +78,16 @@ impl Scene {
         let mut out = self.hello(wire::VERSION, self.archive.mesh());
         let Parcel { capsule, batch, contents, body } = parcel;
         let lane = if matches!(contents, Contents::Large { .. }) { Lane::UrgentLarge } else { Lane::Urgent };
-        wire::put_message(&mut out, &Message::Offer { lane, contents: *contents, offset: 0, producer: None });
+        wire::put_message(
+            &mut out,
+            &Message::Offer {
+                lane,
+                contents: *contents,
+                offset: 0,
+                producer: None,
+                priority: Default::default(),
+            },
+        );
         body.chunks(16 << 10).for_each(|piece| wire::put_data(&mut out, lane, piece));
         wire::put_message(&mut out, &Message::Capsule(Keyed::from(capsule.to_bytes())));
         wire::put_batch(&mut out, lane, batch);
@@ -216,7 +225,10 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
         },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);
-    wire::put_message(&mut upload, &Message::Offer { lane, contents, offset: 0, producer: None });
+    wire::put_message(
+        &mut upload,
+        &Message::Offer { lane, contents, offset: 0, producer: None, priority: Default::default() },
+    );
     wire::put_data(&mut upload, lane, &body[..SENT as usize]);
 
     let mut old = scene.send(&scene.gateway, &[upload, visit.clone()].concat()).await;
