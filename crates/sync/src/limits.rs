@@ -128,6 +128,10 @@ pub const CUT_SHORT_BYTES: usize = 16 * MIB;
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].
 pub const UNMADE_SPOOLS_PER_MEMBER: usize = 64;
+/// A backlog is cut into larger batches than this, so one that is no larger is a live write, or a backlog's end.
+pub const FRESH_BYTES: u64 = 32 << 10;
+/// However crowded its archive, a gateway may have this much awaiting receipts.
+pub const LEAST_GRANT_BYTES: u64 = 256 << 10;
 /// Batches that an archive is collecting from one archive for another.
 pub const COLLECTIONS: usize = 8_192;
 /// Batches queued in one lane of a connection.

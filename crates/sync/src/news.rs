@@ -66,6 +66,7 @@ pub(crate) enum News {
         conn: ConnId,
         batch: BatchRef,
         outline: Outline,
+        since: Now,
     },
     /// A partner need no longer be sent it.
     Unpush {

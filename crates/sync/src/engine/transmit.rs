@@ -86,6 +86,7 @@ impl Engine {
 
     fn take_turn(&mut self, peer: Peer, priority: Priority, room_bytes: usize, out: &mut Vec<u8>) {
         let conn = peer.conn;
+        self.uplink.note_push(cx!(self), conn, priority, self.transfer.next_push(conn, priority));
         let (start, turn_bytes) = (out.len(), self.uplink.begin_turn(cx!(self), conn, priority));
         if turn_bytes > 0 {
             self.take_control(conn, out, turn_bytes);

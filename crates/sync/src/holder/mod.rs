@@ -9,6 +9,7 @@
 
 mod bookings;
 mod collect;
+mod crowding;
 mod frontier;
 mod gathering;
 mod partners;
@@ -25,8 +26,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
+pub(crate) use bookings::Booking;
 use bookings::Bookings;
 use collect::Collections;
+use crowding::Crowding;
 pub(crate) use frontier::Known;
 pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
@@ -56,6 +59,7 @@ pub(crate) struct Holder {
     usual_wait: UsualWait,
     bookings: Bookings,
     collections: Collections,
+    crowding: Crowding,
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
@@ -98,8 +102,8 @@ impl Holder {
         }
     }
 
-    pub fn on_booked(&mut self, now: Now, conn: ConnId, queue_ms: u32, uploads_ms: u32) {
-        self.bookings.on_booked(now, conn, queue_ms, uploads_ms);
+    pub fn on_booked(&mut self, conn: ConnId, booking: Booking) {
+        self.bookings.on_booked(conn, booking);
     }
 
     /// Whether our visitors bring more than our line passes on.
@@ -114,6 +118,10 @@ impl Holder {
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
         self.bookings.forget(conn);
+        if self.crowding.forget(conn) {
+            let left = self.relays.values().filter(|relay| relay.publisher == Some(conn));
+            left.for_each(|relay| relay.withdraw_unbegun_pushes(cx, view));
+        }
         self.drop_failed_collections(cx);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));
         for id in self.relays.keys().copied().collect::<Vec<_>>() {
@@ -126,7 +134,9 @@ impl Holder {
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tell_if_consulted(cx);
-        self.bookings.keep_house(cx, view, self.visits.awaited_bytes(view));
+        let uploads = self.visits.uploads(cx, view);
+        self.bookings.keep_house(cx, view, &uploads);
+        self.crowding.keep_house(cx, view, &mut self.bookings, uploads);
         self.drop_failed_collections(cx);
         self.withdraw_overtaken_pushes(cx, view);
         self.tend_relays(cx, view);

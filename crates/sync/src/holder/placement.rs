@@ -16,8 +16,8 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Priority;
-use crate::peers::{Conn, affinity};
-use crate::statement::VerifiedReceipt;
+use crate::peers::{Conn, affinity, standbys};
+use crate::statement::{VerifiedReceipt, prefix};
 
 /// What a chain costs beyond its lines: the carrier's fsync, and two round trips.
 const HOP: Duration = Duration::from_millis(200);
@@ -31,21 +31,41 @@ pub(super) struct Placement<'a, 'b> {
     /// Those that have signed, or that we count on to.
     holders: BTreeSet<MachineId>,
     near_rtt: Duration,
+    /// None for a live write, which goes to the nearest.
+    standbys: Vec<ConnId>,
+    /// How long the batch would wait for our line.
+    queue: Duration,
 }
 
 /// How good a partner is. Lower is better, and earlier fields count first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    is_last_choice: bool,
-    lacks_it: bool,
-    shares_site: bool,
-    /// How long its line would keep the batch waiting, in steps of [`SHORT_QUEUE`].
-    delay: u128,
-    is_thin: bool,
+    fitness: Fitness,
     lacks_start: bool,
+    /// Zero, unless our line has a queue.
+    lot: u64,
+    is_crowded: bool,
+    is_thin: bool,
+    is_no_standby: bool,
     is_queuing: bool,
     is_far: bool,
     affinity: u64,
+}
+
+/// The part of a rank that is never given up for speed.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Fitness {
+    is_last_choice: bool,
+    lacks_it: bool,
+    shares_site: bool,
+}
+
+/// A lot, of which the lowest wins. The chance of that is in inverse proportion to the `cost`. Archives choose at the same
+/// moment and by the same figures, so if each took the cheapest, all would take the same.
+pub(super) fn draw(dice: u64, cost: f64) -> u64 {
+    let uniform = prefix(blake3::hash(&dice.to_le_bytes()).as_bytes()) as f64 / u64::MAX as f64;
+    // The bits of floats that are not negative sort as the floats do.
+    (uniform.ln() * cost).abs().to_bits()
 }
 
 impl<'a, 'b> Placement<'a, 'b> {
@@ -59,7 +79,11 @@ impl<'a, 'b> Placement<'a, 'b> {
         let signed = relay.receipts.iter().map(VerifiedReceipt::signer);
         let pending = relay.pending().filter_map(|conn| Some(cx.conns.get(conn)?.peer));
         let holders = signed.chain(pending).chain(will_sign.then(|| cx.me())).collect();
-        Self { cx, view, bookings, relay, holders, near_rtt: cx.conns.near_rtt() }
+        let priority = relay.priority();
+        let standbys =
+            if priority == Priority::Fresh { Vec::new() } else { standbys(cx, relay.batch.producer) };
+        let (near_rtt, queue) = (cx.conns.near_rtt(), our_queue(cx, view, priority));
+        Self { cx, view, bookings, relay, holders, near_rtt, standbys, queue }
     }
 
     /// The next archive to ask, if one more is needed, and whether it has the batch already.
@@ -74,17 +98,19 @@ impl<'a, 'b> Placement<'a, 'b> {
         let candidates = self.candidates().filter(|(_, open)| may_send || self.has_it(open));
         let (rank, conn) =
             candidates.map(|(conn, open)| (self.rank(conn, open, Duration::ZERO), conn)).min()?;
-        Some((conn, !rank.lacks_it))
+        Some((conn, !rank.fitness.lacks_it))
     }
 
     /// The partner that should be sent the only copy that we send, if any should.
     pub fn carrier(&self) -> Option<ConnId> {
-        if self.holders.len() != 1 || self.our_time() <= HOP {
+        if self.holders.len() != 1 || self.relay.priority() == Priority::Fresh || self.our_time() <= HOP {
             return None;
         }
-        let rank = |(conn, open)| (self.rank(conn, open, self.bookings.queue_at(conn, self.cx.now)), conn);
-        let (best, conn) = self.candidates().map(rank).min()?;
-        (best.lacks_it && !best.is_last_choice && self.is_quicker_through(conn)).then_some(conn)
+        let rank = |(conn, open)| (self.rank(conn, open, self.time_at(conn)), conn);
+        let quicker = self.candidates().filter(|&(conn, _)| self.time_at(conn) + HOP < self.our_time());
+        let ((carrier, conn), (best, _)) = (quicker.map(rank).min()?, self.candidates().map(rank).min()?);
+        (best.fitness.lacks_it && carrier.fitness == best.fitness && self.is_quicker_through(conn))
+            .then_some(conn)
     }
 
     /// Whether the third copy would come sooner from this partner than from us.
@@ -102,7 +128,7 @@ impl<'a, 'b> Placement<'a, 'b> {
 
     /// How long ours would.
     pub fn our_time(&self) -> Duration {
-        our_queue(self.cx, self.view, self.priority()) + self.view.uplink.time_for(self.size())
+        self.queue + self.bookings.coming_queue(self.cx.now) + self.view.uplink.time_for(self.size())
     }
 
     fn candidates(&self) -> impl Iterator<Item = (ConnId, &'a Conn)> {
@@ -117,16 +143,21 @@ impl<'a, 'b> Placement<'a, 'b> {
     fn rank(&self, conn: ConnId, open: &Conn, queue: Duration) -> Rank {
         let Self { cx, view, relay, .. } = *self;
         let forwarded_bytes = self.forwarded_bytes(conn);
-        let bytes =
-            view.transfer.unpushed_bytes(conn, self.priority()) + self.size().saturating_sub(forwarded_bytes);
-        let delay = queue + self.bookings.uploads_at(conn, cx.now) + view.speeds.time_for(conn, bytes);
+        let bytes = view.transfer.unpushed_bytes(conn, relay.priority())
+            + self.size().saturating_sub(forwarded_bytes);
+        let delay = queue + self.bookings.time_down(view, conn, cx.now, bytes);
+        let dice = prefix(relay.batch.id.as_bytes()) ^ prefix(open.peer.as_bytes());
         Rank {
-            is_last_choice: view.claims.is_last_choice(cx, open) || relay.fickle.contains(&open.peer),
-            lacks_it: !self.has_it(open),
-            shares_site: self.holders_at_site_of(open.peer) > 0,
-            delay: delay.as_millis() / SHORT_QUEUE.as_millis(),
+            fitness: Fitness {
+                is_last_choice: view.claims.is_last_choice(cx, open) || relay.fickle.contains(&open.peer),
+                lacks_it: !self.has_it(open),
+                shares_site: self.holders_at_site_of(open.peer) > 0,
+            },
+            lacks_start: 2 * forwarded_bytes < self.size(),
+            lot: if self.queue > SHORT_QUEUE { draw(dice, delay.as_secs_f64()) } else { 0 },
+            is_crowded: open.is_crowded,
             is_thin: open.is_thin,
-            lacks_start: forwarded_bytes == 0,
+            is_no_standby: !self.standbys.contains(&conn),
             is_queuing: view.load.is_queuing(conn),
             is_far: open.least_rtt > self.near_rtt,
             affinity: affinity(relay.batch.producer, open.peer),
@@ -152,9 +183,5 @@ impl<'a, 'b> Placement<'a, 'b> {
 
     fn size(&self) -> u64 {
         self.relay.size()
-    }
-
-    fn priority(&self) -> Priority {
-        self.relay.outline.map_or(Priority::Urgent, |outline| outline.priority)
     }
 }

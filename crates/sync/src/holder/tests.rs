@@ -340,7 +340,13 @@ fn a_push_that_waits_is_withdrawn_once_its_partner_has_the_batch_even_if_the_rel
         scene.store_from(scene.gateway);
         let (conn, batch, gateway) = (scene.pushed()[0], scene.sample.batch.reference(), scene.gateway.conn);
         for batch in [Sample::new(GATEWAYS[1], 0, 10).batch.reference(), batch] {
-            scene.transfer.push(&mut scene.kit.cx(), conn, batch, Outline::of(&scene.sample.batch));
+            scene.transfer.push(
+                &mut scene.kit.cx(),
+                conn,
+                batch,
+                Outline::of(&scene.sample.batch),
+                crate::Now::ZERO,
+            );
         }
         if is_relay_over {
             scene.call(|holder, cx, view| holder.on_closed(cx, view, gateway));

@@ -7,11 +7,12 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_u32};
 use blindmesh_store::WriteNumber;
 
+use super::bookings::Upload;
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, PROGRESS, QUEUE_STEP, progress_in_queue};
+use crate::limits::{COPIES, FRESH_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
 use crate::peers::Conn;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
@@ -39,13 +40,24 @@ impl Visits {
         cx.conns.get(conn).map(|_| self.visitors.entry(conn).or_default())
     }
 
-    /// What the visitors that are at work have yet to send.
-    pub fn awaited_bytes(&self, view: View) -> u64 {
-        let at_work =
-            self.visitors.iter().filter(|&(&conn, it)| it.relays > 0 || view.transfer.is_receiving(conn));
-        at_work
-            .map(|(&conn, it)| it.backlog_ends_at_bytes.saturating_sub(view.transfer.received_bytes(conn)))
-            .sum()
+    /// The gateways that are at work, and have more to send.
+    pub fn uploads(&self, cx: &Cx, view: View) -> Vec<Upload> {
+        let mut uploads = Vec::new();
+        for (&conn, visitor) in &self.visitors {
+            let awaited_bytes = visitor.awaited_bytes(view, conn);
+            let is_at_work = visitor.relays > 0 || view.transfer.is_receiving(conn);
+            if awaited_bytes > 0
+                && is_at_work
+                && cx.conns.peer(conn).is_some_and(|it| it.role == Role::Gateway)
+            {
+                uploads.push(Upload {
+                    conn,
+                    awaited_bytes,
+                    turnaround: visitor.progress_every.max(PROGRESS),
+                });
+            }
+        }
+        uploads
     }
 
     pub fn forget(&mut self, conn: ConnId) {
@@ -229,14 +241,19 @@ impl Holder {
 }
 
 impl Visitor {
+    fn awaited_bytes(&self, view: View, conn: ConnId) -> u64 {
+        self.backlog_ends_at_bytes.saturating_sub(view.transfer.received_bytes(conn))
+    }
+
     fn lacks_quorum(&self) -> bool {
         self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
     }
 
-    /// Tells a gateway which archives are fast, once on each connection. Unless our own line is thin, that
-    /// matters only if an upload fails over, so an empty sync is spared it.
+    /// Tells a gateway which archives to turn to, once on each connection. Unless our own line is thin, that
+    /// matters only if a backlog fails over, so a small sync is spared it.
     fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
-        let is_wanted = view.speeds.ours_if_thin().is_some() || view.transfer.received_bytes(conn) > 0;
+        let is_wanted = view.speeds.ours_if_thin().is_some()
+            || self.backlog_ends_at_bytes.max(view.transfer.received_bytes(conn)) > FRESH_BYTES;
         if self.has_visited
             && !self.is_referred
             && is_wanted

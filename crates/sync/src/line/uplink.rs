@@ -75,6 +75,11 @@ struct Flow {
     /// When it took its place, and how much it has got through since.
     since: Now,
     arrived_bytes: u64,
+    /// The queue is in the order of these.
+    due: Now,
+    /// Since when the first copy that it is sending has waited. It then takes its next place when it next asks for a turn.
+    push: Option<Now>,
+    has_used_place: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +108,9 @@ impl Flow {
             stalls_at: cx.now,
             since: cx.now,
             arrived_bytes: 0,
+            due: cx.now,
+            push: None,
+            has_used_place: false,
         }
     }
 
@@ -186,6 +194,28 @@ impl Uplink {
         self.queue[index].turn_bytes()
     }
 
+    /// Says, before a turn, since when a connection's first copy has waited, and how much of it has gone. Its places are
+    /// then by that age, and not at the back. So a large object is not passed again and again by what came later, and
+    /// yet falls back as it is served.
+    pub fn note_push(&mut self, cx: &Cx, conn: ConnId, priority: Priority, push: Option<(Now, u64)>) {
+        let index = self.join(cx, conn, priority);
+        let Some((since, sent_bytes)) = push else { return self.queue[index].push = None };
+        let due = cx.now.min(since + self.time_for(sent_bytes) / 2);
+        let flow = &mut self.queue[index];
+        if flow.push.replace(since) != Some(since) || flow.has_used_place {
+            self.move_to_place(cx.now, index, due);
+        }
+    }
+
+    fn move_to_place(&mut self, now: Now, index: usize, due: Now) {
+        let flow = Flow { due, has_used_place: false, ..self.queue.remove(index) };
+        let place = self.queue.partition_point(|other| other.due <= due);
+        self.queue.insert(place, flow);
+        if place != index {
+            self.handed_over_bytes = self.moving(now).map(Flow::cost_bytes).sum();
+        }
+    }
+
     /// A connection may not begin yet. Its peer is told of the wait, as of any other.
     pub fn hold(&mut self, cx: &mut Cx, conn: ConnId, priority: Priority) {
         let index = self.join(cx, conn, priority);
@@ -232,9 +262,10 @@ impl Uplink {
         flow.arrived_bytes += arrived_bytes;
         // It keeps its place for about a parcel, which is of no use to anybody until it is whole.
         if flow.arrived_bytes >= place_bytes {
-            (flow.since, flow.arrived_bytes) = (cx.now, 0);
-            self.queue[index..].rotate_left(1);
-            self.handed_over_bytes = self.moving(cx.now).map(Flow::cost_bytes).sum();
+            (flow.since, flow.arrived_bytes, flow.has_used_place) = (cx.now, 0, true);
+            if flow.push.is_none() {
+                self.move_to_place(cx.now, index, cx.now);
+            }
         }
         self.advance(cx);
     }

@@ -9,6 +9,7 @@ mod frames;
 mod hedge;
 mod lifecycle;
 mod sightings;
+mod standbys;
 mod tab;
 
 pub use self::lifecycle::first_of_the_commonest;
@@ -22,6 +23,7 @@ pub(crate) use dial::Dialler;
 pub use hedge::{Penalties, UsualWait};
 pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
+pub(crate) use standbys::standbys;
 
 use crate::statement::prefix;
 
@@ -33,6 +35,11 @@ pub fn affinity(producer: MachineId, archive: MachineId) -> u64 {
     let mixed =
         (prefix(producer.as_bytes()) ^ prefix(archive.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// Whether an archive can be dialled.
+pub(crate) fn listens(roster: &Roster, archive: MachineId) -> bool {
+    roster.member(archive).is_some_and(|member| member.address.is_some())
 }
 
 /// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Those at another site

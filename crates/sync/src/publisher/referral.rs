@@ -44,7 +44,9 @@ impl Referral {
     pub fn take(&mut self, cx: &mut Cx, named: &[u32]) {
         let archives =
             cx.roster.archives().map(|archive| archive.id).filter(|&id| Some(id) != self.struck_out);
-        let fast: Vec<_> = archives.filter(|&id| named.contains(&key_prefix(id))).take(named.len()).collect();
+        let mut fast: Vec<_> =
+            archives.filter(|&id| named.contains(&key_prefix(id))).take(named.len()).collect();
+        fast.sort_by_key(|&id| named.iter().position(|&prefix| prefix == key_prefix(id)));
         if self.fast != fast {
             self.fast = fast;
             self.starts_left.get_or_insert(STARTS);
@@ -59,6 +61,11 @@ impl Referral {
             self.struck_out = Some(archive);
             cx.save_state(FILE, self);
         }
+    }
+
+    /// Lower is better.
+    pub fn place_of(&self, archive: MachineId) -> usize {
+        self.fast.iter().position(|&id| id == archive).unwrap_or(usize::MAX)
     }
 
     pub fn names(&self, archive: MachineId) -> bool {

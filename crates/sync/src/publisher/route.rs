@@ -16,6 +16,7 @@ use super::watch::Backoff;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES, STANDBYS};
 use crate::peers::{Penalties, affinity, role_of, succession};
+use crate::statement::key_prefix;
 use crate::{ConnId, Now};
 
 /// This many failures in a row are retried at once. They are what a storm looks like.
@@ -29,6 +30,8 @@ const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 const FAST_OPEN_BYTES: u64 = 20_000;
 /// Nudges that keep calling off dials are heeded ever less often, down to this, so that a slow handshake can end.
 const LONGEST_NUDGE_PAUSE: Duration = Duration::from_secs(10);
+/// The least time between two moves. It doubles with each, so archives that pass us around cost few handshakes.
+const FIRST_MOVE_PAUSE: Duration = Duration::from_secs(1);
 const HOME_FILE: &str = "home";
 
 /// Whom a round of dials is for.
@@ -71,6 +74,11 @@ pub(super) struct Route {
     crawls: u32,
     /// We have left a thin archive for this backlog. If the next is thin too, no fast one is in reach.
     has_moved: bool,
+    /// How often a crowded archive has moved us during this backlog, and when one next may.
+    moves: u32,
+    next_move: Now,
+    /// Until then, the dial of a move has no rival: its archive was alive a moment ago, and another may be as crowded.
+    unraced_until: Now,
 }
 
 /// The line.
@@ -102,14 +110,14 @@ impl Route {
         };
         let is_out = !is_archive(cx, archive);
         let penalty = (cx.conns.tabs.is_shunned(archive), self.penalties.left(archive, cx.now));
-        (is_out, self.home != Some(archive), penalty, !self.referral.names(archive), place)
+        (is_out, self.home != Some(archive), penalty, self.referral.place_of(archive), place)
     }
 
     /// Whether an archive is home, or a standby to which home forwards an upload as it arrives.
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        let rank = |id| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
+        let rank = |id| (self.referral.place_of(id), succession(cx.roster, cx.me(), home, id));
         others.filter(|other| rank(other.id) < rank(archive)).count() < STANDBYS
     }
 
@@ -201,9 +209,26 @@ impl Route {
         !std::mem::replace(&mut self.has_moved, true)
     }
 
+    /// The archive whose key starts so, if we will go there at a crowded one's request.
+    pub fn agree_to_move(&mut self, cx: &Cx, to: u32) -> Option<MachineId> {
+        let archive = cx.roster.archives().find(|it| key_prefix(it.id) == to && it.address.is_some())?.id;
+        if cx.now < self.next_move || self.is_home(archive) || self.is_penalised(cx, archive) {
+            return None;
+        }
+        self.next_move = cx.now + FIRST_MOVE_PAUSE * (1 << self.moves.min(12));
+        self.moves = self.moves.saturating_add(1);
+        Some(archive)
+    }
+
+    /// The next session begins there, and stays even if its line is thin.
+    pub fn move_to(&mut self, cx: &Cx, archive: MachineId) {
+        self.unraced_until = cx.now + DIAL_STAGGER;
+        (self.home, self.thin, self.has_moved) = (Some(archive), None, true);
+    }
+
     /// There is nothing to publish.
     pub fn on_idle(&mut self) {
-        (self.has_moved, self.crawls) = (false, 0);
+        (self.has_moved, self.crawls, self.moves) = (false, 0, 0);
     }
 
     pub fn on_session_ended(&mut self, cx: &mut Cx, was_waiting: bool, next_visit: Now) {
@@ -287,6 +312,9 @@ impl Route {
     /// Dials the next archive of the round, if it is time.
     pub fn dial(&mut self, cx: &mut Cx, wanted: Wanted, backlog_bytes: u64) {
         if !self.dials.is_due(cx) {
+            return;
+        }
+        if matches!(wanted, Wanted::Home) && self.dials.is_dialling() && !cx.is_due(self.unraced_until) {
             return;
         }
         if self.dials.needs_round() {

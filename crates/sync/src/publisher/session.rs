@@ -7,6 +7,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
+use super::grant::Grant;
 use super::pace::Pace;
 use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
 use crate::cx::Cx;
@@ -46,6 +47,7 @@ pub(super) struct Session {
     /// What the latest welcome said.
     has_room: Option<bool>,
     was_referred: bool,
+    pub grant: Grant,
     /// Whether it has told of a queue, or of a thin line.
     has_given_excuse: bool,
     /// Whether the latest welcome asked us to stay and mend the archive, and how many have.
@@ -87,6 +89,7 @@ impl Session {
             next_visit: cx.now,
             has_room: None,
             was_referred: false,
+            grant: Grant::default(),
             has_given_excuse: false,
             is_mending: false,
             mending_visits: 0,

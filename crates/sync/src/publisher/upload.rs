@@ -126,6 +126,10 @@ impl Upload<'_> {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
         let is_taken = is_taken || self.is_kept_for_resume(index, lane);
+        let bytes = self.flights.get_mut(index).bytes();
+        if !self.session.grant.permits(self.flights, bytes) {
+            return false;
+        }
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || flight.rests_until.is_some() || !flight.is_new && !self.session.is_welcomed() {

@@ -18,7 +18,7 @@ use self::trial::Trial;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Uplink;
-use crate::peers::succession;
+use crate::peers::{listens, standbys, succession};
 use crate::statement::key_prefix;
 use crate::wire::Message;
 use crate::{ConnId, Now, UplinkStatus};
@@ -54,7 +54,7 @@ impl Speeds {
     /// An archive goes by what it remembers until its first trial is over. Gives that speed.
     pub fn start(&mut self, cx: &mut Cx) -> Option<u64> {
         let declared = cx.config.uplink_bytes_per_s.map(believed);
-        self.ours = declared.or(cx.load_state(FILE));
+        self.ours = declared.or(cx.load_state(FILE)).map(believed);
         self.next_trial = declared.is_none().then_some(cx.now);
         self.ours
     }
@@ -67,10 +67,18 @@ impl Speeds {
         self.theirs.get(&archive).is_some_and(|&speed| self.is_thin_speed(speed))
     }
 
-    /// How long an archive's uplink takes to carry this much. One that has not said is taken to be like ours.
+    pub fn is_known(&self, archive: ConnId) -> bool {
+        self.theirs.contains_key(&archive)
+    }
+
+    /// An archive that has not said is taken to be like us.
+    pub fn of(&self, archive: ConnId) -> u64 {
+        self.theirs.get(&archive).copied().or(self.ours).unwrap_or(AMPLE_BYTES_PER_S)
+    }
+
+    /// How long an archive's uplink takes to carry this much.
     pub fn time_for(&self, archive: ConnId, bytes: u64) -> Duration {
-        let speed = self.theirs.get(&archive).copied().or(self.ours).unwrap_or(AMPLE_BYTES_PER_S);
-        Duration::from_millis(bytes.saturating_mul(1000) / speed.max(1))
+        Duration::from_secs_f64(bytes as f64 / self.of(archive) as f64)
     }
 
     fn is_thin_speed(&self, speed: u64) -> bool {
@@ -82,18 +90,25 @@ impl Speeds {
         self.ours.filter(|&ours| self.is_thin_speed(ours))
     }
 
-    /// If any line is thin, the message that names the fast archives that a gateway should turn to. The first
-    /// that is not this one is its standby.
+    /// The message that names the archives that a gateway should turn to, in order: fast ones if our line is thin, and
+    /// otherwise this one and its standbys. `None` if the gateway's own order will do.
     pub fn referral(&self, cx: &Cx, gateway: MachineId) -> Option<Message> {
         let thin_bytes_per_s = self.ours_if_thin();
         let (thin, mut fast): (Vec<_>, Vec<_>) = self.dialable(cx).partition(|it| self.is_thin_speed(it.1));
-        if thin.is_empty() && thin_bytes_per_s.is_none() {
-            return None;
+        fast.sort_by_cached_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
+        let mut named: Vec<_> = fast.into_iter().map(|(archive, _)| archive).take(COPIES).collect();
+        if thin_bytes_per_s.is_none() {
+            let standbys =
+                standbys(cx, gateway).into_iter().filter_map(|conn| Some(cx.conns.get(conn)?.peer));
+            named = std::iter::once(cx.me()).chain(standbys).collect();
+            let others = cx.roster.archives().filter(|it| it.id != cx.me() && it.address.is_some());
+            let its_own_choice =
+                others.map(|it| it.id).min_by_key(|&it| succession(cx.roster, gateway, cx.me(), it));
+            if thin.is_empty() && named.get(1).is_none_or(|&first| Some(first) == its_own_choice) {
+                return None;
+            }
         }
-        fast.sort_by_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
-        let ourselves = thin_bytes_per_s.is_none().then(|| cx.me());
-        let named = ourselves.into_iter().chain(fast.into_iter().map(|(archive, _)| archive));
-        Some(Message::Refer { archives: named.take(COPIES).map(key_prefix).collect(), thin_bytes_per_s })
+        Some(Message::Refer { archives: named.into_iter().map(key_prefix).collect(), thin_bytes_per_s })
     }
 
     pub fn on_greeted(&self, cx: &mut Cx, archive: ConnId) {
@@ -137,7 +152,7 @@ impl Speeds {
     pub fn keep_house(&mut self, cx: &mut Cx, uplink: &Uplink) {
         self.advance_trial(cx, uplink);
         let mut speeds: Vec<_> = self.dialable(cx).map(|(_, speed)| speed).collect();
-        speeds.extend(self.ours.filter(|_| listens(cx, cx.me())));
+        speeds.extend(self.ours.filter(|_| listens(cx.roster, cx.me())));
         speeds.sort_unstable_by(|a, b| b.cmp(a));
         // Fewer liars than this cannot make an honest line look thin.
         let enough = COPIES.max(speeds.len().div_ceil(THIN_FACTOR));
@@ -148,7 +163,7 @@ impl Speeds {
     fn dialable(&self, cx: &Cx) -> impl Iterator<Item = (MachineId, u64)> {
         let known =
             cx.conns.archives().filter_map(|(conn, open)| Some((open.peer, *self.theirs.get(&conn)?)));
-        known.filter(|&(archive, _)| listens(cx, archive))
+        known.filter(|&(archive, _)| listens(cx.roster, archive))
     }
 
     fn advance_trial(&mut self, cx: &mut Cx, uplink: &Uplink) {
@@ -172,10 +187,6 @@ impl Speeds {
     }
 }
 
-fn believed(speed: u64) -> u64 {
-    speed.min(AMPLE_BYTES_PER_S)
-}
-
-fn listens(cx: &Cx, archive: MachineId) -> bool {
-    cx.roster.member(archive).is_some_and(|member| member.address.is_some())
+pub(crate) fn believed(speed: u64) -> u64 {
+    speed.clamp(1, AMPLE_BYTES_PER_S)
 }

@@ -14,12 +14,12 @@ use super::WRITES;
 use super::spooler::bytes_by_archive;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
+use crate::Refusal;
 use crate::cx::Cx;
-use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES, STANDBYS};
-use crate::peers::{Peer, succession};
+use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
+use crate::peers::{Peer, standbys};
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Forward, Lane, Message};
-use crate::{ConnId, Refusal};
 
 /// Small objects that arrive sooner than this are cheap to send again, and are not forwarded.
 const SLOW_UPLOAD: Duration = Duration::from_millis(500);
@@ -31,23 +31,6 @@ fn frame_bytes(contents: Contents) -> usize {
         Contents::Small { .. } => DATA_FRAME_BYTES / 4,
         Contents::Large { .. } => DATA_FRAME_BYTES,
     }
-}
-
-/// The archives that a gateway would try after this one. Small objects are not worth a copy of their own, so they
-/// go only to those that are near enough to be our partners.
-fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> {
-    let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
-    let mut dialable: Vec<_> = cx.conns.archives().filter(|(_, conn)| listens(conn.peer)).collect();
-    dialable.sort_by_cached_key(|(_, conn)| {
-        (conn.is_being_checked(), conn.is_thin, succession(cx.roster, gateway, cx.me(), conn.peer))
-    });
-    dialable.truncate(STANDBYS);
-    dialable.retain(|(_, conn)| !conn.is_crowded);
-    if let Contents::Small { .. } = contents {
-        let near_rtt = cx.conns.near_rtt();
-        dialable.retain(|(_, conn)| conn.least_rtt <= near_rtt);
-    }
-    dialable.into_iter().map(|(id, _)| id).collect()
 }
 
 impl Transfer {
@@ -71,7 +54,10 @@ impl Transfer {
         if earned == 0 || !is_worth_it || self.is_crowded {
             return;
         }
-        for standby in standbys_for(cx, publisher.id, staged.contents) {
+        for standby in standbys(cx, publisher.id) {
+            if cx.conns.get(standby).is_some_and(|open| open.is_crowded) {
+                continue;
+            }
             let turns = &mut self.outbound.entry(standby).or_default().turns;
             turns.extend(std::iter::repeat_n((publisher.conn, lane), earned.min(LANE_BATCHES - turns.len())));
             cx.wake(standby);

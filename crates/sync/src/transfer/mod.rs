@@ -26,7 +26,7 @@ pub(crate) use self::push::Outline;
 pub(crate) use self::send::UNASKED_BYTES;
 use accept::Arrival;
 pub(crate) use accept::{Hashed, Stored, VerifiedParcel};
-use blindmesh_seal::{Batch, LARGE_OBJECT_BYTES};
+use blindmesh_seal::{Batch, BatchRef, LARGE_OBJECT_BYTES};
 use blindmesh_store::Bodies;
 use receive::Inbound;
 use send::Outbound;
@@ -50,8 +50,12 @@ pub(crate) struct Transfer {
     spooler: Spooler,
     /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
     cold: Vec<(Arrival, Bodies, Now)>,
+    /// The same for batches that partners have pulled.
+    cold_pulls: BTreeMap<(ConnId, BatchRef), Now>,
     /// The size of the last upload that there was no room for, and when it was offered.
     turned_away: Option<(u64, Now)>,
+    /// All that publishers have ever uploaded.
+    uploaded_bytes: u64,
     /// First copies fill our line, so nothing is forwarded.
     is_crowded: bool,
 }
@@ -59,14 +63,17 @@ pub(crate) struct Transfer {
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, spooler, cold, turned_away, is_crowded) = Default::default();
+        let (inbound, outbound, spooler, cold, cold_pulls, turned_away, uploaded_bytes, is_crowded) =
+            Default::default();
         Self {
             inbound,
             outbound,
             staging: Staging::new(store.spools()),
             spooler,
             cold,
+            cold_pulls,
             turned_away,
+            uploaded_bytes,
             is_crowded,
         }
     }
@@ -74,6 +81,7 @@ impl Transfer {
     /// Goes on with whatever was waiting for the disk.
     pub fn on_warmed(&mut self, cx: &mut Cx) {
         self.store_cold_parcels(cx);
+        self.serve_cold_pulls(cx);
         self.retry(cx);
     }
 

@@ -1,17 +1,16 @@
 //! Queuing first copies for partners, in the order of their priorities.
 
 use blindmesh_seal::{Batch, BatchRef, MachineId};
+use blindmesh_store::Error;
 
 use super::Transfer;
 use super::queue::{Item, Queue};
-use crate::ConnId;
 use crate::cx::Cx;
-use crate::limits::LANE_BATCHES;
+use crate::limits::{COLD_WAIT, COLD_WAITERS, FRESH_BYTES, LANE_BATCHES};
 use crate::line::Priority;
 use crate::wire::{Contents, Lane, Message};
+use crate::{ConnId, Now};
 
-/// A backlog is cut into larger batches than this, so a smaller one is a live write, or a backlog's end.
-const FRESH_BYTES: u64 = 32 << 10;
 pub(super) const PUSH_LANES: [Lane; 3] = [Lane::Newest, Lane::Urgent, Lane::UrgentLarge];
 
 /// What has to be known of a batch to say where it goes, and how soon.
@@ -57,22 +56,45 @@ impl Transfer {
         self.push_queues(conn).all(|queue| queue.items().len() < LANE_BATCHES)
     }
 
-    /// Queues a batch for a partner, which will sign for it.
-    pub fn push(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, outline: Outline) {
+    /// Queues a batch for a partner, which will sign for it. It takes its place as if it had been queued `since` then.
+    pub fn push(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, outline: Outline, since: Now) {
         if cx.conns.get(conn).is_some() && self.can_push(conn) {
             let lanes = &mut self.outbound.entry(conn).or_default().lanes;
-            lanes[outline.lane() as usize].add(Item::Push(batch, outline));
+            lanes[outline.lane() as usize].add(Item::Push(batch, outline, since));
             cx.wake(conn);
         }
     }
 
     /// An archive asks for a batch, ahead of further copies. If we cannot send it, somebody else will.
     pub fn on_pull(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) {
-        if self.pushed_bytes(conn, batch).is_none()
-            && let Ok(found) = cx.store.batch(&batch)
-        {
-            self.push(cx, conn, batch, Outline::of(&found));
+        self.serve_pull(cx, conn, batch, cx.now + COLD_WAIT);
+    }
+
+    pub(super) fn serve_cold_pulls(&mut self, cx: &mut Cx) {
+        for ((conn, batch), deadline) in std::mem::take(&mut self.cold_pulls) {
+            self.serve_pull(cx, conn, batch, deadline);
         }
+    }
+
+    fn serve_pull(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef, deadline: Now) {
+        if self.pushed_bytes(conn, batch).is_some() {
+            return;
+        }
+        match cx.store.batch(&batch) {
+            Ok(found) => self.push(cx, conn, batch, Outline::of(&found), cx.now),
+            Err(Error::Cold) if cx.now < deadline && self.cold_pulls.len() < COLD_WAITERS => {
+                self.cold_pulls.insert((conn, batch), deadline);
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Since when a partner's next push of this priority has waited, and how much of it has gone.
+    pub fn next_push(&self, conn: ConnId, priority: Priority) -> Option<(Now, u64)> {
+        self.push_queues(conn)
+            .filter(|it| it.priority() == Some(priority))
+            .filter_map(Queue::first_push)
+            .min()
     }
 
     /// How much of a producer's upload a partner has been forwarded, and so need not be pushed.

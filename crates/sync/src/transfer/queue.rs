@@ -7,6 +7,7 @@ use blindmesh_seal::{Batch, BatchRef, ObjectId};
 use bytes::Bytes;
 
 use super::Outline;
+use crate::Now;
 use crate::cx::Cx;
 use crate::line::Priority;
 
@@ -31,8 +32,8 @@ pub(super) enum Proposal {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Item {
-    /// A first copy.
-    Push(BatchRef, Outline),
+    /// A first copy, and since when it has waited.
+    Push(BatchRef, Outline, Now),
     /// A further copy.
     Parcel(BatchRef),
     /// The batch without its bodies.
@@ -51,17 +52,21 @@ pub(super) struct Open {
 impl Item {
     pub fn batch(&self) -> Option<BatchRef> {
         match *self {
-            Self::Push(batch, _) | Self::Parcel(batch) | Self::Listing(batch) => Some(batch),
+            Self::Push(batch, ..) | Self::Parcel(batch) | Self::Listing(batch) => Some(batch),
             Self::Served(_) => None,
         }
     }
 
     fn priority(&self) -> Priority {
-        if let Self::Push(_, outline) = self { outline.priority } else { Priority::Bulk }
+        if let Self::Push(_, outline, _) = self { outline.priority } else { Priority::Bulk }
+    }
+
+    fn order(&self) -> (Priority, Option<Now>) {
+        (self.priority(), if let Self::Push(.., since) = *self { Some(since) } else { None })
     }
 
     fn pushed_bytes(&self) -> u64 {
-        if let Self::Push(_, outline) = self { outline.size } else { 0 }
+        if let Self::Push(_, outline, _) = self { outline.size } else { 0 }
     }
 }
 
@@ -90,9 +95,14 @@ impl Queue {
         self.pushed_bytes[..=priority as usize].iter().sum::<u64>().saturating_sub(sent_bytes)
     }
 
-    /// An item goes ahead of those of a lower priority that have not begun.
+    /// Since when the first push has waited, and how much of it has gone.
+    pub fn first_push(&self) -> Option<(Now, u64)> {
+        Some((self.items.front()?.order().1?, self.open.as_ref().map_or(0, |open| open.sent)))
+    }
+
+    /// An item goes ahead of younger ones, and those of a lower priority, unless they have begun.
     pub fn add(&mut self, item: Item) {
-        let behind = self.items.iter().rposition(|other| other.priority() <= item.priority());
+        let behind = self.items.iter().rposition(|other| other.order() <= item.order());
         self.items.insert(behind.map_or(self.has_begun().into(), |place| place + 1), item);
         self.pushed_bytes[item.priority() as usize] += item.pushed_bytes();
     }

@@ -115,6 +115,16 @@ impl Transfer {
         self.inbound.get(&conn).map_or(0, |inbound| inbound.received)
     }
 
+    /// All that publishers have ever uploaded.
+    pub fn uploaded_bytes(&self) -> u64 {
+        self.uploaded_bytes
+    }
+
+    /// The whole size of the parcels that are arriving on a connection, but of none more than `most`.
+    pub fn arriving_bytes(&self, conn: ConnId, most: u64) -> u64 {
+        self.arriving(conn).map(|staged| staged.contents.size().min(most)).sum()
+    }
+
     /// When any of a connection's lanes last moved.
     pub fn moved_at(&self, conn: ConnId) -> Now {
         self.inbound.get(&conn).map_or(Now::ZERO, |inbound| inbound.moved_at)
@@ -279,6 +289,7 @@ impl Transfer {
                 cx.close(sender.conn, true);
             }
         } else if lane != Lane::Bulk && !sender.is_archive() {
+            self.uploaded_bytes += bytes.len() as u64;
             self.forward_soon(cx, sender, lane, bytes.len() as u64);
         }
         Ok(())

@@ -230,7 +230,13 @@ fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
     let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
     sample.put(&mut kit.store);
     (0..2).for_each(|_| {
-        transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), Outline::of(&sample.batch))
+        transfer.push(
+            &mut kit.cx(),
+            partner.conn,
+            sample.batch.reference(),
+            Outline::of(&sample.batch),
+            crate::Now::ZERO,
+        )
     });
     transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
     let kinds = frames(&out).into_iter().map(|frame| match frame {
@@ -249,7 +255,13 @@ fn nothing_is_kept_for_a_connection_that_has_closed() {
     let closed = scene.gateway.conn;
     scene.upload(&sample, 0, 10).unwrap();
     scene.redial();
-    scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), Outline::of(&sample.batch));
+    scene.transfer.push(
+        &mut scene.kit.cx(),
+        closed,
+        sample.batch.reference(),
+        Outline::of(&sample.batch),
+        crate::Now::ZERO,
+    );
     assert!(!scene.transfer.is_sending(closed) && !scene.transfer.is_receiving(closed));
 }
 

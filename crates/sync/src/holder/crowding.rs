@@ -1,0 +1,110 @@
+//! What an archive asks of its gateways while they bring more than its line passes on.
+//!
+//! Each is granted a window, so that the queue here stays short. It is in proportion to what the gateway has left, so
+//! that all end together, and the line is full to the last. If this archive has much more than its share of the
+//! mesh's uploads, it also asks the gateways with the most left to move to others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::View;
+use super::bookings::{Bookings, Upload, our_queue};
+use super::placement::draw;
+use crate::cx::Cx;
+use crate::limits::{LEAST_GRANT_BYTES, PENALTY};
+use crate::line::Priority;
+use crate::peers::{affinity, listens};
+use crate::statement::key_prefix;
+use crate::wire::Message;
+use crate::{ConnId, Now};
+
+/// A window covers this much of queues, on top of the visitor's own round trips.
+const QUEUED: Duration = Duration::from_millis(500);
+/// A window is told again once it is wrong by this factor.
+const WINDOW_STEP: f64 = 1.5;
+/// Carriers even out smaller differences than this factor, for nothing.
+const FAIR_SHARE: f64 = 1.2;
+
+#[derive(Default)]
+pub(super) struct Crowding {
+    windows: BTreeMap<ConnId, u64>,
+    /// The gateways that have been asked to move, and when.
+    moving: BTreeMap<ConnId, Now>,
+}
+
+impl Crowding {
+    /// Says whether it had been asked to move.
+    pub fn forget(&mut self, conn: ConnId) -> bool {
+        self.windows.remove(&conn);
+        self.moving.remove(&conn).is_some()
+    }
+
+    /// Whether a gateway is taken to send no more here. It may refuse to move.
+    fn is_moving(&self, conn: ConnId, now: Now) -> bool {
+        self.moving.get(&conn).is_some_and(|&asked_at| now < asked_at + PENALTY)
+    }
+
+    pub fn keep_house(&mut self, cx: &mut Cx, view: View, bookings: &mut Bookings, mut uploads: Vec<Upload>) {
+        if !bookings.is_crowded(cx.now) {
+            let granted = Vec::from_iter(std::mem::take(&mut self.windows).into_keys());
+            return cx.send_all(&granted, &Message::Window(None));
+        }
+        uploads.retain(|upload| !self.is_moving(upload.conn, cx.now));
+        if bookings.has_heard_the_others(cx.now) {
+            self.shed(cx, view, bookings, &mut uploads);
+        }
+        self.grant_windows(cx, view, &uploads);
+    }
+
+    fn shed(&mut self, cx: &mut Cx, view: View, bookings: &mut Bookings, uploads: &mut Vec<Upload>) {
+        let mut ours = our_queue(cx, view, Priority::Low)
+            + view.uplink.time_for(uploads.iter().map(|it| it.awaited_bytes).sum());
+        let fair = bookings.mean_uploads(cx, view).mul_f64(FAIR_SHARE);
+        uploads.sort_by_key(|upload| std::cmp::Reverse(upload.awaited_bytes));
+        uploads.retain(|upload| {
+            let relief = view.uplink.time_for(upload.awaited_bytes);
+            let is_worth_it = ours > fair + upload.turnaround && relief > upload.turnaround / 2;
+            let to = is_worth_it.then(|| destination(cx, view, bookings, upload, ours)).flatten();
+            let Some((to, open)) = to.and_then(|to| Some((to, cx.conns.get(to)?))) else { return true };
+            tracing::debug!(to = cx.name_of(open.peer), ?ours, ?fair, ?relief, "asking a gateway to move");
+            bookings.add_upload(cx.now, to, view.speeds.time_for(to, upload.awaited_bytes));
+            cx.send(upload.conn, &Message::Move(key_prefix(open.peer)));
+            self.moving.insert(upload.conn, cx.now);
+            ours = ours.saturating_sub(relief);
+            false
+        });
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "a cast from a float saturates")]
+    fn grant_windows(&mut self, cx: &mut Cx, view: View, uploads: &[Upload]) {
+        let all_bytes: u64 = uploads.iter().map(|upload| upload.awaited_bytes).sum();
+        let time_left = view.uplink.time_for(all_bytes);
+        for upload in uploads {
+            let part = (upload.turnaround + QUEUED).div_duration_f64(time_left).min(1.0);
+            let bytes = (upload.awaited_bytes as f64 * part).max(LEAST_GRANT_BYTES as f64);
+            let is_news = match self.windows.get(&upload.conn) {
+                Some(&told) => !(told as f64 / WINDOW_STEP..told as f64 * WINDOW_STEP).contains(&bytes),
+                None => true,
+            };
+            if is_news && (bytes as u64) < upload.awaited_bytes {
+                self.windows.insert(upload.conn, bytes as u64);
+                cx.send(upload.conn, &Message::Window(Some((bytes / 1e3) as u32)));
+            }
+        }
+    }
+}
+
+/// An archive that would be done with an upload well before our line is with `ours`. Others choose at the same moment,
+/// by the same figures, so it is drawn by lot, in proportion to the bytes that each has room for.
+fn destination(cx: &Cx, view: View, bookings: &Bookings, upload: &Upload, ours: Duration) -> Option<ConnId> {
+    let gateway = cx.conns.get(upload.conn)?.peer;
+    let fit = cx.conns.archives().filter(|&(conn, open)| {
+        listens(cx.roster, open.peer) && view.speeds.is_known(conn) && !view.claims.is_last_choice(cx, open)
+    });
+    let lots = fit.filter_map(|(conn, open)| {
+        let needed = view.speeds.time_for(conn, upload.awaited_bytes);
+        let room = ours.checked_sub(bookings.uploads_at(conn, cx.now) + needed + upload.turnaround)?;
+        Some((draw(affinity(gateway, open.peer), needed.div_duration_f64(room)), conn))
+    });
+    lots.min().map(|(_, conn)| conn)
+}

@@ -1,0 +1,36 @@
+//! The two archives that stand by while a gateway uploads to this one.
+//!
+//! They are forwarded the upload as it arrives, they are the first choice as partners, and the gateway is told to turn to
+//! them. So a failover finds all that was sent, and nothing is sent for that purpose alone.
+
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+
+use super::{Conn, listens, succession};
+use crate::ConnId;
+use crate::cx::Cx;
+use crate::limits::STANDBYS;
+
+/// A receipt from farther away than this would cost more than a radio's round trip hides.
+const TOO_FAR: Duration = Duration::from_millis(200);
+/// Far archives are preferred only if they are one in this many, since between them they get a copy of everything.
+const FAR_SHARE: usize = 4;
+
+/// The best comes first. It is at another site, or far from us if ours is not declared, since neighbours fail together.
+pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
+    let class = |open: &Conn| (open.is_being_checked(), open.is_thin);
+    let mut ranked: Vec<_> = cx.conns.archives().filter(|(_, open)| listens(cx.roster, open.peer)).collect();
+    ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx.roster, gateway, cx.me(), open.peer)));
+    if cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none()) {
+        let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
+        let near_rtt = cx.conns.near_rtt();
+        let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
+        if let Some(first_far) = ranked[..alike].iter().position(is_far)
+            && FAR_SHARE * ranked[..alike].iter().filter(|it| is_far(it)).count() >= alike
+        {
+            ranked[..=first_far].rotate_right(1);
+        }
+    }
+    ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
+}
