@@ -14,13 +14,15 @@ use crate::line::Priority;
 use crate::peers::listens;
 use crate::speeds::believed;
 use crate::transfer::UNASKED_BYTES;
-use crate::wire::Message;
+use crate::wire::{Booked, Message};
 use crate::{ConnId, Now};
 
 /// A shorter queue is no reason to do anything differently.
 pub(super) const SHORT_QUEUE: Duration = Duration::from_millis(250);
 /// A crowded archive says so this often, and is believed for twice as long.
 const RETOLD_EVERY: Duration = Duration::from_secs(1);
+/// Lines that have nothing to spare still take copies in proportion to their speeds.
+const LEAST_SPARE_PART: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct Bookings {
@@ -47,21 +49,14 @@ pub(super) struct Upload {
 }
 
 /// What an archive has said of its line.
-#[derive(Clone, Copy)]
-pub(crate) struct Booking {
+#[derive(Clone, Copy, Default)]
+struct Booking {
+    is_crowded: bool,
     at: Now,
     queue: Duration,
     uploads: Duration,
-    /// How much more it can receive.
+    /// How fast it can take copies that it will not send on.
     spare_bytes_per_s: Option<u64>,
-}
-
-impl Booking {
-    pub fn new(at: Now, queue_ms: u32, uploads_ms: u32, spare_bytes_per_s: u64) -> Self {
-        let [queue, uploads] = [queue_ms, uploads_ms].map(|ms| Duration::from_millis(ms.into()));
-        let spare_bytes_per_s = Some(believed(spare_bytes_per_s));
-        Self { at, queue: queue.min(QUEUE_WAIT), uploads, spare_bytes_per_s }
-    }
 }
 
 /// How long our line needs for the first copies that would go ahead of one of this priority.
@@ -73,7 +68,14 @@ pub(super) fn our_queue(cx: &Cx, view: View, priority: Priority) -> Duration {
 
 /// Other archives' lines.
 impl Bookings {
-    pub fn on_booked(&mut self, conn: ConnId, booking: Booking) {
+    pub fn on_booked(&mut self, at: Now, conn: ConnId, booked: Booked) {
+        let booking = Booking {
+            at,
+            queue: Duration::from_millis(booked.queue_ms.into()).min(QUEUE_WAIT),
+            uploads: Duration::from_millis(booked.uploads_ms.into()),
+            spare_bytes_per_s: Some(believed(booked.spare_bytes_per_s)),
+            is_crowded: booked.is_crowded,
+        };
         self.theirs.insert(conn, booking);
     }
 
@@ -88,28 +90,28 @@ impl Bookings {
     /// How long an archive's line still needs for the first copies that it had queued. A crowded one's queue stays as it is.
     pub fn queue_at(&self, conn: ConnId, now: Now) -> Duration {
         let Some(booking) = self.theirs.get(&conn) else { return Duration::ZERO };
-        let is_draining = self.uploads_at(conn, now).is_zero();
+        let is_draining = !self.is_crowded_at(conn, now);
         if is_draining { (booking.at + booking.queue).saturating_sub(now) } else { booking.queue }
     }
 
-    /// How long it needs for what its visitors have yet to send. Zero, unless it is crowded.
+    pub fn is_crowded_at(&self, conn: ConnId, now: Now) -> bool {
+        self.recent(conn, now).is_some_and(|booking| booking.is_crowded)
+    }
+
+    /// How long it needs for its queue, and for what its visitors have yet to send.
     pub fn uploads_at(&self, conn: ConnId, now: Now) -> Duration {
         self.recent(conn, now).map_or(Duration::ZERO, |booking| booking.uploads)
     }
 
-    /// How long it takes to receive this much more. Unless it has said, its line is taken to be the same both ways.
-    pub fn time_down(&self, view: View, conn: ConnId, now: Now, bytes: u64) -> Duration {
-        match self.recent(conn, now).and_then(|booking| booking.spare_bytes_per_s) {
-            Some(bytes_per_s) => Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64),
-            None => view.speeds.time_for(conn, bytes),
-        }
+    /// How fast it can take copies that it will not send on.
+    pub fn spare_bytes_per_s(&self, view: View, conn: ConnId, now: Now) -> u64 {
+        let said = self.recent(conn, now).and_then(|booking| booking.spare_bytes_per_s);
+        said.unwrap_or(view.speeds.of(conn))
     }
 
     /// We have sent an archive a gateway, of which it has yet to know.
     pub fn add_upload(&mut self, now: Now, conn: ConnId, time: Duration) {
-        let idle =
-            Booking { at: now, queue: Duration::ZERO, uploads: Duration::ZERO, spare_bytes_per_s: None };
-        let booking = self.recent(conn, now).unwrap_or(idle);
+        let booking = self.recent(conn, now).unwrap_or(Booking { at: now, ..Booking::default() });
         self.theirs.insert(conn, Booking { uploads: booking.uploads + time, ..booking });
     }
 
@@ -139,7 +141,7 @@ impl Bookings {
 
     /// Whether the archives that the same storm has crowded have had the time to say so.
     pub fn has_heard_the_others(&self, now: Now) -> bool {
-        now >= self.crowded.start + HOUSEKEEPING
+        now >= self.crowded.start + 2 * HOUSEKEEPING
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx, view: View, uploads: &[Upload]) {
@@ -155,25 +157,36 @@ impl Bookings {
             let since = if self.is_crowded(cx.now) { self.crowded.start } else { cx.now };
             self.crowded = since..cx.now + 2 * RETOLD_EVERY;
         }
-        if self.is_crowded(cx.now) && cx.now >= self.next_word {
+        // A crowded archive would take us for idle, and send us gateways.
+        let may_be_misjudged = self.our_uploads > RETOLD_EVERY
+            && self.theirs.keys().any(|&conn| self.is_crowded_at(conn, cx.now));
+        let has_just_begun = self.is_crowded(cx.now) && self.crowded.start == cx.now;
+        let is_due = (self.is_crowded(cx.now) || may_be_misjudged) && cx.now >= self.next_word;
+        if has_just_begun || is_due {
             self.next_word = cx.now + RETOLD_EVERY;
-            tracing::debug!(?queue, uploads = ?self.our_uploads, "first copies fill the line");
-            cx.send_all(&cx.conns.archive_ids(), &self.word(cx.now, view, queue));
+            tracing::debug!(?queue, uploads = ?self.our_uploads, "the line is booked");
+            let mut told = cx.conns.archive_ids();
+            told.retain(|&conn| self.is_crowded(cx.now) || self.is_crowded_at(conn, cx.now));
+            cx.send_all(&told, &self.word(cx.now, view, queue));
         }
     }
 
     /// This goes ahead of a receipt, on which the partner decides who sends the third copy.
     pub fn tell_partner(&self, cx: &mut Cx, view: View, conn: ConnId, queue: Duration) {
-        if queue > SHORT_QUEUE / 4 || self.is_crowded(cx.now) {
+        if queue > SHORT_QUEUE / 4 || self.is_crowded(cx.now) || self.is_crowded_at(conn, cx.now) {
             cx.send(conn, &self.word(cx.now, view, queue));
         }
     }
 
     fn word(&self, now: Now, view: View, queue: Duration) -> Message {
-        let uploads = if self.is_crowded(now) { self.our_uploads } else { Duration::ZERO };
         let queue = queue + self.coming_queue(now);
-        let [queue_ms, uploads_ms] = [queue, uploads].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
-        let spare_bytes_per_s = view.load.downlink.spare_bytes_per_s(view.uplink.bytes_per_s());
-        Message::Booked { queue_ms, uploads_ms, spare_bytes_per_s }
+        let [queue_ms, uploads_ms] =
+            [queue, self.our_uploads].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
+        // A line is taken to be no slower down than up. What it sends on, it must first receive.
+        let up = view.uplink.bytes_per_s();
+        let down = view.load.downlink.bytes_per_s().max(up);
+        let reserved = if queue > SHORT_QUEUE / 4 { up + up / 4 } else { 0 };
+        let spare_bytes_per_s = down.saturating_sub(reserved).max(down / LEAST_SPARE_PART);
+        Message::Booked(Booked { queue_ms, uploads_ms, spare_bytes_per_s, is_crowded: self.is_crowded(now) })
     }
 }

@@ -11,7 +11,7 @@ use super::View;
 use super::bookings::{Bookings, Upload, our_queue};
 use super::placement::draw;
 use crate::cx::Cx;
-use crate::limits::{LEAST_GRANT_BYTES, PENALTY};
+use crate::limits::LEAST_GRANT_BYTES;
 use crate::line::Priority;
 use crate::peers::{affinity, listens};
 use crate::statement::key_prefix;
@@ -24,24 +24,25 @@ const QUEUED: Duration = Duration::from_millis(500);
 const WINDOW_STEP: f64 = 1.5;
 /// Carriers even out smaller differences than this factor, for nothing.
 const FAIR_SHARE: f64 = 1.2;
+/// A gateway that is still here after this long counts again, and may be asked again.
+const TIME_TO_MOVE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Crowding {
     windows: BTreeMap<ConnId, u64>,
-    /// The gateways that have been asked to move, and when.
-    moving: BTreeMap<ConnId, Now>,
+    /// The gateways that have been asked to move, where to, and when.
+    moving: BTreeMap<ConnId, (ConnId, Now)>,
 }
 
 impl Crowding {
-    /// Says whether it had been asked to move.
-    pub fn forget(&mut self, conn: ConnId) -> bool {
+    /// Says where it had been asked to move, if it had.
+    pub fn forget(&mut self, conn: ConnId) -> Option<ConnId> {
         self.windows.remove(&conn);
-        self.moving.remove(&conn).is_some()
+        self.moving.remove(&conn).map(|(to, _)| to)
     }
 
-    /// Whether a gateway is taken to send no more here. It may refuse to move.
     fn is_moving(&self, conn: ConnId, now: Now) -> bool {
-        self.moving.get(&conn).is_some_and(|&asked_at| now < asked_at + PENALTY)
+        self.moving.get(&conn).is_some_and(|&(_, asked_at)| now < asked_at + TIME_TO_MOVE)
     }
 
     pub fn keep_house(&mut self, cx: &mut Cx, view: View, bookings: &mut Bookings, mut uploads: Vec<Upload>) {
@@ -64,12 +65,12 @@ impl Crowding {
         uploads.retain(|upload| {
             let relief = view.uplink.time_for(upload.awaited_bytes);
             let is_worth_it = ours > fair + upload.turnaround && relief > upload.turnaround / 2;
-            let to = is_worth_it.then(|| destination(cx, view, bookings, upload, ours)).flatten();
+            let to = is_worth_it.then(|| destination(cx, view, bookings, upload, [ours, fair])).flatten();
             let Some((to, open)) = to.and_then(|to| Some((to, cx.conns.get(to)?))) else { return true };
             tracing::debug!(to = cx.name_of(open.peer), ?ours, ?fair, ?relief, "asking a gateway to move");
             bookings.add_upload(cx.now, to, view.speeds.time_for(to, upload.awaited_bytes));
             cx.send(upload.conn, &Message::Move(key_prefix(open.peer)));
-            self.moving.insert(upload.conn, cx.now);
+            self.moving.insert(upload.conn, (to, cx.now));
             ours = ours.saturating_sub(relief);
             false
         });
@@ -94,17 +95,24 @@ impl Crowding {
     }
 }
 
-/// An archive that would be done with an upload well before our line is with `ours`. Others choose at the same moment,
-/// by the same figures, so it is drawn by lot, in proportion to the bytes that each has room for.
-fn destination(cx: &Cx, view: View, bookings: &Bookings, upload: &Upload, ours: Duration) -> Option<ConnId> {
+/// An archive that an upload would leave within what is `fair`. Others choose at the same moment, by the same figures, so it
+/// is drawn by lot, in proportion to the bytes that each has room for. Failing that, one that would be done in half of `ours`.
+fn destination(
+    cx: &Cx,
+    view: View,
+    bookings: &Bookings,
+    upload: &Upload,
+    [ours, fair]: [Duration; 2],
+) -> Option<ConnId> {
     let gateway = cx.conns.get(upload.conn)?.peer;
     let fit = cx.conns.archives().filter(|&(conn, open)| {
         listens(cx.roster, open.peer) && view.speeds.is_known(conn) && !view.claims.is_last_choice(cx, open)
     });
     let lots = fit.filter_map(|(conn, open)| {
         let needed = view.speeds.time_for(conn, upload.awaited_bytes);
-        let room = ours.checked_sub(bookings.uploads_at(conn, cx.now) + needed + upload.turnaround)?;
-        Some((draw(affinity(gateway, open.peer), needed.div_duration_f64(room)), conn))
+        let theirs = bookings.uploads_at(conn, cx.now) + needed;
+        let room = fair.checked_sub(theirs).or((ours / 2).checked_sub(theirs + upload.turnaround / 2))?;
+        Some((theirs > fair, draw(affinity(gateway, open.peer), needed.div_duration_f64(room)), conn))
     });
-    lots.min().map(|(_, conn)| conn)
+    lots.min().map(|(.., conn)| conn)
 }

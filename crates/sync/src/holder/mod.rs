@@ -26,7 +26,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_seal::BatchId;
-pub(crate) use bookings::Booking;
 use bookings::Bookings;
 use collect::Collections;
 use crowding::Crowding;
@@ -48,6 +47,7 @@ use crate::line::Uplink;
 use crate::peers::UsualWait;
 use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
+use crate::wire::Booked;
 use crate::{ConnId, Now};
 
 #[derive(Default)]
@@ -92,6 +92,7 @@ enum Asker {
 impl Holder {
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
     pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, outline, .. }: Stored) {
+        xlog!(cx, "Xstored", batch, sender.conn); // XSTAT
         self.end_collection(cx, batch);
         if sender.is_archive() {
             self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));
@@ -102,8 +103,8 @@ impl Holder {
         }
     }
 
-    pub fn on_booked(&mut self, conn: ConnId, booking: Booking) {
-        self.bookings.on_booked(conn, booking);
+    pub fn on_booked(&mut self, now: Now, conn: ConnId, booked: Booked) {
+        self.bookings.on_booked(now, conn, booked);
     }
 
     /// Whether our visitors bring more than our line passes on.
@@ -112,15 +113,15 @@ impl Holder {
     }
 
     pub fn is_partner_crowded(&self, conn: ConnId, now: Now) -> bool {
-        !self.bookings.uploads_at(conn, now).is_zero()
+        self.bookings.is_crowded_at(conn, now)
     }
 
     pub fn on_closed(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
         self.visits.forget(conn);
         self.bookings.forget(conn);
-        if self.crowding.forget(conn) {
+        if let Some(to) = self.crowding.forget(conn) {
             let left = self.relays.values().filter(|relay| relay.publisher == Some(conn));
-            left.for_each(|relay| relay.withdraw_unbegun_pushes(cx, view));
+            left.for_each(|relay| relay.hand_over(cx, view, to));
         }
         self.drop_failed_collections(cx);
         self.relays.retain(|_, relay| relay.publisher != Some(conn));

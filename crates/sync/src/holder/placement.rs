@@ -96,8 +96,9 @@ impl<'a, 'b> Placement<'a, 'b> {
         let planned = self.holders.len() + usize::from(self.relay.awaits_carrier());
         let may_send = self.relay.is_held() && planned < COPIES;
         let candidates = self.candidates().filter(|(_, open)| may_send || self.has_it(open));
-        let (rank, conn) =
-            candidates.map(|(conn, open)| (self.rank(conn, open, Duration::ZERO), conn)).min()?;
+        let (rank, conn) = candidates
+            .map(|(conn, open)| (self.rank(conn, open, self.cost_of_receiving(conn)), conn))
+            .min()?;
         Some((conn, !rank.fitness.lacks_it))
     }
 
@@ -106,8 +107,8 @@ impl<'a, 'b> Placement<'a, 'b> {
         if self.holders.len() != 1 || self.relay.priority() == Priority::Fresh || self.our_time() <= HOP {
             return None;
         }
-        let rank = |(conn, open)| (self.rank(conn, open, self.time_at(conn)), conn);
-        let quicker = self.candidates().filter(|&(conn, _)| self.time_at(conn) + HOP < self.our_time());
+        let rank = |(conn, open)| (self.rank(conn, open, self.time_through(conn).as_secs_f64()), conn);
+        let quicker = self.candidates().filter(|&(conn, _)| self.time_through(conn) < self.our_time());
         let ((carrier, conn), (best, _)) = (quicker.map(rank).min()?, self.candidates().map(rank).min()?);
         (best.fitness.lacks_it && carrier.fitness == best.fitness && self.is_quicker_through(conn))
             .then_some(conn)
@@ -126,6 +127,29 @@ impl<'a, 'b> Placement<'a, 'b> {
         self.bookings.queue_at(carrier, self.cx.now) + self.view.speeds.time_for(carrier, self.size())
     }
 
+    /// The same before it has been sent the batch. Its queue may have grown by then.
+    fn time_through(&self, carrier: ConnId) -> Duration {
+        self.lag(carrier) + HOP + self.time_at(carrier) * 3 / 2
+    }
+
+    /// For how long the push has waited that is next for a partner. It shows a slow path before anything else does.
+    fn lag(&self, conn: ConnId) -> Duration {
+        let next = self.view.transfer.next_push(conn, self.relay.priority());
+        next.map_or(Duration::ZERO, |(since, _)| self.cx.now - since)
+    }
+
+    fn cost_of_receiving(&self, conn: ConnId) -> f64 {
+        let bytes = self.view.transfer.unpushed_bytes(conn, self.relay.priority()) + self.size();
+        let seconds = bytes as f64 / self.bookings.spare_bytes_per_s(self.view, conn, self.cx.now) as f64;
+        seconds * (1.0 + self.lag(conn).div_duration_f64(SHORT_QUEUE))
+    }
+
+    /// No line is full to a live write.
+    fn is_line_full(&self) -> bool {
+        self.queue > SHORT_QUEUE
+            || self.bookings.is_crowded(self.cx.now) && self.relay.priority() != Priority::Fresh
+    }
+
     /// How long ours would.
     pub fn our_time(&self) -> Duration {
         self.queue + self.bookings.coming_queue(self.cx.now) + self.view.uplink.time_for(self.size())
@@ -139,13 +163,10 @@ impl<'a, 'b> Placement<'a, 'b> {
         })
     }
 
-    /// `queue` is how long the batch would wait there to be sent on.
-    fn rank(&self, conn: ConnId, open: &Conn, queue: Duration) -> Rank {
+    /// The `cost` weighs its lot.
+    fn rank(&self, conn: ConnId, open: &Conn, cost: f64) -> Rank {
         let Self { cx, view, relay, .. } = *self;
         let forwarded_bytes = self.forwarded_bytes(conn);
-        let bytes = view.transfer.unpushed_bytes(conn, relay.priority())
-            + self.size().saturating_sub(forwarded_bytes);
-        let delay = queue + self.bookings.time_down(view, conn, cx.now, bytes);
         let dice = prefix(relay.batch.id.as_bytes()) ^ prefix(open.peer.as_bytes());
         Rank {
             fitness: Fitness {
@@ -154,7 +175,7 @@ impl<'a, 'b> Placement<'a, 'b> {
                 shares_site: self.holders_at_site_of(open.peer) > 0,
             },
             lacks_start: 2 * forwarded_bytes < self.size(),
-            lot: if self.queue > SHORT_QUEUE { draw(dice, delay.as_secs_f64()) } else { 0 },
+            lot: if self.is_line_full() { draw(dice, cost) } else { 0 },
             is_crowded: open.is_crowded,
             is_thin: open.is_thin,
             is_no_standby: !self.standbys.contains(&conn),

@@ -71,6 +71,7 @@ struct Flow {
     unacknowledged_bytes: u64,
     /// What each byte takes of the budget. A far peer's are mostly on their way, and not in our line's queue.
     weight: f64,
+    round_trip: Duration,
     stalls_at: Now,
     /// When it took its place, and how much it has got through since.
     since: Now,
@@ -105,6 +106,7 @@ impl Flow {
             state: State::Waiting,
             unacknowledged_bytes: 0,
             weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(round_trip * 5 / 4)),
+            round_trip,
             stalls_at: cx.now,
             since: cx.now,
             arrived_bytes: 0,
@@ -112,6 +114,12 @@ impl Flow {
             push: None,
             has_used_place: false,
         }
+    }
+
+    /// For how long the line may be booked when this takes a turn. A first copy is of no use until it is whole, so no
+    /// more go side by side than keep the line full.
+    fn in_flight(&self) -> Duration {
+        if self.push.is_some() { (2 * self.round_trip).clamp(IN_FLIGHT / 2, IN_FLIGHT) } else { IN_FLIGHT }
     }
 
     fn turn_bytes(&self) -> usize {
@@ -314,7 +322,8 @@ impl Uplink {
         self.queue.retain(|flow| flow.state != State::Done || flow.unacknowledged_bytes > 0);
         let in_flight_bytes: f64 =
             self.moving(cx.now).map(|flow| flow.unacknowledged_bytes as f64 * flow.weight).sum();
-        self.has_run_low |= in_flight_bytes < (self.budget_bytes() / 2) as f64;
+        let allowed = self.queue.iter().map(Flow::in_flight).min().unwrap_or(IN_FLIGHT);
+        self.has_run_low |= in_flight_bytes < (self.bytes_in(allowed) / 2) as f64;
         self.give_turns(cx.now).into_iter().for_each(|conn| cx.wake(conn));
     }
 
@@ -343,7 +352,7 @@ impl Uplink {
     }
 
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
-        let budget_bytes = self.budget_bytes();
+        let budget_bytes = self.bytes_in(next.in_flight());
         let equals =
             || self.moving(now).filter(|flow| flow.priority == next.priority && flow.state != State::Held);
         let equals_bytes: u64 = equals().map(Flow::cost_bytes).sum();

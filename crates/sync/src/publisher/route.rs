@@ -30,8 +30,8 @@ const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
 const FAST_OPEN_BYTES: u64 = 20_000;
 /// Nudges that keep calling off dials are heeded ever less often, down to this, so that a slow handshake can end.
 const LONGEST_NUDGE_PAUSE: Duration = Duration::from_secs(10);
-/// The least time between two moves. It doubles with each, so archives that pass us around cost few handshakes.
-const FIRST_MOVE_PAUSE: Duration = Duration::from_secs(1);
+/// The least time between the second move and the third. It then doubles, so archives that pass us around cost few handshakes.
+const MOVE_PAUSE: Duration = Duration::from_secs(1);
 const HOME_FILE: &str = "home";
 
 /// Whom a round of dials is for.
@@ -212,16 +212,14 @@ impl Route {
     /// The archive whose key starts so, if we will go there at a crowded one's request.
     pub fn agree_to_move(&mut self, cx: &Cx, to: u32) -> Option<MachineId> {
         let archive = cx.roster.archives().find(|it| key_prefix(it.id) == to && it.address.is_some())?.id;
-        if cx.now < self.next_move || self.is_home(archive) || self.is_penalised(cx, archive) {
-            return None;
-        }
-        self.next_move = cx.now + FIRST_MOVE_PAUSE * (1 << self.moves.min(12));
-        self.moves = self.moves.saturating_add(1);
-        Some(archive)
+        (cx.now >= self.next_move && !self.is_home(archive) && !self.is_penalised(cx, archive))
+            .then_some(archive)
     }
 
     /// The next session begins there, and stays even if its line is thin.
     pub fn move_to(&mut self, cx: &Cx, archive: MachineId) {
+        self.next_move = cx.now + MOVE_PAUSE * ((1 << self.moves.min(12)) - 1);
+        self.moves = self.moves.saturating_add(1);
         self.unraced_until = cx.now + DIAL_STAGGER;
         (self.home, self.thin, self.has_moved) = (Some(archive), None, true);
     }

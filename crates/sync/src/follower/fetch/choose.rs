@@ -178,6 +178,7 @@ impl Fetcher {
             }
             // What an archive had before we met is not being relayed to us, and safe objects would take the line.
             Role::Archive if cx.now < self.met_at + RELAY_GRACE => Duration::ZERO,
+            Role::Archive if cx.conns.archives().any(|(_, open)| open.is_crowded) => ALARM_GRACE / 2,
             // In a storm relays are slow, and have-lists late. If all asked, relays would be slower still.
             Role::Archive if self.pause.is_upload_arriving(cx.now) => RECEIPTS_DUE,
             Role::Archive => RELAY_GRACE,
