@@ -26,7 +26,6 @@ pub(super) struct Collection {
 impl Holder {
     /// If we cannot collect the batch we say that we lack it, and the asker then sends it itself.
     pub fn on_collect(&mut self, cx: &mut Cx, asker: ConnId, batch: BatchRef, from: MachineId) {
-        xlog!(cx, "Xcollect", batch, asker); // XSTAT
         let source = cx.conns.to_archive(from);
         let is_reliable = |conn| cx.conns.get(conn).is_some_and(|it| !cx.conns.is_unreliable(it, cx.now));
         let has_place = self.collections.len() < COLLECTIONS && !self.collections.contains_key(&batch);

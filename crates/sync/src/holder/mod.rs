@@ -92,7 +92,6 @@ enum Asker {
 impl Holder {
     /// A first copy has been written: a publisher's is relayed, and a partner's is signed for.
     pub fn on_stored(&mut self, cx: &mut Cx, view: View, Stored { sender, batch, outline, .. }: Stored) {
-        xlog!(cx, "Xstored", batch, sender.conn); // XSTAT
         self.end_collection(cx, batch);
         if sender.is_archive() {
             self.sign_when_durable(cx, batch, Asker::Partner(sender.conn));

@@ -62,7 +62,6 @@ impl Transfer {
             let lanes = &mut self.outbound.entry(conn).or_default().lanes;
             lanes[outline.lane() as usize].add(Item::Push(batch, outline, since));
             cx.wake(conn);
-            xlog!(cx, "Xqueue", batch, conn); // XSTAT
         }
     }
 
