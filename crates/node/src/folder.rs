@@ -73,6 +73,9 @@ pub struct Profile {
     pub address: Option<String>,
     /// Archives at one site are likely to fail together.
     pub site: Option<String>,
+    /// What an archive offers.
+    #[serde(default)]
+    pub offer: blindmesh_roster::Offer,
     /// Unset until it has joined.
     pub mesh: Option<MeshId>,
 }

@@ -34,19 +34,21 @@ struct ProfileFile {
     address: Option<String>,
     /// A list of one or none. The first release expects a string, and that alone makes it refuse the folder.
     site: Vec<String>,
+    #[serde(default)]
+    offer: blindmesh_roster::Offer,
     mesh: Option<MeshId>,
 }
 
 impl From<Profile> for ProfileFile {
-    fn from(Profile { name, role, address, site, mesh }: Profile) -> Self {
+    fn from(Profile { name, role, address, site, offer, mesh }: Profile) -> Self {
         let site = Vec::from_iter(site);
-        Self { folder_version: VERSION, note: NOTE.to_owned(), name, role, address, site, mesh }
+        Self { folder_version: VERSION, note: NOTE.to_owned(), name, role, address, site, offer, mesh }
     }
 }
 
 impl From<ProfileFile> for Profile {
-    fn from(ProfileFile { name, role, address, site, mesh, .. }: ProfileFile) -> Self {
-        Self { name, role, address, site: site.into_iter().next(), mesh }
+    fn from(ProfileFile { name, role, address, site, offer, mesh, .. }: ProfileFile) -> Self {
+        Self { name, role, address, site: site.into_iter().next(), offer, mesh }
     }
 }
 

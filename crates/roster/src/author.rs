@@ -176,6 +176,16 @@ impl Roster {
         self.sign(signer, Deed::Allow { producers: ascending(producers), monthly_bytes })
     }
 
+    /// Sets how many copies the archives keep. With `None`, every archive that has room keeps everything.
+    pub fn set_copies(&mut self, signer: &Signer, copies: Option<u8>) -> Result<Record, Error> {
+        self.sign(signer, Deed::Copies { copies })
+    }
+
+    /// Has other archives take over all that this one holds, or ends that.
+    pub fn drain(&mut self, signer: &Signer, archive: MachineId, is_draining: bool) -> Result<Record, Error> {
+        self.sign(signer, Deed::Drain { archive, is_draining })
+    }
+
     /// Admits void machines again, as they first asked to be (rule 2). It passes over the same as [`Self::keep`].
     pub fn readmit(
         &mut self,

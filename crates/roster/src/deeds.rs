@@ -78,6 +78,10 @@ impl Roster {
                 Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
                 // It ends, which can only add a warning.
                 Deed::Date { .. } => {}
+                // It ends, and the archive has lost nothing.
+                Deed::Drain { .. } => {}
+                // It outlasts them.
+                Deed::Copies { .. } => {}
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}
                 // Only the recovery key signs these, and it is never out.

@@ -91,6 +91,9 @@ pub enum Error {
         "the request does not fit its role, since analysts, and only analysts, have a key for reading; run `blindmesh request` again"
     )]
     WrongKeyForRole,
+    /// The offer does not fit the machine.
+    #[error("{0}")]
+    BadOffer(&'static str),
     /// Not one of the three roles.
     #[error("{0:?} is not a role: use gateway, archive or analyst")]
     UnknownRole(String),

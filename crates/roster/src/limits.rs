@@ -40,6 +40,9 @@ pub const PREDECESSOR_BYTES: usize = 16;
 /// What archives take from a producer in a month, until an admin says otherwise. A river gateway saves 1.2 GB.
 pub const DEFAULT_MONTHLY_BYTES: u64 = 100_000_000_000;
 
+/// How many copies an admin may ask for.
+pub const COPIES_ALLOWED: std::ops::RangeInclusive<u8> = 3..=32;
+
 /// The most runs of one producer that one record can trust. It keeps a removal small on a radio link.
 pub const MAX_TIPS: usize = 128;
 

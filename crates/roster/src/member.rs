@@ -7,7 +7,7 @@ use blindmesh_seal::{MachineId, SealingKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, MachineName};
+use crate::{Error, MachineName, Offer};
 
 /// What a machine does.
 #[derive(
@@ -19,7 +19,7 @@ pub enum Role {
     /// Writes, and reads nothing.
     #[n(0)]
     Gateway,
-    /// Holds everything, and reads nothing.
+    /// Holds everything or a share, and reads nothing.
     #[n(1)]
     Archive,
     /// Reads and writes.
@@ -72,6 +72,8 @@ pub struct Member {
     pub address: Option<String>,
     /// Machines at one site are likely to be lost together.
     pub site: Option<String>,
+    /// What an archive offers.
+    pub offer: Offer,
     /// An analyst's public decryption key.
     pub sealing_key: Option<SealingKey>,
 }

@@ -119,6 +119,7 @@ fn describe(view: &View<'_>, machine: MachineId, choices: &Choices) -> Option<En
         admin: grants.iter().any(|grant| grant.admin),
         address: profile.address.clone(),
         site: profile.site.clone(),
+        offer: profile.offer.as_deref().copied().unwrap_or_default(),
         sealing_key: profile.sealing_key.clone(),
     };
     Some(Entry { member, standing, grant, is_chosen: choice.is_some() })

@@ -11,7 +11,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 use crate::limits::MAX_RECORD_BYTES;
 use crate::list::Source;
-use crate::{Error, Objects, Role, Tips};
+use crate::{Error, Objects, Offer, Role, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -114,6 +114,23 @@ pub enum Deed {
         #[n(0)]
         runs: Vec<Trust>,
     },
+    /// Sets how many copies of each object the archives keep.
+    #[n(11)]
+    Copies {
+        /// With none, every archive that has room keeps everything.
+        #[n(0)]
+        copies: Option<u8>,
+    },
+    /// Has other archives take over all that one holds, or ends that.
+    #[n(12)]
+    Drain {
+        /// The archive.
+        #[n(0)]
+        archive: MachineId,
+        /// False if it is to count again.
+        #[n(1)]
+        is_draining: bool,
+    },
 }
 
 impl Deed {
@@ -129,7 +146,14 @@ impl Deed {
     }
 
     fn is_unknown_to_first_release(&self) -> bool {
-        matches!(self, Self::Settle { .. } | Self::Allow { .. } | Self::Date { .. })
+        matches!(
+            self,
+            Self::Settle { .. }
+                | Self::Allow { .. }
+                | Self::Date { .. }
+                | Self::Copies { .. }
+                | Self::Drain { .. }
+        )
     }
 }
 
@@ -161,6 +185,9 @@ pub struct Profile {
     /// The removed gateway whose station this gateway takes over. The admin adds it: no request has one.
     #[n(7)]
     pub replaces: Option<Box<MachineId>>,
+    /// What an archive offers, if it has said. Its consent covers this too.
+    #[cbor(n(8), decode_with = "offer_or_ignored")]
+    pub offer: Option<Box<Offer>>,
 }
 
 impl Profile {
@@ -266,6 +293,15 @@ fn choice_or_ignored<C>(
         Some([machine, record]) => Some(Box::new((*machine, RecordId::from_bytes(*record.as_bytes())))),
         _ => None,
     })
+}
+
+/// Likewise.
+fn offer_or_ignored<C>(
+    d: &mut Decoder<'_>,
+    _: &mut C,
+) -> Result<Option<Box<Offer>>, minicbor::decode::Error> {
+    let offer = d.probe().decode().ok();
+    d.skip().map(|()| offer)
 }
 
 /// A deed that does nothing but join its parents.

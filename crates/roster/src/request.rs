@@ -7,7 +7,7 @@ use blindmesh_seal::{Domain, MachineId, MachineKey, MeshId, SealingKey, Signer};
 
 use crate::limits::{MAX_ADDRESS_BYTES, MAX_NAME_BYTES, MAX_REQUEST_BYTES};
 use crate::record::{decode, encode};
-use crate::{Error, Profile, Role, armor};
+use crate::{Error, Offer, Profile, Role, armor};
 
 const PREFIX: &str = "blindmesh-request-1:";
 
@@ -28,7 +28,7 @@ impl Request {
         site: Option<&str>,
         sealing_key: Option<SealingKey>,
     ) -> Result<Self, Error> {
-        let mut profile = Profile {
+        let profile = Profile {
             id: key.id(),
             role,
             name: name.to_owned(),
@@ -37,7 +37,28 @@ impl Request {
             sealing_key,
             consent: None,
             replaces: None,
+            offer: None,
         };
+        Self::sign(key, profile)
+    }
+
+    /// The same request, from an archive that makes an offer.
+    pub fn offering(self, key: &MachineKey, offer: Offer) -> Result<Self, Error> {
+        if offer == Offer::default() {
+            return Ok(self);
+        }
+        if self.role() != Role::Archive {
+            return Err(Error::BadOffer(
+                "only an archive can declare its room, that it is fast, or that it sleeps",
+            ));
+        }
+        if offer.is_fast && self.0.address.is_none() {
+            return Err(Error::BadOffer("a fast archive needs an address, so that gateways can dial it"));
+        }
+        Self::sign(key, Profile { offer: Some(offer.into()), consent: None, ..self.0 })
+    }
+
+    fn sign(key: &MachineKey, mut profile: Profile) -> Result<Self, Error> {
         profile.check_shape()?;
         let consent = Signer::new(key.clone(), ANY_MESH).sign(Domain::Request, &encode(&profile));
         profile.consent = Some(Box::new(consent));

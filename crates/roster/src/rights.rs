@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use blindmesh_seal::{MachineId, MeshId, SealingKey};
 
 use crate::graph::{Graph, Precedent};
-use crate::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
+use crate::limits::{COPIES_ALLOWED, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS};
 use crate::past::Past;
 use crate::view::View;
 use crate::{Deed, Error, Profile, Record, Role, Seat, Standing, Trust};
@@ -42,7 +42,11 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Retract { objects } | Deed::Restore { objects } if objects.iter().count() > MAX_RETRACTED => {
             Err(Error::Malformed("too many objects"))
         }
-        Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
+        Deed::Drain { archive, .. } => check_known(&view, [*archive].into_iter()),
+        Deed::Copies { copies: Some(copies) } if !COPIES_ALLOWED.contains(copies) => {
+            Err(Error::Malformed("too few copies, or too many"))
+        }
+        Deed::Copies { .. } | Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
     }
 }
 

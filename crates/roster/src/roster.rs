@@ -26,6 +26,7 @@ pub(crate) struct State {
     pub membership: Membership,
     pub generations: Generations,
     pub decisions: Decisions,
+    pub copies: Option<usize>,
     /// Only readers ask, so these are found then.
     pub doubted_stations: OnceLock<BTreeMap<String, BTreeSet<MachineId>>>,
 }
@@ -36,6 +37,7 @@ impl Roster {
         let view = View::new(&graph, &graph.all);
         let (membership, generations, decisions) =
             (Membership::of(&view), Generations::of(&view), Decisions::of(&view));
+        let copies = crate::shares::copies(&view);
         let (heads, digest) = (graph.named_heads(&generations.barriers), digest(&graph));
         Ok(Self(Arc::new(State {
             mesh,
@@ -46,6 +48,7 @@ impl Roster {
             membership,
             generations,
             decisions,
+            copies,
             doubted_stations: OnceLock::new(),
         })))
     }

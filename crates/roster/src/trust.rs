@@ -41,6 +41,8 @@ pub(crate) struct Decisions {
     pub undecided: OnceLock<Vec<ObjectId>>,
     /// Each producer's own allowance, and under `None` that of the rest, with the record that sets it.
     allowances: BTreeMap<Option<MachineId>, (Index, u64)>,
+    /// Whether each archive is draining, with the record that says so.
+    drains: BTreeMap<MachineId, (Index, bool)>,
 }
 
 impl Decisions {
@@ -67,6 +69,7 @@ impl Decisions {
                     allowed(producers)
                         .for_each(|producer| decisions.allow(view, producer, (index, *monthly_bytes)));
                 }
+                &Deed::Drain { archive, is_draining } => decisions.drain(view, archive, (index, is_draining)),
                 _ => {}
             }
         }
@@ -145,6 +148,15 @@ impl Decisions {
 
     fn allow(&mut self, view: &View<'_>, producer: Option<MachineId>, said: (Index, u64)) {
         let latest = self.allowances.entry(producer).or_insert(said);
+        *latest = std::cmp::max_by_key(*latest, said, |&(record, _)| view.graph.rank(record));
+    }
+
+    pub(crate) fn is_draining(&self, archive: MachineId) -> bool {
+        self.drains.get(&archive).is_some_and(|&(_, is_draining)| is_draining)
+    }
+
+    fn drain(&mut self, view: &View<'_>, archive: MachineId, said: (Index, bool)) {
+        let latest = self.drains.entry(archive).or_insert(said);
         *latest = std::cmp::max_by_key(*latest, said, |&(record, _)| view.graph.rank(record));
     }
 

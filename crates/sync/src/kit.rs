@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use blindmesh_roster::{Request, Role, Roster};
+use blindmesh_roster::{Offer, Request, Role, Roster};
 use blindmesh_seal::{
     Batch, BatchId, Capsule, Chain, Draft, Encryptor, Entropy, Label, MachineId, MachineKey, MeshId, Note,
     SealingKey, SeededEntropy, Signer, Subject,
@@ -19,7 +19,7 @@ use crate::news::News;
 use crate::outputs::Outputs;
 use crate::peers::{Conn, Conns, Peer};
 use crate::wire::{self, Frame, Message};
-use crate::{Action, Config, ConnId, Counters, Embargo, Event, Now};
+use crate::{Action, Config, ConnId, Counters, Embargo, Event, Now, Shares};
 
 /// The analyst who founded the mesh.
 pub const ADMIN: &str = "admin";
@@ -72,6 +72,7 @@ pub struct Kit {
     pub frugal: bool,
     pub config: Config,
     pub roster: Roster,
+    pub shares: Shares,
     pub conns: Conns,
     pub disk: MemDisk,
     pub store: Store,
@@ -100,6 +101,7 @@ impl Kit {
             frugal: false,
             config,
             roster: ROSTER.clone(),
+            shares: Shares::of(&ROSTER),
             conns: Conns::default(),
             store: Store::open(Arc::new(disk.clone()), ROSTER.mesh(), options).unwrap(),
             disk,
@@ -124,12 +126,22 @@ impl Kit {
             config: &self.config,
             signer: &self.signer,
             roster: &self.roster,
+            shares: &self.shares,
             conns: &self.conns,
             store: LentStore::new(&mut self.store),
             entropy: &mut self.entropy,
             counters: &mut self.counters,
             out: &mut self.out,
         }
+    }
+
+    /// Has every archive offer the same room, and keep a share.
+    pub fn set_copies(&mut self, copies: u8) {
+        let offer = Offer { room: std::num::NonZeroU64::new(1 << 40), ..Offer::default() };
+        let requests = ARCHIVES.map(|name| request(name, Role::Archive).offering(&key(name), offer).unwrap());
+        self.roster.admit(&signer(ADMIN), &requests, false).unwrap();
+        self.roster.set_copies(&signer(ADMIN), Some(copies)).unwrap();
+        self.shares = Shares::of(&self.roster);
     }
 
     /// Opens a connection, on which both ends have declared our heads.

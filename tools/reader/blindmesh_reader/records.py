@@ -9,7 +9,9 @@ import cbor2
 from .cbor import one_cbor_item
 from .conventions import SEALING_KEY_BYTES, Fields, Refused, ascending, require, signed_id
 
-Deed = IntEnum("Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE", start=0)
+Deed = IntEnum(
+    "Deed", "FOUND ADMIT REMOVE RESTATE GENERATION VOUCH RETRACT RESTORE SETTLE ALLOW DATE COPIES DRAIN", start=0
+)
 Role = IntEnum("Role", "GATEWAY ARCHIVE ANALYST", start=0)
 
 
@@ -56,11 +58,11 @@ class Record:
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self.parted, self.choice = [], None
         self._read_deed(*array(deed, 4))
-        require(layout == 2 or self.deed not in (Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
+        require(layout == 2 or self.deed < Deed.SETTLE, "malformed")
         if hidden is not None:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")
             self._read_deed(*array(hidden, 4))
-            require(self.deed in (Deed.ADMIT, Deed.SETTLE, Deed.ALLOW, Deed.DATE), "malformed")
+            require(self.deed == Deed.ADMIT or self.deed >= Deed.SETTLE, "malformed")
         self.id = signed_id("record", mesh, self.author, data[:-64], data[-64:])
 
     def _read_deed(self, kind, first, second, third):
@@ -84,6 +86,11 @@ class Record:
                     self.parted = second
                 if _is_list_of_ids(third) and len(third) == 2:
                     self.choice = third
+            case Deed.COPIES:
+                require(first is None or 3 <= typed(first, int) <= 32, "malformed")
+            case Deed.DRAIN:
+                self.machines = [byte_string(first, 32)]
+                typed(second, bool)
 
 
 def _is_list_of_ids(item):
@@ -106,7 +113,7 @@ def byte_string(item, length):
 
 
 def profile(item, is_request=False):
-    machine, role, name, site, address, sealing_key, consent, replaces = fields = array(item, 8)
+    machine, role, name, site, address, sealing_key, consent, replaces, offer = fields = array(item, 9)
     role = _one_of(Role, role)
     for text in [name] if site is None else [name, site]:
         require(re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]{0,62}", typed(text, str)), "bad-name")
@@ -116,9 +123,18 @@ def profile(item, is_request=False):
         byte_string(sealing_key, SEALING_KEY_BYTES)
     byte_string(machine, 32)
     if is_request or role != Role.GATEWAY:
-        _check_consent([*fields[:6], None, replaces], byte_string(consent, 64))
+        _check_consent([*fields[:6], None, replaces, _offer(offer)], byte_string(consent, 64))
     require(replaces is None or not is_request, "malformed")
     return Profile(machine, role, name, sealing_key, None if replaces is None else byte_string(replaces, 32))
+
+
+def _offer(item):
+    """An offer as consent covers it, or None if the item is anything else."""
+    if type(item) is not list or len(item) < 3:
+        return None
+    room, is_fast, sleeps = item[:3]
+    is_room = room is None or type(room) is int and 0 < room < 2**64
+    return item[:3] if is_room and type(is_fast) is type(sleeps) is bool else None
 
 
 def _check_consent(fields, consent):

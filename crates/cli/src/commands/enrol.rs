@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use blindmesh_node::{Node, admin};
 use blindmesh_platform::WholeFile;
-use blindmesh_roster::Role;
+use blindmesh_roster::{Offer, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -44,6 +45,15 @@ pub struct Request {
     /// Archives at one site may fail together, so the first three copies avoid sharing one
     #[arg(long)]
     site: Option<String>,
+    /// The most that this archive will store, such as 8TB. With none, it keeps everything
+    #[arg(long, value_name = "SIZE", value_parser = room)]
+    room: Option<NonZeroU64>,
+    /// This archive has a fast line, so uploads go to it first when archives keep shares
+    #[arg(long)]
+    fast: bool,
+    /// This archive is often off for the night, so others wait a day before they replace its copies
+    #[arg(long)]
+    sleeps: bool,
 }
 
 #[derive(clap::Args)]
@@ -115,8 +125,9 @@ impl Init {
 impl Request {
     pub fn run(self, context: &Context) -> Result<()> {
         let (address, site) = (self.address.as_deref(), self.site.as_deref());
-        let request =
-            admin::request(&folder::unlock(&context.folder)?, self.role, &self.name, address, site)?;
+        let offer = Offer { room: self.room, is_fast: self.fast, sleeps: self.sleeps };
+        let folder = folder::unlock(&context.folder)?;
+        let request = admin::request_offering(&folder, self.role, &self.name, address, site, offer)?;
         if context.json {
             return Ok(say_json(&json!({"id": request.id(), "request": request.to_string()}))?);
         }
@@ -182,6 +193,10 @@ impl Join {
         say!("{} mesh {} as {}.", paint(GOOD, "Joined"), short(joined.mesh), joined.name)?;
         Ok(say!("Next: {}", paint(COMMAND, "blindmesh run"))?)
     }
+}
+
+fn room(text: &str) -> Result<NonZeroU64> {
+    NonZeroU64::new(crate::settings::bytes(text)?).context("an archive with no room could hold nothing")
 }
 
 fn roles() -> impl TypedValueParser<Value = Role> {

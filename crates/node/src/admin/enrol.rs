@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use blindmesh_roster::{Request, Role, Roster, Ticket};
+use blindmesh_roster::{Offer, Request, Role, Roster, Ticket};
 use blindmesh_seal::{MachineId, MachineKey, MeshId, OsEntropy};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use zeroize::Zeroizing;
@@ -53,9 +53,21 @@ pub fn request(
     address: Option<&str>,
     site: Option<&str>,
 ) -> Result<Request> {
+    request_offering(folder, role, name, address, site, Offer::default())
+}
+
+/// The same, for an archive that makes an offer. Asking again with another one changes it, once that is admitted.
+pub fn request_offering(
+    folder: &Folder,
+    role: Role,
+    name: &str,
+    address: Option<&str>,
+    site: Option<&str>,
+    offer: Offer,
+) -> Result<Request> {
     let _lock = folder.lock(Duration::ZERO)?;
     let (address, site) = (address.map(str::to_owned), site.map(str::to_owned));
-    make_request(folder, Profile { name: name.to_owned(), role, address, site, mesh: None })
+    make_request(folder, Profile { name: name.to_owned(), role, address, site, offer, mesh: None })
 }
 
 /// Joins the mesh that has admitted this machine. A later ticket of the same mesh adds to its roster.
@@ -74,7 +86,14 @@ pub(super) fn first_request(folder: &Folder, name: &str) -> Result<Request> {
     }
     make_request(
         folder,
-        Profile { name: name.to_owned(), role: Role::Analyst, address: None, site: None, mesh: None },
+        Profile {
+            name: name.to_owned(),
+            role: Role::Analyst,
+            address: None,
+            site: None,
+            offer: Offer::default(),
+            mesh: None,
+        },
     )
 }
 
@@ -128,7 +147,8 @@ pub(super) fn sign_request(
         address,
         site,
         opening_key.map(OpeningKey::sealing_key),
-    )?)
+    )?
+    .offering(key, profile.offer)?)
 }
 
 /// Stores what the ticket has for this machine. The caller holds the folder's lock.

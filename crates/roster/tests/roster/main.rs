@@ -12,6 +12,7 @@ mod model;
 mod names;
 mod order;
 mod rules;
+mod shares;
 mod theft;
 mod trust;
 mod wrong_guesses;

@@ -8,7 +8,7 @@ use super::Side;
 use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
-use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
+use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal, Shares};
 
 impl Engine {
     /// Adds records that this machine was handed by its operator. Returns how many were new.
@@ -76,6 +76,7 @@ impl Engine {
     pub(super) fn on_roster_grew(&mut self, roster: Roster) {
         let has_lost_archives = self.roster.archives().any(|archive| roster.member(archive.id).is_none());
         self.roster = roster;
+        self.shares = Shares::of(&self.roster);
         self.conns.tabs.on_roster_changed(&self.roster);
         self.follower.on_roster_changed(cx!(self));
         self.dialler.on_roster_changed(cx!(self));
