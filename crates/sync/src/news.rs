@@ -24,6 +24,8 @@ pub(crate) enum News {
     Penalise(ConnId),
     /// An archive is late, and any that has been silent since this time may have failed with it.
     CheckArchives(Now),
+    /// An archive that owes us something has been silent for a while.
+    CheckArchive(ConnId),
     /// The connection's frames are to wait for a check.
     Hold(ConnId),
     // From membership.

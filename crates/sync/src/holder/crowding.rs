@@ -64,7 +64,7 @@ impl Crowding {
         uploads.sort_by_key(|upload| std::cmp::Reverse(upload.awaited_bytes));
         uploads.retain(|upload| {
             let relief = view.uplink.time_for(upload.awaited_bytes);
-            let is_worth_it = ours > fair + upload.turnaround && relief > upload.turnaround / 2;
+            let is_worth_it = ours > fair + upload.turnaround / 2 && relief > upload.turnaround / 2;
             let to = is_worth_it.then(|| destination(cx, view, bookings, upload, [ours, fair])).flatten();
             let Some((to, open)) = to.and_then(|to| Some((to, cx.conns.get(to)?))) else { return true };
             tracing::debug!(to = cx.name_of(open.peer), ?ours, ?fair, ?relief, "asking a gateway to move");
@@ -95,7 +95,7 @@ impl Crowding {
     }
 }
 
-/// An archive that an upload would leave within what is `fair`. Others choose at the same moment, by the same figures, so it
+/// A keeper that an upload would leave within what is `fair`. Others choose at the same moment, by the same figures, so it
 /// is drawn by lot, in proportion to the bytes that each has room for. Failing that, one that would be done in half of `ours`.
 fn destination(
     cx: &Cx,
@@ -108,7 +108,7 @@ fn destination(
     let fit = cx.conns.archives().filter(|&(conn, open)| {
         listens(cx.roster, open.peer) && view.speeds.is_known(conn) && !view.claims.is_last_choice(cx, open)
     });
-    let lots = fit.filter_map(|(conn, open)| {
+    let lots = fit.filter(|(_, open)| cx.shares.is_keeper(gateway, open.peer)).filter_map(|(conn, open)| {
         let needed = view.speeds.time_for(conn, upload.awaited_bytes);
         let theirs = bookings.uploads_at(conn, cx.now) + needed;
         let room = fair.checked_sub(theirs).or((ours / 2).checked_sub(theirs + upload.turnaround / 2))?;

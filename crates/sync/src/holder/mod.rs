@@ -2,8 +2,9 @@
 //!
 //! - `frontier` shows a publisher what its disk has forgotten.
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
-//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
+//! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives. `late` gives up on them.
 //! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
+//! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
 //! - `stamps` remembers when.
 
@@ -12,6 +13,7 @@ mod collect;
 mod crowding;
 mod frontier;
 mod gathering;
+mod late;
 mod partners;
 mod placement;
 mod receipts;
@@ -32,6 +34,7 @@ use crowding::Crowding;
 pub(crate) use frontier::Known;
 pub use frontier::{last_batches, proofs_of};
 pub(crate) use gathering::Challenge;
+use late::UsualWaits;
 pub(crate) use partners::PartnerReceipt;
 pub(crate) use receipts::Signed;
 use receipts::Unsigned;
@@ -44,7 +47,6 @@ use visits::Visits;
 use crate::cx::Cx;
 use crate::follower::{Claims, Load};
 use crate::line::Uplink;
-use crate::peers::UsualWait;
 use crate::speeds::Speeds;
 use crate::transfer::{Stored, Transfer};
 use crate::wire::Booked;
@@ -55,8 +57,9 @@ pub(crate) struct Holder {
     relays: BTreeMap<BatchId, Relay>,
     /// The pushes that were waiting for our line when we last looked, and whose partners did not claim them.
     needed_pushes: BTreeSet<(ConnId, BatchId)>,
-    /// How long the quicker partner usually takes. Under load everyone is slow, and nobody is late.
-    usual_wait: UsualWait,
+    usual_waits: UsualWaits,
+    /// When we next look for late partners.
+    next_look: Now,
     bookings: Bookings,
     collections: Collections,
     crowding: Crowding,

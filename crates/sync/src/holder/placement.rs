@@ -1,5 +1,7 @@
 //! Which archives get a batch's second and third copies, and whose line carries the third.
 //!
+//! They go to the producer's keepers, at other sites. A keeper that is dark or late is passed over, and then any archive stands in.
+//!
 //! As a rule the first archive sends both, which is quickest. But if a partner's line would get to the third sooner
 //! than ours, we send only the second, to that *carrier*. Once it has signed, the third archive collects the batch
 //! from it. So the waits at all the lines stay alike, and none is idle while another has a queue.
@@ -16,7 +18,7 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Priority;
-use crate::peers::{Conn, affinity, standbys};
+use crate::peers::{Conn, share_site, standbys};
 use crate::statement::{VerifiedReceipt, prefix};
 
 /// What a chain costs beyond its lines: the carrier's fsync, and two round trips.
@@ -41,6 +43,7 @@ pub(super) struct Placement<'a, 'b> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     fitness: Fitness,
+    is_doubted: bool,
     lacks_start: bool,
     /// Zero, unless our line has a queue.
     lot: u64,
@@ -49,14 +52,17 @@ struct Rank {
     is_no_standby: bool,
     is_queuing: bool,
     is_far: bool,
-    affinity: u64,
+    order: u64,
 }
 
 /// The part of a rank that is never given up for speed.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Fitness {
     is_last_choice: bool,
+    /// It would be the third holder at one site.
+    spans_no_sites: bool,
     lacks_it: bool,
+    is_stand_in: bool,
     shares_site: bool,
 }
 
@@ -171,9 +177,12 @@ impl<'a, 'b> Placement<'a, 'b> {
         Rank {
             fitness: Fitness {
                 is_last_choice: view.claims.is_last_choice(cx, open) || relay.fickle.contains(&open.peer),
+                spans_no_sites: self.holders_at_site_of(open.peer) >= self.holders.len().max(COPIES - 1),
                 lacks_it: !self.has_it(open),
+                is_stand_in: !cx.shares.is_keeper(relay.batch.producer, open.peer),
                 shares_site: self.holders_at_site_of(open.peer) > 0,
             },
+            is_doubted: open.heard_at < relay.doubts_since,
             lacks_start: 2 * forwarded_bytes < self.size(),
             lot: if self.is_line_full() { draw(dice, cost) } else { 0 },
             is_crowded: open.is_crowded,
@@ -181,13 +190,12 @@ impl<'a, 'b> Placement<'a, 'b> {
             is_no_standby: !self.standbys.contains(&conn),
             is_queuing: view.load.is_queuing(conn),
             is_far: open.least_rtt > self.near_rtt,
-            affinity: affinity(relay.batch.producer, open.peer),
+            order: cx.shares.rank(relay.batch.producer, open.peer),
         }
     }
 
     fn holders_at_site_of(&self, archive: MachineId) -> usize {
-        let site = |archive| self.cx.roster.member(archive).and_then(|member| member.site.as_deref());
-        site(archive).map_or(0, |its| self.holders.iter().filter(|&&it| site(it) == Some(its)).count())
+        self.holders.iter().filter(|&&holder| share_site(self.cx.roster, archive, holder)).count()
     }
 
     fn has_it(&self, open: &Conn) -> bool {

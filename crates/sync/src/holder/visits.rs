@@ -12,8 +12,9 @@ use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
-use crate::limits::{COPIES, FRESH_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
+use crate::limits::{COPIES, FRESH_BYTES, LEAST_GRANT_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
 use crate::peers::Conn;
+use crate::statement::key_prefix;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
 
@@ -21,6 +22,8 @@ use crate::{Answer, ConnId, Now};
 const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
 /// A shorter wait is not worth radio bytes to speak of: the usual deadlines leave room for it.
 const SHORT_WAIT: Duration = Duration::from_millis(3_200);
+/// After this long, a gateway of which we are no keeper is sent on to one.
+const STAND_IN_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Visits {
@@ -93,8 +96,11 @@ pub(super) struct Visitor {
     report_write: Option<WriteNumber>,
     challenge: Option<Gathering>,
     frontier: Frontier,
-    /// We have told it which archives are fast.
+    /// We have told it which archives to turn to.
     is_referred: bool,
+    next_referral: Now,
+    /// When it may next be asked to go to a keeper.
+    next_move: Now,
     /// What its connection will have brought once it has sent the backlog that it last reported.
     backlog_ends_at_bytes: u64,
     told_at: Now,
@@ -249,19 +255,33 @@ impl Visitor {
         self.challenge.as_ref().is_some_and(Gathering::lacks_quorum)
     }
 
-    /// Tells a gateway which archives to turn to, once on each connection. Unless our own line is thin, that
+    /// Tells a gateway which archives to turn to, once on each connection. Unless it is better off elsewhere, that
     /// matters only if a backlog fails over, so a small sync is spared it.
     fn refer(&mut self, cx: &mut Cx, view: View, conn: ConnId) {
-        let is_wanted = view.speeds.ours_if_thin().is_some()
-            || self.backlog_ends_at_bytes.max(view.transfer.received_bytes(conn)) > FRESH_BYTES;
-        if self.has_visited
-            && !self.is_referred
-            && is_wanted
-            && let Some(gateway) = cx.conns.peer(conn).filter(|peer| peer.role == Role::Gateway)
-            && let Some(referral) = view.speeds.referral(cx, gateway.id)
-        {
-            self.is_referred = true;
-            cx.send(conn, &referral);
+        let Some(open) = cx.conns.get(conn).filter(|it| self.has_visited && it.role == Some(Role::Gateway))
+        else {
+            return;
+        };
+        let is_wanted = || {
+            view.speeds.may_send_on(cx, open.peer)
+                || self.backlog_ends_at_bytes.max(view.transfer.received_bytes(conn)) > FRESH_BYTES
+        };
+        if !self.is_referred && cx.now >= self.next_referral && is_wanted() {
+            // Working one out takes time for each archive, so an old connection is seldom looked at.
+            self.next_referral = cx.now + (cx.now - open.opened_at) / 2;
+            if let Some(referral) = view.speeds.referral(cx, open.peer) {
+                self.is_referred = true;
+                cx.send(conn, &referral);
+            }
+        }
+        // We keep what we stand in for, so we do it only for a little, or for a short time.
+        let is_worth_moving =
+            self.awaited_bytes(view, conn) > LEAST_GRANT_BYTES || cx.now > open.opened_at + STAND_IN_FOR;
+        if is_worth_moving && cx.now >= self.next_move && !cx.shares.is_keeper(open.peer, cx.me()) {
+            self.next_move = cx.now + STAND_IN_FOR.max(cx.now - open.opened_at);
+            if let Some(&keeper) = view.speeds.betters(cx, open.peer).first() {
+                cx.send(conn, &Message::Move(key_prefix(keeper)));
+            }
         }
     }
 

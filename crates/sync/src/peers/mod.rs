@@ -25,6 +25,7 @@ pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
 pub(crate) use standbys::standbys;
 
+use crate::cx::Cx;
 use crate::statement::prefix;
 
 /// Ranks the archives for one producer, lowest first, the same way on every machine.
@@ -42,14 +43,23 @@ pub(crate) fn listens(roster: &Roster, archive: MachineId) -> bool {
     roster.member(archive).is_some_and(|member| member.address.is_some())
 }
 
-/// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Those at another site
-/// come first, since a site may be lost whole. The best are the *standbys*.
+/// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Its keepers come first, and
+/// among them those at another site, since a site may be lost whole. The best are the *standbys*.
 pub(crate) fn succession(
-    roster: &Roster,
+    cx: &Cx,
     producer: MachineId,
     first: MachineId,
     archive: MachineId,
-) -> (bool, u64) {
+) -> (bool, bool, u64) {
+    (
+        !cx.shares.is_keeper(producer, archive),
+        share_site(cx.roster, first, archive),
+        cx.shares.rank(producer, archive),
+    )
+}
+
+/// Whether two archives have declared the same site.
+pub(crate) fn share_site(roster: &Roster, one: MachineId, other: MachineId) -> bool {
     let site = |id| roster.machine(id).and_then(|machine| machine.site.as_deref());
-    (site(first).is_some() && site(first) == site(archive), affinity(producer, archive))
+    site(one).is_some() && site(one) == site(other)
 }

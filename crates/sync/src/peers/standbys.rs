@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use blindmesh_seal::MachineId;
 
-use super::{Conn, listens, succession};
+use super::{Conn, listens, share_site, succession};
 use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::STANDBYS;
@@ -19,11 +19,12 @@ const FAR_SHARE: usize = 4;
 
 /// The best comes first. It is at another site, or far from us if ours is not declared, since neighbours fail together.
 pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
-    let class = |open: &Conn| (open.is_being_checked(), open.is_thin);
+    let class =
+        |open: &Conn| (open.is_being_checked(), !cx.shares.is_keeper(gateway, open.peer), open.is_thin);
     let mut ranked: Vec<_> = cx.conns.archives().filter(|(_, open)| listens(cx.roster, open.peer)).collect();
-    ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx.roster, gateway, cx.me(), open.peer)));
+    ranked.sort_by_cached_key(|(_, open)| (class(open), succession(cx, gateway, cx.me(), open.peer)));
+    let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
     if cx.roster.member(cx.me()).is_some_and(|me| me.site.is_none()) {
-        let alike = ranked.iter().take_while(|(_, open)| class(open) == class(ranked[0].1)).count();
         let near_rtt = cx.conns.near_rtt();
         let is_far = |(_, open): &(ConnId, &Conn)| near_rtt < open.least_rtt && open.least_rtt < TOO_FAR;
         if let Some(first_far) = ranked[..alike].iter().position(is_far)
@@ -31,6 +32,12 @@ pub(crate) fn standbys(cx: &Cx, gateway: MachineId) -> Vec<ConnId> {
         {
             ranked[..=first_far].rotate_right(1);
         }
+    }
+    let is_at_third_site = |(_, open): &(ConnId, &Conn)| {
+        !share_site(cx.roster, open.peer, cx.me()) && !share_site(cx.roster, open.peer, ranked[0].1.peer)
+    };
+    if let Some(place) = ranked[..alike].iter().skip(1).position(is_at_third_site) {
+        ranked[1..=1 + place].rotate_right(1);
     }
     ranked.into_iter().take(STANDBYS).map(|(conn, _)| conn).collect()
 }

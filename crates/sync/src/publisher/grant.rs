@@ -10,10 +10,10 @@ use blindmesh_seal::MachineId;
 use super::Publisher;
 use super::flight::{Flight, Stage};
 use super::flights::Flights;
-use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::{FRESH_BYTES, LEAST_GRANT_BYTES};
 use crate::wire::Message;
+use crate::{ConnId, Now};
 
 /// A larger batch may not be on its archive's disk by the time that the next one asks for it, so its receipts are waited for.
 const PROMPTLY_STORED_BYTES: u64 = 8 << 20;
@@ -27,8 +27,8 @@ pub(super) enum Grant {
     /// No batch is begun while this much awaits its receipts.
     Window(u64),
     /// No batch is begun here. Once those that were have arrived, which a knock shows, we go `to` another archive.
-    /// That one gets their receipts, as after a failover.
-    Moving { to: MachineId, knocked_at_bytes: u64 },
+    /// That one gets their receipts, as after a failover. Live writes are waited for until the `latest`.
+    Moving { to: MachineId, knocked_at_bytes: u64, latest: Now },
 }
 
 impl Grant {
@@ -71,7 +71,8 @@ impl Publisher {
         if let Some(session) = self.session.as_mut().filter(|session| session.conn() == conn)
             && let Some(archive) = self.route.agree_to_move(cx, to)
         {
-            session.grant = Grant::Moving { to: archive, knocked_at_bytes: 0 };
+            session.grant =
+                Grant::Moving { to: archive, knocked_at_bytes: 0, latest: cx.now + 2 * session.rtt() };
             session.on_excuse();
             cx.wake_by(cx.now);
         }
@@ -80,7 +81,7 @@ impl Publisher {
     /// Moves once nothing would have to be sent twice.
     pub(super) fn move_when_ready(&mut self, cx: &mut Cx) {
         let Some(session) = &mut self.session else { return };
-        let Grant::Moving { to: archive, knocked_at_bytes } = session.grant else { return };
+        let Grant::Moving { to: archive, knocked_at_bytes, latest } = session.grant else { return };
         cx.wake_by(cx.now + LOOK_EVERY);
         let is_underway = |flight: &Flight| match flight.stage {
             Stage::Sent(_) => flight.bytes() > PROMPTLY_STORED_BYTES,
@@ -91,13 +92,19 @@ impl Publisher {
         }
         if backlog(&self.flights).any(|it| matches!(it.stage, Stage::Sent(at) if at > session.received())) {
             if knocked_at_bytes < session.sent() {
-                session.grant = Grant::Moving { to: archive, knocked_at_bytes: session.sent() };
+                session.grant = Grant::Moving { to: archive, knocked_at_bytes: session.sent(), latest };
                 cx.send(session.conn(), &Message::Knock);
             }
             return;
         }
+        // A live write gets its receipts here.
+        if self.flights.iter().any(|it| it.bytes() <= FRESH_BYTES && it.stage != Stage::Replicated)
+            && cx.now < latest
+        {
+            return;
+        }
         session.grant = Grant::Unlimited;
-        if self.flights.has_work() {
+        if self.flights.has_unsent() || self.flights.uncut() > 0 || self.route.is_sent_on() {
             tracing::debug!(archive = cx.name_of(archive), "moving to an archive whose line has room");
             self.route.move_to(cx, archive);
             cx.close(session.conn(), false);

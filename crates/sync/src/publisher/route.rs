@@ -1,7 +1,7 @@
 //! Which archive a publisher uses, and when a gateway dials.
 //!
-//! The archives stand in a line: *home*, which is that of the last session, then the fast ones that we
-//! have been referred to, then the rest by affinity, and last those that let us down. Among those that are
+//! The archives stand in a line: *home*, which is that of the last session, then those that we have been
+//! referred to, then our keepers, then the rest, and last those that let us down. Among those that are
 //! otherwise alike, those at another site than home come first.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use super::referral::Referral;
 use super::watch::Backoff;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES, STANDBYS};
-use crate::peers::{Penalties, affinity, role_of, succession};
+use crate::peers::{Penalties, role_of, share_site, succession};
 use crate::statement::key_prefix;
 use crate::{ConnId, Now};
 
@@ -26,6 +26,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const BACKOFF_AFTER_UNTRIED: Duration = Duration::from_secs(1);
 /// A gateway hears nothing of an archive that it has left, so it has no reason to go back soon.
 const PENALTY: Duration = Duration::from_secs(365 * 24 * 3600);
+/// But a stand-in has to keep all that it is sent, so a keeper goes ahead of those again after this long.
+const FRESH_FOR: Duration = Duration::from_secs(600);
 /// Fast Open wastes 200 bytes on an archive that does not take it. That is 1% of a backlog of this size.
 const FAST_OPEN_BYTES: u64 = 20_000;
 /// Nudges that keep calling off dials are heeded ever less often, down to this, so that a slow handshake can end.
@@ -58,7 +60,7 @@ pub(super) struct Route {
     unconvincing: BTreeSet<MachineId>,
 
     referral: Referral,
-    /// The last archive to have said that its own line is thin, or to have shown it.
+    /// The last archive to have sent us on, for its thin line or as no keeper of ours, or to have shown that its line is thin.
     thin: Option<MachineId>,
 
     dials: Dials,
@@ -77,6 +79,7 @@ pub(super) struct Route {
     /// How often a crowded archive has moved us during this backlog, and when one next may.
     moves: u32,
     next_move: Now,
+    moving_to: Option<MachineId>,
     /// Until then, the dial of a move has no rival: its archive was alive a moment ago, and another may be as crowded.
     unraced_until: Now,
 }
@@ -104,20 +107,27 @@ impl Route {
 
     /// Lower is better.
     fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
-        let place = match self.home.or(self.penalties.worst()) {
-            Some(last) => succession(cx.roster, cx.me(), last, archive),
-            None => (false, affinity(cx.me(), archive)),
-        };
+        let shares_site =
+            self.home.or(self.penalties.worst()).is_some_and(|last| share_site(cx.roster, last, archive));
+        let order = cx.shares.rank(cx.me(), archive);
         let is_out = !is_archive(cx, archive);
-        let penalty = (cx.conns.tabs.is_shunned(archive), self.penalties.left(archive, cx.now));
-        (is_out, self.home != Some(archive), penalty, self.referral.place_of(archive), place)
+        let is_stand_in = !cx.shares.is_keeper(cx.me(), archive) && !self.referral.names(archive);
+        let penalty = self.penalties.left(archive, cx.now);
+        let standing =
+            (cx.conns.tabs.is_shunned(archive), self.fresh_penalty(cx, archive), is_stand_in, penalty);
+        (is_out, self.home != Some(archive), standing, self.referral.place_of(archive), shares_site, order)
+    }
+
+    /// For how long an archive that has let us down still comes after those that are no keepers.
+    fn fresh_penalty(&self, cx: &Cx, archive: MachineId) -> Duration {
+        self.penalties.left(archive, cx.now).saturating_sub(PENALTY - FRESH_FOR)
     }
 
     /// Whether an archive is home, or a standby to which home forwards an upload as it arrives.
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        let rank = |id| (self.referral.place_of(id), succession(cx.roster, cx.me(), home, id));
+        let rank = |id| (self.referral.place_of(id), succession(cx, cx.me(), home, id));
         others.filter(|other| rank(other.id) < rank(archive)).count() < STANDBYS
     }
 
@@ -131,6 +141,10 @@ impl Route {
             cx.close(conn, false);
             self.start_afresh(cx);
             return None;
+        }
+        if self.moving_to.take().is_some_and(|to| to != open.peer) {
+            // What an archive can reach, we may not.
+            self.next_move = cx.now + FRESH_FOR;
         }
         self.home = Some(open.peer);
         self.dials.set_rtt(open.rtt);
@@ -186,7 +200,7 @@ impl Route {
 
     pub fn on_refer(&mut self, cx: &mut Cx, fast: &[u32], is_home_thin: bool) {
         self.referral.take(cx, fast);
-        self.thin = self.home.filter(|_| is_home_thin);
+        self.thin = self.home.filter(|&home| is_home_thin || !fast.contains(&key_prefix(home)));
     }
 
     /// Home makes us wait. If it was called fast, that was not so.
@@ -204,6 +218,11 @@ impl Route {
         }
     }
 
+    /// Whether home has said that we would be better off elsewhere.
+    pub fn is_sent_on(&self) -> bool {
+        self.home.is_some() && self.home == self.thin
+    }
+
     /// Whether to heed an archive that sends us elsewhere.
     pub fn may_move(&mut self) -> bool {
         !std::mem::replace(&mut self.has_moved, true)
@@ -212,14 +231,15 @@ impl Route {
     /// The archive whose key starts so, if we will go there at a crowded one's request.
     pub fn agree_to_move(&mut self, cx: &Cx, to: u32) -> Option<MachineId> {
         let archive = cx.roster.archives().find(|it| key_prefix(it.id) == to && it.address.is_some())?.id;
-        (cx.now >= self.next_move && !self.is_home(archive) && !self.is_penalised(cx, archive))
-            .then_some(archive)
+        let is_trusted = self.fresh_penalty(cx, archive).is_zero() && !cx.conns.tabs.is_shunned(archive);
+        (cx.now >= self.next_move && !self.is_home(archive) && is_trusted).then_some(archive)
     }
 
     /// The next session begins there, and stays even if its line is thin.
     pub fn move_to(&mut self, cx: &Cx, archive: MachineId) {
         self.next_move = cx.now + MOVE_PAUSE * ((1 << self.moves.min(12)) - 1);
         self.moves = self.moves.saturating_add(1);
+        self.moving_to = Some(archive);
         self.unraced_until = cx.now + DIAL_STAGGER;
         (self.home, self.thin, self.has_moved) = (Some(archive), None, true);
     }

@@ -5,6 +5,7 @@
 //! another's, so none can slander another to the rest. A thin archive is the last choice as a partner or a
 //! standby, and gateways are *referred* to fast ones.
 
+mod referral;
 #[cfg(test)]
 mod tests;
 mod trial;
@@ -18,8 +19,7 @@ use self::trial::Trial;
 use crate::cx::Cx;
 use crate::limits::COPIES;
 use crate::line::Uplink;
-use crate::peers::{listens, standbys, succession};
-use crate::statement::key_prefix;
+use crate::peers::listens;
 use crate::wire::Message;
 use crate::{ConnId, Now, UplinkStatus};
 
@@ -88,27 +88,6 @@ impl Speeds {
     /// The speed of our own line, if that is thin.
     pub fn ours_if_thin(&self) -> Option<u64> {
         self.ours.filter(|&ours| self.is_thin_speed(ours))
-    }
-
-    /// The message that names the archives that a gateway should turn to, in order: fast ones if our line is thin, and
-    /// otherwise this one and its standbys. `None` if the gateway's own order will do.
-    pub fn referral(&self, cx: &Cx, gateway: MachineId) -> Option<Message> {
-        let thin_bytes_per_s = self.ours_if_thin();
-        let (thin, mut fast): (Vec<_>, Vec<_>) = self.dialable(cx).partition(|it| self.is_thin_speed(it.1));
-        fast.sort_by_cached_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
-        let mut named: Vec<_> = fast.into_iter().map(|(archive, _)| archive).take(COPIES).collect();
-        if thin_bytes_per_s.is_none() {
-            let standbys =
-                standbys(cx, gateway).into_iter().filter_map(|conn| Some(cx.conns.get(conn)?.peer));
-            named = std::iter::once(cx.me()).chain(standbys).collect();
-            let others = cx.roster.archives().filter(|it| it.id != cx.me() && it.address.is_some());
-            let its_own_choice =
-                others.map(|it| it.id).min_by_key(|&it| succession(cx.roster, gateway, cx.me(), it));
-            if thin.is_empty() && named.get(1).is_none_or(|&first| Some(first) == its_own_choice) {
-                return None;
-            }
-        }
-        Some(Message::Refer { archives: named.into_iter().map(key_prefix).collect(), thin_bytes_per_s })
     }
 
     pub fn on_greeted(&self, cx: &mut Cx, archive: ConnId) {

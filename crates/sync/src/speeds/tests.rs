@@ -1,5 +1,6 @@
 use super::*;
 use crate::kit::{self, ARCHIVES, GATEWAYS, Kit};
+use crate::statement::key_prefix;
 
 const MBIT: u64 = 125_000;
 
