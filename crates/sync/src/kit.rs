@@ -36,7 +36,7 @@ pub fn signer(name: &str) -> Signer {
     Signer::new(key(name), MeshId::of(id(RECOVERY), &sealing_key(RECOVERY)))
 }
 
-fn key(name: &str) -> MachineKey {
+pub fn key(name: &str) -> MachineKey {
     MachineKey::from_seed(blake3::hash(name.as_bytes()).into())
 }
 

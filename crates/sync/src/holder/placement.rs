@@ -59,7 +59,6 @@ struct Rank {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Fitness {
     is_last_choice: bool,
-    /// It would be the third holder at one site.
     spans_no_sites: bool,
     lacks_it: bool,
     is_stand_in: bool,
@@ -101,7 +100,8 @@ impl<'a, 'b> Placement<'a, 'b> {
         // One that has fetched it meanwhile can sign at once, where a push may have minutes to go.
         let planned = self.holders.len() + usize::from(self.relay.awaits_carrier());
         let may_send = self.relay.is_held() && planned < COPIES;
-        let candidates = self.candidates().filter(|(_, open)| may_send || self.has_it(open));
+        let candidates =
+            self.candidates().filter(|(_, open)| may_send || self.has_it(open) && !self.spans_no_sites(open));
         let (rank, conn) = candidates
             .map(|(conn, open)| (self.rank(conn, open, self.cost_of_receiving(conn)), conn))
             .min()?;
@@ -177,7 +177,7 @@ impl<'a, 'b> Placement<'a, 'b> {
         Rank {
             fitness: Fitness {
                 is_last_choice: view.claims.is_last_choice(cx, open) || relay.fickle.contains(&open.peer),
-                spans_no_sites: self.holders_at_site_of(open.peer) >= self.holders.len().max(COPIES - 1),
+                spans_no_sites: self.spans_no_sites(open),
                 lacks_it: !self.has_it(open),
                 is_stand_in: !cx.shares.is_keeper(relay.batch.producer, open.peer),
                 shares_site: self.holders_at_site_of(open.peer) > 0,
@@ -192,6 +192,11 @@ impl<'a, 'b> Placement<'a, 'b> {
             is_far: open.least_rtt > self.near_rtt,
             order: cx.shares.rank(relay.batch.producer, open.peer),
         }
+    }
+
+    /// Whether it would be the third holder at one site.
+    fn spans_no_sites(&self, open: &Conn) -> bool {
+        self.holders_at_site_of(open.peer) >= COPIES - 1
     }
 
     fn holders_at_site_of(&self, archive: MachineId) -> usize {

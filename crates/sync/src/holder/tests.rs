@@ -1,3 +1,5 @@
+mod placing;
+
 use blindmesh_store::Run;
 
 use super::*;

@@ -90,7 +90,9 @@ fn a_thin_archive_refers_only_to_fast_ones_that_it_can_reach() {
 
     archive.kit.disconnect(archive.peers[0]);
     archive.keep_house();
-    assert_eq!(archive.referred(), [""; 0]);
+    let named = archive.referred();
+    assert!(!named.contains(&ARCHIVES[1]), "it is out of reach");
+    assert!(named.contains(&ARCHIVES[0]), "too few are fast now for this one to be thin");
 }
 
 #[test]
@@ -101,4 +103,28 @@ fn two_liars_cannot_make_an_honest_line_look_thin_and_no_number_can_an_ample_one
         assert_eq!(archive.referred(), [""; 0]);
         assert!(!archive.peers.iter().any(|&conn| archive.speeds.is_thin(conn)));
     }
+}
+
+#[test]
+fn a_stand_in_names_the_keepers_and_a_thin_keeper_names_no_fast_stand_in() {
+    let mut stand_ins = 0;
+    for me in ARCHIVES {
+        let (mut kit, mut speeds, gateway) = (Kit::new(me), Speeds::default(), kit::id(GATEWAYS[0]));
+        kit.set_copies(3);
+        for name in ARCHIVES.into_iter().filter(|&name| name != me) {
+            let is_keeper = kit.shares.is_keeper(gateway, kit::id(name));
+            speeds.on_speed(kit.connect(name), if is_keeper { MBIT } else { 50 * MBIT });
+        }
+        (speeds.ours, speeds.thin_up_to) = (Some(MBIT), Some(MBIT));
+        let Some(Message::Refer { mut archives, .. }) = speeds.referral(&kit.cx(), gateway) else {
+            panic!("{me} refers nobody")
+        };
+        let keepers = ARCHIVES.map(kit::id).into_iter().filter(|&it| kit.shares.is_keeper(gateway, it));
+        let mut keepers = Vec::from_iter(keepers.map(key_prefix));
+        stand_ins += usize::from(archives[0] != key_prefix(kit::id(me)));
+        archives.sort_unstable();
+        keepers.sort_unstable();
+        assert_eq!(archives, keepers);
+    }
+    assert_eq!(stand_ins, 2);
 }

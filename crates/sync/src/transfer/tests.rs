@@ -416,3 +416,45 @@ fn a_sender_that_broke_off_resumes_where_the_producers_spool_ends() {
         scene.transfer.on_abort(source.conn, Lane::Bulk).unwrap();
     }
 }
+
+#[test]
+fn a_live_write_passes_a_backlog_that_has_begun_and_older_pushes_pass_younger_ones() {
+    let Scene { mut kit, mut transfer, .. } = Scene::new();
+    let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
+    let samples = [(0, 100_000), (1, 100_000), (2, 100_000), (3, 500)]
+        .map(|(first, size)| Sample::new(GATEWAYS[0], first, size));
+    for (sample, since) in samples.iter().zip([5, 9, 2, 9].map(crate::Now::from_secs)) {
+        sample.put(&mut kit.store);
+        transfer.push(
+            &mut kit.cx(),
+            partner.conn,
+            sample.batch.reference(),
+            Outline::of(&sample.batch),
+            since,
+        );
+        let limit = out.len() + 2_000;
+        transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, limit);
+    }
+    transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
+    let ended = frames(&out).into_iter().filter_map(|frame| match frame {
+        Frame::Batch(_, sent) => samples.iter().position(|it| it.batch.bytes() == sent.bytes()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ended), [3, 0, 2, 1]);
+    assert_eq!(transfer.unpushed_bytes(partner.conn, crate::line::Priority::Low), 0);
+}
+
+#[test]
+fn a_pull_is_served_even_if_its_batch_has_first_to_be_read_from_the_disk() {
+    let (Scene { mut kit, mut transfer, .. }, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let partner = kit.connect(ARCHIVES[1]);
+    sample.put(&mut kit.store);
+    kit.store.commit().unwrap();
+    kit.disk.set_cached(false);
+    kit.store.set_blocking(false);
+    transfer.on_pull(&mut kit.cx(), partner, sample.batch.reference());
+    assert!(!transfer.is_sending(partner));
+    kit.store.set_blocking(true);
+    transfer.on_warmed(&mut kit.cx());
+    assert!(transfer.is_sending(partner));
+}

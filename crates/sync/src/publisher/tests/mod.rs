@@ -1,6 +1,7 @@
 //! The publisher alone. The tests play its archives.
 
 mod crawls;
+mod grants;
 mod newest;
 mod receipts;
 mod referrals;
