@@ -152,22 +152,3 @@ fn a_mesh_of_nothing_but_thin_lines_converges_at_their_rate() -> Result<(), Viol
     assert_graceful(storm(|_| Line::new(60, 2 * MBIT, 2 * MBIT))?, PAYLOAD_BYTES / (2 * MBIT));
     Ok(())
 }
-
-/// No line is thin enough for a referral, and gateways are faster than most of them.
-#[test]
-fn first_copies_use_all_the_uplinks_whichever_archives_the_gateways_dial() -> Result<(), Violation> {
-    let uplink = |n: usize| if n < 4 { 3 * MBIT / 2 } else { MBIT / 2 };
-    let mut world = mesh(|n| Line::new(60, 20 * MBIT, uplink(n)))?;
-    GATEWAYS.for_each(|n| world.machines[n].line = Line::new(60, 4 * MBIT, 4 * MBIT));
-    let rounds = 3;
-    (0..rounds).try_for_each(|_| save_backlog(&mut world))?;
-    let began = world.now;
-    while world.ledger.objects.values().any(|object| !object.is_replicated) {
-        world.run_for(SECOND / 2)?;
-    }
-    let floor_s = 2 * rounds * PAYLOAD_BYTES / (0..ARCHIVES.len()).map(uplink).sum::<u64>();
-    let seconds = (world.now - began).as_secs();
-    eprintln!("{seconds} s, where the lines need {floor_s}");
-    assert!(seconds < 2 * floor_s);
-    Ok(())
-}

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use blindmesh_seal::MachineId;
+
 use super::View;
 use super::bookings::{Bookings, Upload, our_queue};
 use super::placement::draw;
@@ -69,7 +71,7 @@ impl Crowding {
             let Some((to, open)) = to.and_then(|to| Some((to, cx.conns.get(to)?))) else { return true };
             tracing::debug!(to = cx.name_of(open.peer), ?ours, ?fair, ?relief, "asking a gateway to move");
             bookings.add_upload(cx.now, to, view.speeds.time_for(to, upload.awaited_bytes));
-            cx.send(upload.conn, &Message::Move(key_prefix(open.peer)));
+            ask_to_move(cx, upload.conn, open.peer);
             self.moving.insert(upload.conn, (to, cx.now));
             ours = ours.saturating_sub(relief);
             false
@@ -92,6 +94,13 @@ impl Crowding {
                 cx.send(upload.conn, &Message::Window(Some((bytes / 1e3) as u32)));
             }
         }
+    }
+}
+
+pub(super) fn ask_to_move(cx: &mut Cx, gateway: ConnId, to: MachineId) {
+    if let Some((open, archive)) = cx.conns.get(gateway).zip(cx.conns.to_archive(to)) {
+        cx.send(archive, &Message::Moving(open.peer));
+        cx.send(gateway, &Message::Move(key_prefix(to)));
     }
 }
 

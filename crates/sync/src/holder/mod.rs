@@ -27,7 +27,7 @@ mod visits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::BatchId;
+use blindmesh_seal::{BatchId, MachineId};
 use bookings::Bookings;
 use collect::Collections;
 use crowding::Crowding;
@@ -63,6 +63,8 @@ pub(crate) struct Holder {
     bookings: Bookings,
     collections: Collections,
     crowding: Crowding,
+    /// The archive that last sent each gateway here. Its have-list may be seconds behind.
+    senders: BTreeMap<MachineId, MachineId>,
     visits: Visits,
     unsigned: Unsigned,
     rereads: Rereads,
@@ -107,6 +109,12 @@ impl Holder {
 
     pub fn on_booked(&mut self, now: Now, conn: ConnId, booked: Booked) {
         self.bookings.on_booked(now, conn, booked);
+    }
+
+    pub fn on_moving(&mut self, cx: &Cx, conn: ConnId, gateway: MachineId) {
+        if let Some(open) = cx.conns.get(conn).filter(|_| cx.is_writer(gateway)) {
+            self.senders.insert(gateway, open.peer);
+        }
     }
 
     /// Whether our visitors bring more than our line passes on.

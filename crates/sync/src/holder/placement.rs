@@ -204,7 +204,7 @@ impl<'a, 'b> Placement<'a, 'b> {
     }
 
     fn has_it(&self, open: &Conn) -> bool {
-        self.view.claims.covers(open.peer, &self.relay.batch)
+        self.relay.likely_holder == Some(open.peer) || self.view.claims.covers(open.peer, &self.relay.batch)
     }
 
     fn forwarded_bytes(&self, conn: ConnId) -> u64 {

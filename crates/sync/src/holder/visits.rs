@@ -7,14 +7,15 @@ use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, saturating_u32};
 use blindmesh_store::WriteNumber;
 
-use super::bookings::Upload;
+use super::bookings::{Upload, our_queue};
+use super::crowding::ask_to_move;
 use super::frontier::{Frontier, Known};
 use super::gathering::{Challenge, Gathering};
 use super::{Holder, View};
 use crate::cx::Cx;
 use crate::limits::{COPIES, FRESH_BYTES, LEAST_GRANT_BYTES, PROGRESS, QUEUE_STEP, progress_in_queue};
+use crate::line::Priority;
 use crate::peers::Conn;
-use crate::statement::key_prefix;
 use crate::wire::{Message, Summary};
 use crate::{Answer, ConnId, Now};
 
@@ -211,6 +212,11 @@ impl Holder {
         let visitors = &self.visits.visitors;
         let uncleared = visitors.values().filter(|visitor| visitor.lacks_quorum()).count();
         let wait = QUEUE_STEP * saturating_u32(self.relays.len() + uncleared);
+        // A batch may wait in our line's queue and then in a carrier's, and twice as long as each would seem to need.
+        let wait = wait.max(4 * our_queue(cx, view, Priority::Low));
+        // The line may be slower than its gauge says.
+        let wait = wait
+            .max(view.transfer.oldest_waiting_push().map_or(Duration::ZERO, |since| 2 * (cx.now - since)));
         // A queue is worth waiting in only if it can move.
         let is_worth_waiting = cx.has_quorum && cx.conns.archives().count() >= COPIES - 1;
         let wait = if is_worth_waiting && wait > SHORT_WAIT { wait } else { Duration::ZERO };
@@ -280,7 +286,7 @@ impl Visitor {
         if is_worth_moving && cx.now >= self.next_move && !cx.shares.is_keeper(open.peer, cx.me()) {
             self.next_move = cx.now + STAND_IN_FOR.max(cx.now - open.opened_at);
             if let Some(&keeper) = view.speeds.betters(cx, open.peer).first() {
-                cx.send(conn, &Message::Move(key_prefix(keeper)));
+                ask_to_move(cx, conn, keeper);
             }
         }
     }

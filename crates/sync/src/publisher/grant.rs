@@ -62,6 +62,9 @@ impl Publisher {
             let bytes = kb.map(|kb| LEAST_GRANT_BYTES.max(1000 * u64::from(kb)));
             session.grant = bytes.map_or(Grant::Unlimited, Grant::Window);
             session.on_excuse();
+            if kb.is_some() {
+                self.route.on_queue(cx);
+            }
             self.stir(cx);
         }
     }
@@ -74,6 +77,7 @@ impl Publisher {
             session.grant =
                 Grant::Moving { to: archive, knocked_at_bytes: 0, latest: cx.now + 2 * session.rtt() };
             session.on_excuse();
+            self.route.on_queue(cx);
             cx.wake_by(cx.now);
         }
     }

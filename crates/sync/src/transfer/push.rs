@@ -123,6 +123,12 @@ impl Transfer {
         })
     }
 
+    /// Since when the oldest of those has waited.
+    pub fn oldest_waiting_push(&self) -> Option<Now> {
+        let queues = self.outbound.keys().flat_map(|&conn| self.push_queues(conn));
+        queues.filter_map(|queue| queue.items().get(1)?.order().1).min()
+    }
+
     /// A partner need no longer be sent a batch.
     pub fn unpush(&mut self, cx: &mut Cx, conn: ConnId, batch: BatchRef) {
         let Some(outbound) = self.outbound.get_mut(&conn) else { return };

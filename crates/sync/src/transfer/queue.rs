@@ -61,7 +61,7 @@ impl Item {
         if let Self::Push(_, outline, _) = self { outline.priority } else { Priority::Bulk }
     }
 
-    fn order(&self) -> (Priority, Option<Now>) {
+    pub fn order(&self) -> (Priority, Option<Now>) {
         (self.priority(), if let Self::Push(.., since) = *self { Some(since) } else { None })
     }
 

@@ -97,6 +97,7 @@ fn rare_messages() -> Vec<Message> {
         }),
         Message::Window(Some(1)),
         Message::Move(1),
+        Message::Moving(batch.producer),
         Message::Resume { contents: large, offset: 1, owner: None },
         Message::Attest(batch),
         Message::Lack(batch.id),

@@ -19,6 +19,8 @@ const REST: Duration = Duration::from_millis(1);
 const SHORTEST: Duration = Duration::from_millis(8);
 /// Once the fetcher has been behind for this long, it goes on until it has caught up, or it might never.
 const LONGEST: Duration = Duration::from_secs(20);
+/// The same while first copies fill some archive's line. Every line is then wanted for carrying them.
+const LONGEST_IN_A_CROWD: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Pause {
@@ -27,6 +29,7 @@ pub(super) struct Pause {
     rest_until: Now,
     /// When the fetcher last had nothing to do.
     idle_at: Now,
+    is_any_crowded: bool,
 }
 
 impl Pause {
@@ -48,6 +51,10 @@ impl Pause {
         self.rest_until = self.rest_until.max(now + rest);
     }
 
+    pub fn set_any_crowded(&mut self, is_any_crowded: bool) {
+        self.is_any_crowded = is_any_crowded;
+    }
+
     pub fn note_idle(&mut self, now: Now) {
         self.idle_at = now;
     }
@@ -58,7 +65,8 @@ impl Pause {
 
     /// Further copies are not asked for before this.
     pub fn ends_at(&self) -> Now {
-        self.upload_until.max(self.rest_until.saturating_sub(SHORTEST)).min(self.idle_at + LONGEST)
+        let longest = if self.is_any_crowded { LONGEST_IN_A_CROWD } else { LONGEST };
+        self.upload_until.max(self.rest_until.saturating_sub(SHORTEST)).min(self.idle_at + longest)
     }
 }
 
@@ -100,6 +108,9 @@ mod tests {
         let mut pause = Pause::default();
         pause.note_first_copy(2 * LONGEST, 32_000);
         assert!(pause.ends_at() < 2 * LONGEST);
+        pause.set_any_crowded(true);
+        assert!(pause.ends_at() > 2 * LONGEST);
+        pause.set_any_crowded(false);
         pause.note_idle(2 * LONGEST);
         assert!(pause.ends_at() > 2 * LONGEST);
     }

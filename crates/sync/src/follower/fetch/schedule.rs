@@ -44,6 +44,7 @@ impl Fetcher {
         if (self.ranked.is_empty() || is_stale) && self.can_fetch(cx, view) && cx.is_due(self.next_ranking) {
             self.rank_producers(cx, view);
         }
+        self.pause.set_any_crowded(cx.conns.archives().any(|(_, open)| open.is_crowded));
         self.ask_in_turn(cx, view);
         // To wait for a hash is not to have caught up, or each large object would begin a new pause.
         let is_waiting = self.open.values().any(|request| !request.is_of_radio);
