@@ -124,6 +124,8 @@ pub const INTAKE_BYTES: usize = 128 * MIB;
 pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.
 pub const CUT_SHORT_BYTES: usize = 16 * MIB;
+/// The part that can be granted to publishers, for bodies whose batches have to wait.
+pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].

@@ -27,6 +27,9 @@ const RESENDS: u8 = 2;
 const MENDING_PAUSE: Duration = Duration::from_secs(4);
 const MENDING_VISITS: u8 = 15;
 
+/// Parked flights stay in memory too.
+const MOST_PARKED_BYTES: u64 = 2 << 20;
+
 pub(super) struct Session {
     conn: ConnId,
     archive: MachineId,
@@ -40,6 +43,8 @@ pub(super) struct Session {
     withheld: Heads,
     /// Whether a gateway has yet to hear its witnesses, after its start.
     is_held: bool,
+    /// The room that the archive has granted for bodies meanwhile. `None` until we ask.
+    parking_bytes: Option<u64>,
     /// Visits that await their welcome, by the engine's counter.
     visits: VecDeque<u64>,
     next_visit: Now,
@@ -83,6 +88,7 @@ impl Session {
             freshness: Freshness::default(),
             withheld: Heads::default(),
             is_held: true,
+            parking_bytes: None,
             visits: VecDeque::new(),
             next_visit: cx.now,
             has_room: None,
@@ -193,6 +199,11 @@ impl Session {
         self.has_fresh_roster() && !self.is_held
     }
 
+    /// Whether pages wait only for the check after a start, which may take many seconds.
+    pub fn awaits_start_check(&self) -> bool {
+        self.has_fresh_roster() && self.is_held
+    }
+
     /// Says whether that is news.
     pub fn release(&mut self) -> bool {
         std::mem::take(&mut self.is_held)
@@ -250,6 +261,19 @@ impl Session {
 
     pub fn sent(&self) -> u64 {
         self.sent
+    }
+
+    /// How many bytes of flights may be parked. The first call asks for room for a backlog of this size.
+    pub fn parking_bytes(&mut self, cx: &mut Cx, backlog_bytes: u64) -> u64 {
+        if self.parking_bytes.is_none() {
+            // More may be saved meanwhile.
+            cx.send(self.conn, &Message::WantParking(MOST_PARKED_BYTES.min(backlog_bytes + backlog_bytes / 4)));
+        }
+        *self.parking_bytes.get_or_insert(0)
+    }
+
+    pub fn on_parking(&mut self, granted_bytes: u64) {
+        self.parking_bytes = Some(granted_bytes.min(MOST_PARKED_BYTES));
     }
 
     pub fn lead(&self) -> u64 {

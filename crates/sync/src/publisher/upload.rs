@@ -2,6 +2,9 @@
 //!
 //! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
 //! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
+//!
+//! While the check after a start holds pages back, bodies go on. A flight that lacks only its page is then *parked* at the
+//! archive (`transfer/parking.rs`), and the next takes its lane. Once pages may leave, those go before any further bodies.
 
 use super::cutter::Cutter;
 use super::flight::{Flight, Stage};
@@ -37,12 +40,20 @@ impl Upload<'_> {
         if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
             self.advance(cx, index, Lane::Urgent);
         }
+        if let Some(index) = self.next_held_page() {
+            let lane = self.flights.get_mut(index).lane;
+            return self.advance(cx, index, lane);
+        }
         self.cutter.look_ahead(cx, self.flights);
         for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
             if self.is_held_for_newest(range) {
                 return;
             }
-            let next = self.flights.next_of(range);
+            let next = if self.session.awaits_start_check() {
+                self.flights.next_with_bodies_of(range)
+            } else {
+                self.flights.next_of(range)
+            };
             if next.is_none() || self.flights.may_overtake(range) {
                 self.cutter.cut(cx, self.flights, range);
                 // The disk is quick, and what went meanwhile would keep the lane until its end.
@@ -63,6 +74,15 @@ impl Upload<'_> {
         }
     }
 
+    /// A flight whose page had to wait, and may now leave.
+    fn next_held_page(&self) -> Option<usize> {
+        let can_leave = |&index: &usize| {
+            let is_whole = self.flights.iter().nth(index).is_some_and(Flight::lacks_only_its_page);
+            is_whole && self.session.is_cleared() && self.flights.may_sign(index)
+        };
+        (0..self.flights.ranges().all().len()).rev().filter_map(|range| self.flights.next_of(range)).find(can_leave)
+    }
+
     /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
     /// are ever half sent; or else the oldest, if it is behind its share.
     fn urgent_range(&self) -> Option<usize> {
@@ -77,14 +97,14 @@ impl Upload<'_> {
         resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
     }
 
-    /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
+    /// Until the roster is checked, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
         let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
         let (ranges, newest) = (self.flights.ranges().all().len(), self.flights.ranges().newest());
         let has_newest =
             self.flights.of(newest).next().is_some() || newest.uncut(self.flights.saved_end()) > 0;
-        range + 1 < ranges && has_newest && !self.session.is_cleared() && self.session.sent() >= room
+        range + 1 < ranges && has_newest && !self.session.has_fresh_roster() && self.session.sent() >= room
     }
 
     fn small_lane(&self, range: usize) -> Lane {
@@ -92,11 +112,16 @@ impl Upload<'_> {
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
-        if self.flights.get_mut(index).stage == Stage::Queued && !self.offer(cx, index, small_lane) {
+        let has_lane = match self.flights.get_mut(index).stage {
+            Stage::Queued => self.offer(cx, index, small_lane),
+            Stage::Parked(offset) => self.unpark(index, offset),
+            _ => true,
+        };
+        if !has_lane {
             return;
         }
         let step_bytes =
-            if self.session.is_cleared() { self.flights.pace().step_bytes() } else { RADIO_FRAME_BYTES / 2 };
+            if self.session.has_fresh_roster() { self.flights.pace().step_bytes() } else { RADIO_FRAME_BYTES / 2 };
         let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
         if let Some(bytes) = &bytes {
@@ -109,7 +134,45 @@ impl Upload<'_> {
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);
+        } else if self.session.awaits_start_check() {
+            // The answer takes a round trip, which the other lanes can fill.
+            self.parking_bytes(cx);
         }
+    }
+
+    fn parking_bytes(&mut self, cx: &mut Cx) -> u64 {
+        self.session.parking_bytes(cx, self.flights.outbox().unshifted().pending_bytes())
+    }
+
+    fn occupant_of(&self, lane: Lane) -> Option<usize> {
+        self.flights.iter().position(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane)
+    }
+
+    /// Whether a flight may take the lane of another. All that are open need room, since any may have to make way for a page.
+    fn may_displace(&mut self, cx: &mut Cx, index: usize, occupant: usize) -> bool {
+        if !self.session.awaits_start_check() || !self.flights.get_mut(occupant).lacks_only_its_page() {
+            return false;
+        }
+        let is_open = |(other, it): &(usize, &Flight)| {
+            !it.is_large() && (*other == index || matches!(it.stage, Stage::Sending(_) | Stage::Parked(_)))
+        };
+        let open_bytes: u64 = self.flights.iter().enumerate().filter(is_open).map(|(_, it)| it.bytes()).sum();
+        open_bytes <= self.parking_bytes(cx)
+    }
+
+    /// Gives a parked flight its lane back. Only a page is worth taking that from another.
+    fn unpark(&mut self, index: usize, offset: u64) -> bool {
+        let flight = self.flights.get_mut(index);
+        let (lane, contents, is_page) = (flight.lane, flight.contents(), flight.lacks_only_its_page());
+        match self.occupant_of(lane) {
+            _ if !self.session.is_cleared() || !self.flights.may_sign(index) => return false,
+            Some(occupant) if is_page => self.flights.get_mut(occupant).park(),
+            Some(_) => return false,
+            None => {}
+        }
+        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
+        self.flights.get_mut(index).stage = Stage::Sending(offset);
+        true
     }
 
     /// Whether the archive has the start of another upload in this lane, and has yet to say that it lacks the rest.
@@ -124,7 +187,8 @@ impl Upload<'_> {
     /// False if the flight has to wait, for its lane or for the archive.
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
-        let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
+        let occupant = self.occupant_of(lane);
+        let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, index, occupant));
         let is_taken = is_taken || self.is_kept_for_resume(index, lane);
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
@@ -141,6 +205,9 @@ impl Upload<'_> {
         }
         if flight.is_large() {
             self.route.save_home(cx);
+        }
+        if let Some(occupant) = occupant {
+            self.flights.get_mut(occupant).park();
         }
         true
     }

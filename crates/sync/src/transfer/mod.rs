@@ -5,11 +5,12 @@
 //!
 //! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `send` reads
 //! parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
-//! arriving already.
+//! arriving already. `parking` keeps bodies whose batches have to wait.
 
 mod accept;
 mod duplicates;
 mod forward;
+mod parking;
 mod receive;
 mod send;
 mod spooler;
@@ -66,8 +67,10 @@ impl Transfer {
 
     /// Keeps what had arrived of the connection's parcels, for their senders to resume from.
     pub fn on_closed(&mut self, conn: ConnId) {
-        let lanes = self.inbound.remove(&conn).into_iter().flat_map(|inbound| inbound.lanes);
-        lanes.flatten().for_each(|staged| self.staging.keep(staged));
+        if let Some(Inbound { lanes, parking, .. }) = self.inbound.remove(&conn) {
+            let unfinished = parking.parcels.into_iter().chain(lanes.into_iter().flatten());
+            unfinished.for_each(|staged| self.staging.keep(staged));
+        }
         self.outbound.remove(&conn);
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::WRITES;
 use super::duplicates::Proposed;
+use super::parking::Parking;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
 use crate::cx::Cx;
@@ -32,6 +33,7 @@ pub(crate) type Capsules = VecDeque<(Capsule, Vec<Bytes>)>;
 #[derive(Default)]
 pub(super) struct Inbound {
     pub lanes: [Option<Staged>; Lane::ALL.len()],
+    pub parking: Parking,
     /// Capsules are not signed, so none is stored until a signed batch names it.
     pub capsules: Capsules,
     /// Large objects that are being hashed.
@@ -150,7 +152,9 @@ impl Transfer {
         if offset > contents.size() || !contents.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        self.on_abort(sender.conn, lane)?;
+        if self.swap_with_parked(sender.conn, lane, contents, offset) {
+            return Ok(());
+        }
         // What a cut leaves is kept by name, so made-up names must not each get a place.
         let mut producer = owner.filter(|&owner| cx.roster.machine(owner).is_some()).unwrap_or(sender.id);
         let place = match contents {

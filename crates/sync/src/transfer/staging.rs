@@ -240,7 +240,7 @@ impl Transfer {
             Place::Spool(_) => SPOOL_BYTES,
             Place::Nowhere => 0,
         });
-        bytes.sum()
+        bytes.sum::<usize>() + self.inbound.get(&conn).map_or(0, |it| it.parking.memory_bytes())
     }
 
     /// Tells a peer where to resume large objects: one producer's, or anyone's.
