@@ -175,21 +175,11 @@ impl Upload<'_> {
         true
     }
 
-    /// Whether the archive has the start of another upload in this lane, and has yet to say that it lacks the rest.
-    /// It keeps only one for each lane, so this flight would wipe that out if it were cut too.
-    fn is_kept_for_resume(&self, index: usize, lane: Lane) -> bool {
-        let has_start = |it: &Flight| self.session.has_start_of(it.contents());
-        let is_awaited =
-            |it: &Flight| it.stage == Stage::Asked && !it.is_large() && it.lane == lane && has_start(it);
-        self.flights.iter().any(is_awaited) && !self.flights.iter().nth(index).is_some_and(has_start)
-    }
-
     /// False if the flight has to wait, for its lane or for the archive.
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let occupant = self.occupant_of(lane);
         let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, index, occupant));
-        let is_taken = is_taken || self.is_kept_for_resume(index, lane);
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || flight.rests_until.is_some() || !flight.is_new && !self.session.is_welcomed() {

@@ -19,6 +19,8 @@ use crate::{ConnId, Now};
 
 /// What a parcel that was cut short counts for at least, so that there are never many.
 const LEAST_WEIGHT_BYTES: usize = 16 << 10;
+/// How many are kept for each lane. Several lack their batches at once only if they were parked.
+const CUT_SHORT_PER_LANE: u64 = 8;
 /// A spool writes straight to its file, so this is only for keeping that open.
 const SPOOL_BYTES: usize = 4 << 10;
 
@@ -89,8 +91,8 @@ impl Drop for Buffer {
 
 pub(super) struct Staging {
     reserved: Arc<AtomicUsize>,
-    /// The last small parcel in each of a producer's lanes that was cut short, or forwarded.
-    cut_short: BTreeMap<(MachineId, Lane), (Contents, Buffer)>,
+    /// The last few small parcels in each of a producer's lanes that were cut short, or forwarded, numbered in order.
+    cut_short: BTreeMap<(MachineId, Lane, u64), (Contents, Buffer)>,
     /// The length of each spool that nobody is writing to.
     idle_spools: BTreeMap<(MachineId, ObjectId), u64>,
     /// The large objects that are being hashed.
@@ -132,7 +134,7 @@ impl Staging {
             let buffer = self.new_buffer(contents)?;
             self.keep_buffer(producer, lane, contents, buffer);
         }
-        let (_, buffer) = self.cut_short.get_mut(&(producer, lane)).filter(|(kept, _)| *kept == contents)?;
+        let (_, buffer) = self.cut_short.range_mut(lanes_of(producer)).map(|(_, it)| it).find(|(kept, _)| *kept == contents)?;
         buffer.bytes.extend_from_slice(beyond(buffer.bytes.len() as u64, offset, bytes));
         Some(buffer.bytes.len() as u64)
     }
@@ -187,7 +189,11 @@ impl Staging {
     }
 
     fn keep_buffer(&mut self, producer: MachineId, lane: Lane, contents: Contents, buffer: Buffer) {
-        self.cut_short.insert((producer, lane), (contents, buffer));
+        self.take_cut_short(producer, contents);
+        let last = self.cut_short.range((producer, lane, 0)..=(producer, lane, u64::MAX)).next_back();
+        let number = last.map_or(CUT_SHORT_PER_LANE, |(&(.., number), _)| number + 1);
+        self.cut_short.remove(&(producer, lane, number - CUT_SHORT_PER_LANE));
+        self.cut_short.insert((producer, lane, number), (contents, buffer));
         let weight = |(_, buffer): &(Contents, Buffer)| buffer.reserved.max(LEAST_WEIGHT_BYTES);
         let mut kept: usize = self.cut_short.values().map(weight).sum();
         while kept > CUT_SHORT_BYTES
@@ -218,9 +224,9 @@ impl Staging {
     }
 }
 
-fn lanes_of(producer: MachineId) -> RangeInclusive<(MachineId, Lane)> {
+fn lanes_of(producer: MachineId) -> RangeInclusive<(MachineId, Lane, u64)> {
     let [first, .., last] = Lane::ALL;
-    (producer, first)..=(producer, last)
+    (producer, first, 0)..=(producer, last, u64::MAX)
 }
 
 impl Transfer {
