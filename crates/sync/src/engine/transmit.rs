@@ -5,9 +5,9 @@ use blindmesh_seal::saturating_usize;
 
 use super::side::Side;
 use crate::follower::follows;
-use crate::limits::TRANSMIT_BYTES;
 use crate::line::{Lead, Priority};
 use crate::peers::{Expense, Peer};
+use crate::publisher::Publisher;
 use crate::query::View;
 use crate::{ConnId, Engine, Now};
 
@@ -32,8 +32,11 @@ impl Engine {
                     self.credit(conn, &out[start..]);
                 }
                 let start_of_copies = out.len();
-                if let Some(peer) = peer {
-                    self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + TRANSMIT_BYTES);
+                // What an archive asks for again has been replicated, so it gets only the turns that the upload leaves.
+                if let Some(peer) = peer.filter(|_| out.len() == start)
+                    && let Some(spare_bytes) = self.side.publisher().and_then(Publisher::spare_step_bytes)
+                {
+                    self.transfer.transmit(cx!(self), peer, Priority::Bulk, out, start + spare_bytes);
                 }
                 self.charge(conn, Expense::Copies, out.len() - start_of_copies);
                 self.credit(conn, &out[start_of_copies..]);
