@@ -16,6 +16,9 @@ const HEADROOM_BYTES: f64 = 3072.0;
 const GAIN: f64 = 1.25;
 /// The most that a guess may put in the first round trip. The kernel would send no more.
 const FIRST_FLIGHT_BYTES: f64 = 14_480.0;
+/// Up to the first of these a connection has shown nothing of the link's rate, and by the second it has.
+const SMALL_TALK_BYTES: u64 = 2 << 10;
+const MEASURED_BYTES: u64 = 32 << 10;
 /// The length of the gauge's period. It has to outlast a fade.
 const PERIOD_ROUND_TRIPS: u32 = 5;
 /// A period is poor if the link carried less than this share of what it has been seen to.
@@ -69,6 +72,24 @@ impl Window {
 
     pub fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// Takes the least round trip so far. A handshake overstates it, if another connection was filling the queue.
+    pub fn note_round_trip(&mut self, least: Duration) {
+        self.round_trip = self.round_trip.min(least);
+        self.gauge.set_span(self.round_trip / 2);
+    }
+
+    /// The link's rate, once enough has arrived to tell.
+    pub fn measured_bytes_per_s(&self) -> Option<u64> {
+        (self.arrived >= MEASURED_BYTES).then(|| self.gauge.bytes_per_s())
+    }
+
+    /// Takes a rate that another connection has measured as its guess, unless it has begun to measure for itself.
+    pub fn inherit(&mut self, bytes_per_s: u64) {
+        if self.arrived < SMALL_TALK_BYTES {
+            self.gauge = Gauge::new(self.round_trip / 2, bytes_per_s);
+        }
     }
 
     /// How often a sender that is kept waiting should look for arrivals.
