@@ -103,6 +103,8 @@ pub fn progress_in_queue(wait: Duration) -> Duration {
 }
 /// To how many archives an upload is forwarded as it arrives. As a rule they are the partners that get it anyway.
 pub const STANDBYS: usize = COPIES - 1;
+/// For how long an archive watches another, when a gateway asks it to.
+pub const WATCH_FOR: Duration = millis(120_000);
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.

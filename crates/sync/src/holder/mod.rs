@@ -4,10 +4,12 @@
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+//! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when.
 
 mod frontier;
 mod gathering;
+mod lookout;
 mod partners;
 mod receipts;
 mod relay;
@@ -52,6 +54,7 @@ pub(crate) struct Holder {
     unsigned: Unsigned,
     rereads: Rereads,
     stamps: Stamps,
+    lookout: lookout::Lookout,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,
     /// What our receipts give as their [life](crate::Receipt::life).

@@ -45,8 +45,11 @@ impl Publisher {
         }
     }
 
-    /// The session's archive has been given up, and was last heard at this time.
-    pub(super) fn log_silence(&mut self, cx: &Cx, heard_at: Now, doubted_at: Now) {
+    /// The session's archive is being given up.
+    pub(super) fn log_silence(&mut self, cx: &Cx) {
+        let Some((heard_at, doubted_at)) = self.session.as_ref().and_then(|it| it.silence(cx)) else {
+            return;
+        };
         Activity::Silence.log(cx, heard_at);
         Activity::Failover.log(cx, doubted_at);
         self.logged_activity = Activity::Failover;

@@ -3,6 +3,7 @@
 //! A dial that is called off before its handshake has cost two or three small packets, and a handshake costs
 //! a kilobyte. So once a host answers, the other dials are called off, and it gets a round trip to itself.
 //! In a failover that takes two hosts, since others may have failed too, and a frozen archive's host still answers.
+//! So it does before a long upload, whose standby is the one that comes second. A dark archive or a lost packet then costs no timeout.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,11 +17,13 @@ use crate::news::News;
 
 /// Between dials, before we know the round trip.
 const FIRST_STAGGER: Duration = Duration::from_secs(1);
+/// The lead of the first dial if two are wanted. Only a mishap should cost it the session.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// Allowed for a host to answer, on top of the round trip.
 const SLACK: Duration = Duration::from_millis(100);
 /// An archive is not dialled again while a dial to it is younger than this, which no round trip is.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
-/// How many handshakes may be under way at once after trouble.
+/// How many handshakes may be under way at once after trouble, or if two are wanted.
 const RACING_HANDSHAKES: usize = 2;
 
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(super) struct Dials {
     next_at: Now,
     /// Whether an archive has just failed us, so that others may have failed too.
     is_after_trouble: bool,
+    /// Whether a standby is wanted too.
+    wants_two: bool,
     /// The round trip of the last session.
     rtt: Option<Duration>,
 }
@@ -46,6 +51,23 @@ struct Dial {
 impl Dials {
     pub fn set_rtt(&mut self, rtt: Duration) {
         self.rtt = Some(rtt);
+    }
+
+    pub fn set_wants_two(&mut self, wants_two: bool) {
+        self.wants_two = wants_two;
+    }
+
+    /// The eligible dial that has come furthest.
+    pub fn furthest(&self, is_eligible: impl Fn(MachineId) -> bool) -> Option<MachineId> {
+        let eligible = self.pending.iter().filter(|&(&archive, _)| is_eligible(archive));
+        eligible
+            .min_by_key(|(_, dial)| (dial.handshake_due.is_none(), dial.began))
+            .map(|(&archive, _)| archive)
+    }
+
+    /// Leaves a dial to somebody else.
+    pub fn disown(&mut self, archive: MachineId) {
+        self.pending.remove(&archive);
     }
 
     /// Calls off all that are under way. The next round may begin at `at`.
@@ -82,9 +104,11 @@ impl Dials {
     /// Dials the next archive. After trouble, others may have failed too, so several go in one round trip.
     pub fn dial_next(&mut self, cx: &mut Cx, is_after_trouble: bool, may_fast_open: bool) {
         self.is_after_trouble = is_after_trouble;
-        let is_hurried = is_after_trouble || !self.pending.is_empty();
+        let is_hurried = is_after_trouble || self.pending.len() > usize::from(self.wants_two);
         let stagger =
             self.rtt.map_or(FIRST_STAGGER, |rtt| SLACK + if is_hurried { rtt / 3 } else { rtt * 5 / 4 });
+        let stagger =
+            if self.wants_two && self.pending.is_empty() { stagger.min(HEAD_START) } else { stagger };
         // The longer nobody answers, the likelier it is that the link is down.
         self.next_at = cx.now + stagger.max(DIAL_STAGGER.min((cx.now - self.round_began) / 4));
         cx.wake_by(self.next_at);
@@ -113,7 +137,7 @@ impl Dials {
         let handshake_due = cx.now + (cx.now - began) * 5 / 4 + SLACK;
         dial.handshake_due = Some(handshake_due);
         let handshakes = self.pending.values().filter(|dial| dial.handshake_due > Some(cx.now)).count();
-        if self.is_after_trouble && handshakes < RACING_HANDSHAKES {
+        if (self.is_after_trouble || self.wants_two) && handshakes < RACING_HANDSHAKES {
             return;
         }
         self.next_at = handshake_due;

@@ -4,6 +4,7 @@
 //! 2. When one is late (`watch`), the gateway *hedges*. It goes on sending, and dials *rivals* (`dials`) in the
 //!    order that `route` gives. If its archive speaks first, the dials are called off.
 //! 3. If a rival's handshake ends first, the silent archive gets a penalty, and a new `session` begins.
+//!    During a long upload one rival is connected already, and wins at once if it hears nothing from the archive either (`standby`).
 //! 4. The first rivals are the *standbys*, to which the old archive forwarded the upload as it arrived
 //!    (`transfer/forward.rs`). The new archive says in a `Resume` how much it has, and the gateway sends the rest.
 //! 5. For batches that had left whole, the gateway only asks for receipts (`Attest`). The new archive gets them from
@@ -18,7 +19,8 @@ use blindmesh_seal::MachineId;
 use super::Publisher;
 use super::calls::is_stopped;
 use super::route::Wanted;
-use super::watch::{Hedge, Pending, Verdict};
+use super::session::Session;
+use super::watch::{Hedge, Pending, Verdict, Vigilance};
 use crate::cx::Cx;
 use crate::limits::PARCEL_SILENCE;
 
@@ -57,6 +59,51 @@ impl Publisher {
                     self.crawl.on_left(cx, archive);
                 }
             }
+        }
+    }
+
+    /// A gateway has reached an archive. False if it is content with those that it has.
+    pub fn accepts(&mut self, cx: &mut Cx, rival: MachineId) -> bool {
+        let is_appealing = self.standbys.end_appeal(rival);
+        let old_home = self.session.as_ref().map(Session::archive);
+        if let Some(session) = &self.session {
+            match session.hedge(cx) {
+                _ if is_appealing => self.leave(cx, "it called an archive silent that answers"),
+                None => return self.standbys.is_dialling(rival),
+                Some(_) if rival == session.archive() => {
+                    session.give_up(cx);
+                    self.log_silence(cx);
+                }
+                Some(Hedge::Slow) => self.leave_slow_archive(cx),
+                Some(Hedge::Silent(_)) => self.leave_silent_archive(cx, "another answered first"),
+            }
+        }
+        self.standbys.reset(cx);
+        if self.is_worth_a_standby(cx)
+            && let Some(runner_up) = self.route.take_runner_up(cx, |it| it != rival && Some(it) != old_home)
+        {
+            self.standbys.adopt(cx, runner_up);
+        }
+        true
+    }
+
+    /// It gets no penalty if it has the start of a large object, which is worth coming back for.
+    pub(super) fn leave_silent_archive(&mut self, cx: &mut Cx, why: &'static str) {
+        self.log_silence(cx);
+        match &self.session {
+            Some(session) if self.flights.has_half_sent_object() => session.give_up(cx),
+            _ => self.leave(cx, why),
+        }
+    }
+
+    /// How closely the next session's archive is to be watched.
+    pub(super) fn vigilance(&self, cx: &Cx) -> Vigilance {
+        if self.route.is_after_failure() {
+            Vigilance::AfterFailure
+        } else if self.is_worth_a_standby(cx) {
+            Vigilance::WithStandby
+        } else {
+            Vigilance::Usual
         }
     }
 
@@ -152,7 +199,10 @@ impl Publisher {
             }
             self.visit_if_alive(cx, 0);
         }
+        self.tend_standby(cx);
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
+            // Home is worth waiting for if it has the start of a large object.
+            self.route.set_wants_two(self.is_worth_a_standby(cx) && !self.flights.has_half_sent_object());
             self.route.dial(cx, wanted, self.outbox().pending_bytes());
         }
     }
@@ -173,6 +223,11 @@ impl Publisher {
 
     /// Whom a gateway should be dialling, if anyone.
     fn wanted_archive(&self, cx: &mut Cx, has_work: bool) -> Option<Wanted> {
+        let in_use = [self.session.as_ref().map(Session::conn), self.standbys.conn()];
+        if cx.conns.archives().any(|(conn, _)| !in_use.contains(&Some(conn))) {
+            // The next session is about to begin there.
+            return None;
+        }
         let Some(session) = &self.session else {
             let needs_session = self.route.is_visit_due(cx) || has_work || self.witnesses.awaits_link();
             return needs_session.then_some(Wanted::Home);

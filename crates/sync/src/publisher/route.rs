@@ -274,6 +274,25 @@ impl Route {
         self.dials.stop_until(cx, cx.now);
     }
 
+    /// Says whether rounds of dials are to reach a standby too.
+    pub fn set_wants_two(&mut self, wants_two: bool) {
+        self.dials.set_wants_two(wants_two);
+    }
+
+    /// Gives up the best other dial of the round, so that it goes on when the rest are called off.
+    pub fn take_runner_up(&mut self, cx: &Cx, is_free: impl Fn(MachineId) -> bool) -> Option<MachineId> {
+        let runner_up =
+            self.dials.furthest(|id| is_free(id) && is_archive(cx, id) && !self.is_penalised(cx, id));
+        runner_up.inspect(|&archive| self.dials.disown(archive))
+    }
+
+    /// The archive that would be dialled first if home fell silent, of those that are free and have not let us down.
+    pub fn first_rival(&self, cx: &Cx, is_free: impl Fn(MachineId) -> bool) -> Option<MachineId> {
+        let dialable = cx.roster.archives().filter(|it| it.address.is_some()).map(|it| it.id);
+        let rivals = dialable.filter(|&id| is_free(id) && !self.is_home(id) && !self.is_penalised(cx, id));
+        rivals.min_by_key(|&id| self.rank(cx, id))
+    }
+
     pub fn on_dial_answered(&mut self, cx: &mut Cx, archive: MachineId) {
         self.dials.on_answered(cx, archive);
     }

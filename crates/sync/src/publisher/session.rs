@@ -8,7 +8,7 @@ use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
-use super::watch::{Backoff, Hedge, Pending, Verdict, Watch};
+use super::watch::{Backoff, Hedge, Pending, Verdict, Vigilance, Watch};
 use crate::cx::Cx;
 use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
 use crate::membership::Freshness;
@@ -76,14 +76,14 @@ impl Session {
         conn: ConnId,
         archive: MachineId,
         capsules: &[CapsuleId],
-        is_after_failure: bool,
+        vigilance: Vigilance,
     ) -> Self {
         let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
             conn,
             archive,
             rtt,
-            watch: Watch::new(cx.now, rtt, is_after_failure),
+            watch: Watch::new(cx.now, rtt, vigilance),
             nonce: Nonce([0; 16]),
             freshness: Freshness::default(),
             withheld: Heads::default(),
@@ -267,7 +267,10 @@ impl Session {
     pub fn parking_bytes(&mut self, cx: &mut Cx, backlog_bytes: u64) -> u64 {
         if self.parking_bytes.is_none() {
             // More may be saved meanwhile.
-            cx.send(self.conn, &Message::WantParking(MOST_PARKED_BYTES.min(backlog_bytes + backlog_bytes / 4)));
+            cx.send(
+                self.conn,
+                &Message::WantParking(MOST_PARKED_BYTES.min(backlog_bytes + backlog_bytes / 4)),
+            );
         }
         *self.parking_bytes.get_or_insert(0)
     }

@@ -80,7 +80,10 @@ impl Upload<'_> {
             let is_whole = self.flights.iter().nth(index).is_some_and(Flight::lacks_only_its_page);
             is_whole && self.session.is_cleared() && self.flights.may_sign(index)
         };
-        (0..self.flights.ranges().all().len()).rev().filter_map(|range| self.flights.next_of(range)).find(can_leave)
+        (0..self.flights.ranges().all().len())
+            .rev()
+            .filter_map(|range| self.flights.next_of(range))
+            .find(can_leave)
     }
 
     /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
@@ -120,8 +123,11 @@ impl Upload<'_> {
         if !has_lane {
             return;
         }
-        let step_bytes =
-            if self.session.has_fresh_roster() { self.flights.pace().step_bytes() } else { RADIO_FRAME_BYTES / 2 };
+        let step_bytes = if self.session.has_fresh_roster() {
+            self.flights.pace().step_bytes()
+        } else {
+            RADIO_FRAME_BYTES / 2
+        };
         let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
         if let Some(bytes) = &bytes {

@@ -57,6 +57,16 @@ pub(super) enum Hedge {
     Slow,
 }
 
+/// How often to ask for `Progress`. Each costs two packets, which counts on a slow radio.
+#[derive(Clone, Copy)]
+pub(super) enum Vigilance {
+    Usual,
+    /// The wait for a missed word is then most of what a failover costs.
+    WithStandby,
+    /// Archives often fail together.
+    AfterFailure,
+}
+
 /// Factors by which timeouts grow when leaving has not helped, since then no one archive is to blame.
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {
@@ -103,10 +113,12 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// Each `Progress` costs two packets, which counts on a slow radio. But archives often fail together, so after
-    /// one has we ask twice as often.
-    pub fn new(now: Now, rtt: Duration, is_after_failure: bool) -> Self {
-        let interval = if is_after_failure { rtt } else { 2 * rtt };
+    pub fn new(now: Now, rtt: Duration, vigilance: Vigilance) -> Self {
+        let interval = match vigilance {
+            Vigilance::Usual => 2 * rtt,
+            Vigilance::WithStandby => (PROGRESS * 3 / 2).clamp(rtt, 2 * rtt),
+            Vigilance::AfterFailure => rtt,
+        };
         let progress_interval = interval.clamp(PROGRESS, 4 * PROGRESS);
         Self { progress_interval, waiting_since: Some(now), ..Self::default() }
     }

@@ -54,7 +54,13 @@ impl Transfer {
     }
 
     /// Parks what is in a lane that has a new offer, if there is room. Says whether the offer has brought a parcel back.
-    pub(super) fn swap_with_parked(&mut self, conn: ConnId, lane: Lane, contents: Contents, offset: u64) -> bool {
+    pub(super) fn swap_with_parked(
+        &mut self,
+        conn: ConnId,
+        lane: Lane,
+        contents: Contents,
+        offset: u64,
+    ) -> bool {
         let Some(inbound) = self.inbound.get_mut(&conn) else { return false };
         let is_offered = |it: &mut Staged| (it.contents, it.offset) == (contents, offset);
         let back = inbound.parking.parcels.extract_if(.., is_offered).next().map(|it| Staged { lane, ..it });

@@ -134,7 +134,11 @@ impl Staging {
             let buffer = self.new_buffer(contents)?;
             self.keep_buffer(producer, lane, contents, buffer);
         }
-        let (_, buffer) = self.cut_short.range_mut(lanes_of(producer)).map(|(_, it)| it).find(|(kept, _)| *kept == contents)?;
+        let (_, buffer) = self
+            .cut_short
+            .range_mut(lanes_of(producer))
+            .map(|(_, it)| it)
+            .find(|(kept, _)| *kept == contents)?;
         buffer.bytes.extend_from_slice(beyond(buffer.bytes.len() as u64, offset, bytes));
         Some(buffer.bytes.len() as u64)
     }
