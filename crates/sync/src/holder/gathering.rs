@@ -2,6 +2,7 @@
 //!
 //! The visitor needs enough for a quorum before it can publish, and then those of the witnesses that it named.
 //! Every packet costs it radio bytes, so they go in one lot if that holds it up little, and otherwise in two.
+//! If those that are missing have fallen silent, a visitor with a backlog is told so early, and dials them while we go on waiting.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::cx::Cx;
 use crate::limits::{QUEUE_WAIT, SILENCE, WITNESSES};
 use crate::membership::rosters_needed;
 use crate::news::News;
-use crate::peers::affinity;
+use crate::peers::{Conn, affinity};
 use crate::statement::key_prefix;
 use crate::wire::Message;
 use crate::{Answer, ConnId, Nonce, Now};
@@ -21,6 +22,8 @@ use crate::{Answer, ConnId, Nonce, Now};
 const ASK_MORE_AFTER: Duration = Duration::from_millis(500);
 /// How long witnesses are waited for, beyond three times their round trip, or what the quorum took.
 const WITNESS_WAIT: Duration = Duration::from_secs(1);
+/// A witness that has said nothing at all for this long, beyond the same, is not likely to answer.
+const WITNESS_SILENCE: Duration = Duration::from_millis(400);
 /// How long a quorum's answers wait for the witnesses', so as to go with them.
 const JOINING_WAIT: Duration = Duration::from_millis(20);
 /// The same for a visitor that has nothing to publish. It expects word within [`PROGRESS`](crate::limits::PROGRESS).
@@ -46,6 +49,7 @@ pub(super) struct Gathering {
     /// When there were enough answers for a quorum.
     quorum_at: Option<Now>,
     is_quorum_sent: bool,
+    has_told_of_silence: bool,
 }
 
 impl Gathering {
@@ -62,6 +66,7 @@ impl Gathering {
             unsent,
             quorum_at,
             is_quorum_sent: false,
+            has_told_of_silence: false,
         }
     }
 
@@ -106,18 +111,37 @@ impl Gathering {
             cx.now > quorum_at + 3 * round_trip.max(quorum_at - self.since) + WITNESS_WAIT
         });
         let wait = if self.challenge.has_backlog { JOINING_WAIT } else { IDLE_JOINING_WAIT };
-        if is_last || !self.is_quorum_sent && cx.is_due(quorum_at + wait) {
+        let may_tell = !is_last && self.challenge.has_backlog && !self.has_told_of_silence;
+        let tells_of_silence = may_tell && self.are_awaited_silent(cx, quorum_at - self.since);
+        let is_quorum_due = !self.is_quorum_sent && cx.is_due(quorum_at + wait);
+        if is_last || is_quorum_due || tells_of_silence {
             self.is_quorum_sent = true;
             self.send_answers(cx, is_last);
+        }
+        if tells_of_silence {
+            self.has_told_of_silence = true;
+            cx.send(self.visitor, &Message::WitnessesAreSilent);
         }
         !is_last
     }
 
     /// The round trip to the farthest witness that is still awaited. To give up on one costs the visitor a dial.
     fn witnesses_round_trip(&self, cx: &Cx) -> Option<Duration> {
+        self.awaited(cx).map(|open| open.rtt.min(SILENCE)).max()
+    }
+
+    fn are_awaited_silent(&self, cx: &Cx, quorum_took: Duration) -> bool {
+        self.awaited(cx).all(|open| {
+            let asked_at = if open.is_being_checked() { open.checked_at.min(self.since) } else { self.since };
+            let round_trip = open.least_rtt.min(open.rtt).max(quorum_took);
+            cx.now > asked_at.max(open.heard_at) + 3 * round_trip + WITNESS_SILENCE
+        })
+    }
+
+    /// The connections to the witnesses that have yet to answer.
+    fn awaited<'a>(&'a self, cx: &'a Cx) -> impl Iterator<Item = &'a Conn> {
         let awaited = self.asked.difference(&self.answered).filter(|&&archive| self.is_witness(archive));
-        let conns = awaited.filter_map(|&archive| cx.conns.get(cx.conns.to_archive(archive)?));
-        conns.map(|open| open.rtt.min(SILENCE)).max()
+        awaited.filter_map(|&archive| cx.conns.get(cx.conns.to_archive(archive)?))
     }
 
     fn send_answers(&mut self, cx: &mut Cx, is_last: bool) {

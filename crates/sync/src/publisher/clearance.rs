@@ -135,6 +135,12 @@ impl Clearance {
         }
     }
 
+    pub fn on_silent_witnesses(&mut self) {
+        if self.answers == Answers::Awaited {
+            self.answers = Answers::Doubtful;
+        }
+    }
+
     pub fn on_last_answers(&mut self) {
         self.answers.end();
     }
@@ -170,13 +176,15 @@ impl Clearance {
             return false;
         }
         let held_since = *self.held_since.get_or_insert(cx.now);
-        if self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt) {
+        let awaits_answers = self.answers != Answers::Over && !cx.is_due(held_since + SILENCE + 6 * rtt);
+        if awaits_answers && self.answers != Answers::Doubtful {
             return false;
         }
-        let mut is_waiting = false;
+        // The dials may run beside the wait for answers, but neither is cut short by the other.
+        let mut is_waiting = awaits_answers;
         if !self.has_read(cx) {
             self.findings.inquire(cx, conn);
-            is_waiting = self.findings.are_awaited(cx);
+            is_waiting |= self.findings.are_awaited(cx);
         }
         for address in Vec::from_iter(self.unheard(cx).cloned()) {
             let call_count = self.called.iter().filter(|&called| *called == address).count();

@@ -35,7 +35,7 @@ pub(super) struct Dials {
     next_at: Now,
     /// Whether an archive has just failed us, so that others may have failed too.
     is_after_trouble: bool,
-    /// Whether a standby is wanted too.
+    /// Whether two are to race even without that.
     wants_two: bool,
     /// The round trip of the last session.
     rtt: Option<Duration>,

@@ -24,6 +24,9 @@ use super::watch::{Hedge, Pending, Verdict, Vigilance};
 use crate::cx::Cx;
 use crate::limits::PARCEL_SILENCE;
 
+/// A handshake that loses the race wastes about 0.8 kB. That is 1% of a backlog of this size.
+const WORTH_A_RACE_BYTES: u64 = 80_000;
+
 impl Publisher {
     pub(super) fn judge_archive(&mut self, cx: &mut Cx) {
         let is_publishing = self.wants_to_publish(cx);
@@ -39,7 +42,7 @@ impl Publisher {
         if is_stopped(cx) && !cx.is_due(heard_at + PARCEL_SILENCE) {
             return;
         }
-        let pending = session.pending(self.flights.pending(session.received()).filter(|_| is_publishing));
+        let pending = session.pending(is_publishing.then_some(&self.flights));
         match session.judge(cx, pending, self.route.backoff()) {
             Verdict::Unchanged => {}
             Verdict::Recovered => {
@@ -202,7 +205,8 @@ impl Publisher {
         self.tend_standby(cx);
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
             // Home is worth waiting for if it has the start of a large object.
-            self.route.set_wants_two(self.is_worth_a_standby(cx) && !self.flights.has_half_sent_object());
+            let is_worth_a_race = has_work && self.outbox().pending_bytes() >= WORTH_A_RACE_BYTES;
+            self.route.set_wants_two(is_worth_a_race && !self.flights.has_half_sent_object());
             self.route.dial(cx, wanted, self.outbox().pending_bytes());
         }
     }

@@ -274,7 +274,7 @@ impl Route {
         self.dials.stop_until(cx, cx.now);
     }
 
-    /// Says whether rounds of dials are to reach a standby too.
+    /// Says whether rounds of dials are to race two handshakes from the start.
     pub fn set_wants_two(&mut self, wants_two: bool) {
         self.dials.set_wants_two(wants_two);
     }

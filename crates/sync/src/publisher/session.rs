@@ -7,6 +7,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
 use blindmesh_store::Shelf;
 
+use super::flights::Flights;
 use super::pace::Pace;
 use super::watch::{Backoff, Hedge, Pending, Verdict, Vigilance, Watch};
 use crate::cx::Cx;
@@ -360,10 +361,16 @@ impl Session {
         self.has_given_excuse
     }
 
-    /// What we wait for first, if our flights wait for this.
-    pub fn pending(&self, for_flights: Option<Pending>) -> Option<Pending> {
+    /// What we wait for first. `flights` count only while we are publishing.
+    pub fn pending(&self, flights: Option<&Flights>) -> Option<Pending> {
+        let for_flights = match flights {
+            // It owes no receipts yet, but must go on saying that it has our bodies.
+            Some(flights) if self.is_held => flights.is_sending(self.received).then_some(Pending::Bytes),
+            Some(flights) => flights.pending(self.received),
+            None => None,
+        };
         let roster = (!self.freshness.is_reached() || self.is_withholding()).then_some(Pending::Roster);
-        roster.or(for_flights.filter(|_| !self.is_held)).or(self.visits.front().copied().map(Pending::Reply))
+        roster.or(for_flights).or(self.visits.front().copied().map(Pending::Reply))
     }
 
     pub fn judge(&mut self, cx: &mut Cx, pending: Option<Pending>, backoff: Backoff) -> Verdict {

@@ -70,12 +70,14 @@ pub(super) enum Answers {
     #[default]
     Unasked,
     Awaited,
+    /// It is still waiting, but for witnesses that are silent.
+    Doubtful,
     Over,
 }
 
 impl Answers {
     pub fn end(&mut self) {
-        if *self == Self::Awaited {
+        if *self != Self::Unasked {
             *self = Self::Over;
         }
     }
