@@ -37,9 +37,9 @@ pub struct Radio {
 pub struct LastRate(Mutex<Option<(u64, Instant)>>);
 
 impl LastRate {
-    fn share_with(&self, window: &mut Window, now: Instant) {
+    fn share_with(&self, window: &mut Window, now: Instant, arrived: u64) {
         let mut last = self.0.lock();
-        if let Some(bytes_per_s) = window.measured_bytes_per_s() {
+        if let Some(bytes_per_s) = window.measured_bytes_per_s(arrived) {
             *last = Some((bytes_per_s, now));
         } else if let Some((bytes_per_s, _)) = last.filter(|&(_, at)| now < at + RATE_HOLDS_FOR) {
             window.inherit(bytes_per_s);
@@ -104,7 +104,7 @@ impl Radio {
                 tcp::restart_bbr(stream);
             }
             self.window.note_round_trip(progress.least_round_trip.max(LEAST_ROUND_TRIP));
-            last_rate.share_with(&mut self.window, now);
+            last_rate.share_with(&mut self.window, now, progress.arrived);
             let room = saturating_usize(self.window.room(now, progress.written, progress.arrived));
             self.packet_bytes = packet_bytes(&progress);
             if room >= self.packet_bytes {

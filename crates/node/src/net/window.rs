@@ -18,7 +18,7 @@ const GAIN: f64 = 1.25;
 const FIRST_FLIGHT_BYTES: f64 = 14_480.0;
 /// Up to the first of these a connection has shown nothing of the link's rate, and by the second it has.
 const SMALL_TALK_BYTES: u64 = 2 << 10;
-const MEASURED_BYTES: u64 = 32 << 10;
+const MEASURED_BYTES: u64 = 16 << 10;
 /// The length of the gauge's period. It has to outlast a fade.
 const PERIOD_ROUND_TRIPS: u32 = 5;
 /// A period is poor if the link carried less than this share of what it has been seen to.
@@ -80,15 +80,15 @@ impl Window {
         self.gauge.set_span(self.round_trip / 2);
     }
 
-    /// The link's rate, once enough has arrived to tell.
-    pub fn measured_bytes_per_s(&self) -> Option<u64> {
-        (self.arrived >= MEASURED_BYTES).then(|| self.gauge.bytes_per_s())
+    /// The link's rate, if enough has `arrived` to tell, and some of that just now. In an outage the gauge runs down.
+    pub fn measured_bytes_per_s(&self, arrived: u64) -> Option<u64> {
+        (arrived > self.arrived.max(MEASURED_BYTES)).then(|| self.gauge.bytes_per_s())
     }
 
     /// Takes a rate that another connection has measured as its guess, unless it has begun to measure for itself.
     pub fn inherit(&mut self, bytes_per_s: u64) {
         if self.arrived < SMALL_TALK_BYTES {
-            self.gauge = Gauge::new(self.round_trip / 2, bytes_per_s);
+            self.gauge = Gauge::new(self.round_trip / 2, bytes_per_s.max(self.gauge.bytes_per_s()));
         }
     }
 
