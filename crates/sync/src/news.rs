@@ -52,6 +52,8 @@ pub(crate) enum News {
         fast_open: bool,
     },
     CancelDial(MachineId),
+    /// A dial that is not to replace the session.
+    DialStandby(MachineId),
     /// Its session has shown it the roster of three archives.
     RosterIsFresh,
     /// A laptop needs a read of the roster before its first page.

@@ -232,6 +232,16 @@ mod tests {
     }
 
     #[test]
+    fn a_rate_that_is_passed_on_fills_the_link_at_once_and_none_is_passed_on_in_an_outage() {
+        let (mut old, mut new) = (Upload::new(600, 0.0), Upload::new(600, 0.0));
+        old.play(32_000.0, 20);
+        assert_eq!(old.window.measured_bytes_per_s(old.arrived), None);
+        new.window.inherit(old.window.measured_bytes_per_s(old.arrived + 1).unwrap());
+        new.play(32_000.0, 1);
+        assert!(new.play(32_000.0, 2) > 0.85 && !new.has_overrun);
+    }
+
+    #[test]
     fn a_pause_is_not_taken_for_a_slow_link_nor_followed_by_a_burst() {
         let mut upload = Upload::new(600, 0.0);
         upload.play(32_000.0, 20);

@@ -84,3 +84,34 @@ impl Watch {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id};
+
+    /// Two gateways watch an archive for ten seconds. Gives the knocks that it got, and the reports that each gateway got.
+    fn watch(answers: bool) -> (usize, [usize; 2]) {
+        let (mut kit, mut holder, mut knocks) = (Kit::new(ARCHIVES[0]), Holder::default(), 0);
+        let (watched, gateways) = (kit.connect(ARCHIVES[1]), GATEWAYS.map(|name| kit.connect(name)));
+        for gateway in gateways {
+            holder.on_watch(&mut kit.cx(), gateway, key_prefix(id(ARCHIVES[1])));
+        }
+        for _ in 0..100 {
+            kit.advance(LOOK_EVERY);
+            holder.look_out(&mut kit.cx());
+            let sent = kit.sent(watched).len();
+            if sent > 0 && answers {
+                kit.conns.get_mut(watched).unwrap().heard_at = kit.now;
+            }
+            knocks += sent;
+        }
+        (knocks, gateways.map(|gateway| kit.sent(gateway).len()))
+    }
+
+    #[test]
+    fn gateways_share_the_knocks_and_each_is_told_once_if_one_goes_unanswered() {
+        assert_eq!(watch(true), (20, [0, 0]));
+        assert_eq!(watch(false), (1, [1, 1]));
+    }
+}

@@ -206,7 +206,7 @@ impl Publisher {
         };
         if let Some(archive) = self.route.first_rival(cx, is_free) {
             tracing::debug!(archive = cx.name_of(archive), "dialling a standby");
-            cx.tell(News::Dial { archive, fast_open: false });
+            cx.tell(News::DialStandby(archive));
             self.standbys.adopt(cx, archive);
             cx.wake_by(cx.now);
         }

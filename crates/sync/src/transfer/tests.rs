@@ -402,3 +402,35 @@ fn a_sender_that_broke_off_resumes_where_the_producers_spool_ends() {
         scene.transfer.on_abort(source.conn, Lane::Bulk).unwrap();
     }
 }
+
+#[test]
+fn parked_parcels_are_stored_when_their_batches_follow_and_are_all_resumed_after_a_cut() {
+    // More than would be kept of parcels that were merely cut short.
+    for (count, is_cut) in [(20, false), (5, true)] {
+        let samples = Vec::from_iter((0..count).map(|first| Sample::new(GATEWAYS[0], 10 * first, 1_000)));
+        let mut scene = Scene::new();
+        scene.transfer.on_want_parking(&mut scene.kit.cx(), scene.gateway.conn, 30_000);
+        samples.iter().for_each(|sample| scene.upload(sample, 0, sample.body.len()).unwrap());
+        for sample in &samples {
+            if is_cut {
+                assert_eq!(scene.resume_point(sample), sample.body.len());
+            }
+            scene.complete(sample, sample.body.len());
+            assert!(scene.has_stored(sample));
+        }
+        assert_eq!(scene.transfer.staged_bytes(scene.gateway.conn), 0);
+    }
+}
+
+#[test]
+fn the_room_for_parking_is_never_granted_twice_over() {
+    let mut scene = Scene::new();
+    let mut ask = || {
+        let conn = scene.kit.connect(GATEWAYS[0]);
+        (0..2).for_each(|_| scene.transfer.on_want_parking(&mut scene.kit.cx(), conn, u64::MAX));
+        let [_, Message::Parking(bytes)] = scene.kit.sent(conn)[..] else { panic!("no answer") };
+        bytes
+    };
+    let grants = Vec::from_iter((0..500).map(|_| ask()));
+    assert!(grants[30] > 250_000 && grants.iter().sum::<u64>() <= crate::limits::PARKING_BYTES as u64);
+}

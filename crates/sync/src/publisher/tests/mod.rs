@@ -2,10 +2,12 @@
 
 mod crawls;
 mod newest;
+mod parking;
 mod receipts;
 mod referrals;
 mod sessions;
 mod shifts;
+mod standbys;
 mod strays;
 mod witnesses;
 

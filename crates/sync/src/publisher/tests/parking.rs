@@ -1,0 +1,93 @@
+//! Uploading while the check after a start holds pages back.
+
+use super::*;
+
+const FILE: usize = 50_000;
+const FILES: usize = 12;
+
+/// A gateway with a backlog, whose session has a fresh roster. One archive has not answered, and more answers may come.
+fn held() -> (Gateway, ConnId, Nonce) {
+    let mut gateway = Gateway::new();
+    (0..FILES).for_each(|_| _ = gateway.save(FILE));
+    let (conn, nonce) = gateway.connect(ARCHIVES[0]);
+    let heads = gateway.kit.roster.heads().clone();
+    let sign = |name: &&str| Answer::sign(&kit::signer(name), nonce, &heads, None).in_brief(&heads);
+    let answers = ARCHIVES[1..4].iter().map(sign).collect();
+    gateway.publisher.on_answers(&mut gateway.kit.cx(), conn, answers, false).unwrap();
+    gateway.welcome(conn);
+    (gateway, conn, nonce)
+}
+
+#[test]
+fn all_bodies_go_once_while_pages_are_held_and_the_pages_follow_in_one_chain() {
+    let (mut gateway, conn, nonce) = held();
+    let first = gateway.upload(conn);
+    assert!(first.messages.iter().any(|it| matches!(it, Message::WantParking(_))));
+    gateway.publisher.on_parking(&mut gateway.kit.cx(), conn, u64::MAX);
+    let rest = gateway.upload(conn);
+    assert!((FILES * FILE..FILES * (FILE + 100)).contains(&(first.body_bytes + rest.body_bytes)));
+    assert!(first.batches.is_empty() && rest.batches.is_empty());
+
+    gateway.answer(conn, nonce, &ARCHIVES);
+    let Upload { body_bytes, mut batches, .. } = gateway.upload(conn);
+    assert_eq!((body_bytes, batches.len()), (0, FILES));
+    batches.sort_by_key(Batch::first);
+    assert!(batches.windows(2).all(|pair| pair[1].prev() == Some(pair[0].id())));
+}
+
+#[test]
+fn no_more_is_parked_than_the_archive_has_granted() {
+    for granted_files in [0, 3] {
+        let (mut gateway, conn, _) = held();
+        let first = gateway.upload(conn);
+        gateway.publisher.on_parking(
+            &mut gateway.kit.cx(),
+            conn,
+            granted_files as u64 * (FILE as u64 + 1_000),
+        );
+        let sent_files = (first.body_bytes + gateway.upload(conn).body_bytes) / FILE;
+        assert_eq!(sent_files, granted_files.max(first.body_bytes / FILE));
+    }
+}
+
+#[test]
+fn pages_that_were_held_go_before_the_rest_of_a_flight_that_has_taken_their_lane() {
+    let (mut gateway, conn, nonce) = held();
+    let mut upload = gateway.upload(conn);
+    gateway.publisher.on_parking(&mut gateway.kit.cx(), conn, u64::MAX);
+    while upload.body_bytes < 4 * FILE + FILE / 4 {
+        assert!(gateway.turn(conn, &mut upload));
+    }
+    gateway.answer(conn, nonce, &ARCHIVES);
+    let sent_bytes = upload.body_bytes;
+    while upload.body_bytes == sent_bytes {
+        assert!(gateway.turn(conn, &mut upload));
+    }
+    assert_eq!(upload.batches.len(), 4);
+}
+
+#[test]
+fn an_archive_that_freezes_while_pages_are_held_gets_a_rival() {
+    let (mut gateway, conn, _) = held();
+    gateway.upload(conn);
+    gateway.wait(3 * SECOND, None);
+    assert!(gateway.publisher.accepts(&mut gateway.kit.cx(), kit::id(ARCHIVES[1])));
+}
+
+#[test]
+fn a_silent_witness_is_dialled_at_once_and_its_answer_is_still_waited_for() {
+    let (mut gateway, conn, nonce) = held();
+    gateway.upload(conn);
+    gateway.publisher.on_silent_witnesses(&mut gateway.kit.cx(), conn);
+    gateway.publisher.tick(&mut gateway.kit.cx());
+    let actions = gateway.kit.take_actions(|action| matches!(action, Action::Dial { .. }));
+    let [Action::Dial { dial, peer, .. }] = actions[..] else { panic!("one witness is unheard") };
+    assert_eq!(peer, kit::id(ARCHIVES[4]));
+
+    gateway.publisher.on_witness_failed(&mut gateway.kit.cx(), dial);
+    gateway.wait(2 * SECOND, Some(conn));
+    assert!(gateway.upload(conn).batches.is_empty());
+    gateway.answer(conn, nonce, &[]);
+    gateway.wait(Duration::ZERO, Some(conn));
+    assert!(!gateway.upload(conn).batches.is_empty());
+}
