@@ -128,6 +128,10 @@ pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 pub const CUT_SHORT_BYTES: usize = 16 * MIB;
 /// The part that can be granted to publishers, for bodies whose batches have to wait.
 pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
+/// What a publisher may park without a grant. It fills a radio while the roster is checked.
+pub const FREE_PARKING_BYTES: u64 = 48 << 10;
+/// The parcels that it may park before their ends, on top of that.
+pub const PARKED_BEGUN: usize = 4;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].

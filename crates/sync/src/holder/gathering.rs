@@ -130,12 +130,18 @@ impl Gathering {
         self.awaited(cx).map(|open| open.rtt.min(SILENCE)).max()
     }
 
+    /// Whether all that are awaited are late, and at least half of them silent. A dial to one that talks costs a handshake.
     fn are_awaited_silent(&self, cx: &Cx, quorum_took: Duration) -> bool {
-        self.awaited(cx).all(|open| {
+        let (mut silent, mut talking) = (0, 0);
+        for open in self.awaited(cx) {
             let asked_at = if open.is_being_checked() { open.checked_at.min(self.since) } else { self.since };
-            let round_trip = open.least_rtt.min(open.rtt).max(quorum_took);
-            cx.now > asked_at.max(open.heard_at) + 3 * round_trip + WITNESS_SILENCE
-        })
+            let allowed = 3 * open.least_rtt.min(open.rtt).max(quorum_took) + WITNESS_SILENCE;
+            if cx.now <= asked_at + allowed {
+                return false;
+            }
+            *(if cx.now > open.heard_at + allowed { &mut silent } else { &mut talking }) += 1;
+        }
+        silent >= talking
     }
 
     /// The connections to the witnesses that have yet to answer.

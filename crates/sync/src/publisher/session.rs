@@ -11,7 +11,9 @@ use super::flights::Flights;
 use super::pace::Pace;
 use super::watch::{Backoff, Hedge, Pending, Verdict, Vigilance, Watch};
 use crate::cx::Cx;
-use crate::limits::{PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES};
+use crate::limits::{
+    FREE_PARKING_BYTES, PROGRESS, REMEMBERED_CAPSULES, RESUME_HINTS, RUNS_PER_PRODUCER, WITNESSES,
+};
 use crate::membership::Freshness;
 use crate::statement::key_prefix;
 use crate::wire::{Contents, Lane, Message, Report};
@@ -200,9 +202,9 @@ impl Session {
         self.has_fresh_roster() && !self.is_held
     }
 
-    /// Whether pages wait only for the check after a start, which may take many seconds.
-    pub fn awaits_start_check(&self) -> bool {
-        self.has_fresh_roster() && self.is_held
+    /// Whether it has yet to be cleared for the first time.
+    pub fn is_held(&self) -> bool {
+        self.is_held
     }
 
     /// Says whether that is news.
@@ -264,16 +266,17 @@ impl Session {
         self.sent
     }
 
-    /// How many bytes of flights may be parked. The first call asks for room for a backlog of this size.
+    /// How many bytes of flights may be parked. If only the check after a start holds pages back, asks for room for a backlog of this size.
     pub fn parking_bytes(&mut self, cx: &mut Cx, backlog_bytes: u64) -> u64 {
-        if self.parking_bytes.is_none() {
+        if self.parking_bytes.is_none() && self.has_fresh_roster() && self.is_held {
+            self.parking_bytes = Some(0);
             // More may be saved meanwhile.
             cx.send(
                 self.conn,
                 &Message::WantParking(MOST_PARKED_BYTES.min(backlog_bytes + backlog_bytes / 4)),
             );
         }
-        *self.parking_bytes.get_or_insert(0)
+        FREE_PARKING_BYTES.max(self.parking_bytes.unwrap_or(0))
     }
 
     pub fn on_parking(&mut self, granted_bytes: u64) {

@@ -13,6 +13,7 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
 use super::Publisher;
+use super::route::Route;
 use super::session::Session;
 use crate::cx::Cx;
 use crate::limits::{SILENCE, WATCH_FOR};
@@ -53,6 +54,8 @@ enum State {
     Unheard {
         since: Now,
         due: Now,
+        /// Whether home has said that it is silent.
+        is_accused: bool,
     },
     Ready,
     /// It said at this time that home is silent.
@@ -71,7 +74,7 @@ impl Standbys {
 
     /// Takes over a dial that is under way.
     pub fn adopt(&mut self, cx: &Cx, archive: MachineId) {
-        let state = State::Unheard { since: cx.now, due: cx.now + 3 * SILENCE };
+        let state = State::Unheard { since: cx.now, due: cx.now + 3 * SILENCE, is_accused: false };
         self.current = Some(Standby { archive, conn: None, state, renew_at: cx.now });
         self.tried.push(archive);
     }
@@ -120,7 +123,7 @@ impl Standbys {
         }
     }
 
-    fn tend(&mut self, cx: &mut Cx, session: &Session) {
+    fn tend(&mut self, cx: &mut Cx, session: &Session, route: &mut Route) {
         let Some(standby) = &mut self.current else { return };
         let has_spoken = |conn: Option<ConnId>, since| {
             conn.and_then(|conn| cx.conns.get(conn)).is_some_and(|open| open.heard_at > since)
@@ -137,7 +140,14 @@ impl Standbys {
                 standby.renew_at = cx.now;
             }
         }
-        if matches!(standby.state, State::Unheard { due, .. } if cx.is_due(due)) {
+        if let State::Unheard { due, is_accused, .. } = standby.state
+            && cx.is_due(due)
+        {
+            // Home now forwards to the next in line, so a failover should dial that one first.
+            if is_accused {
+                route.penalise(cx, standby.archive);
+            }
+            cx.wake_by(cx.now);
             return self.dismiss(cx);
         }
         if cx.is_due(standby.renew_at) {
@@ -167,12 +177,12 @@ impl Publisher {
                 tracing::debug!("the standby says that the archive is silent");
                 standby.state = State::Accusing(cx.now);
             }
-            (Some(home), Some(ours), State::Ready) => {
+            (Some(home), ours, State::Ready | State::Unheard { is_accused: false, .. }) => {
                 tracing::debug!("the archive says that the standby is silent");
-                standby.state = State::Unheard { since: cx.now, due: cx.now + home.rtt() * 3 / 2 + SLACK };
-                cx.send(ours, &Message::Knock);
+                let due = cx.now + home.rtt() * 3 / 2 + SLACK;
+                standby.state = State::Unheard { since: cx.now, due, is_accused: true };
+                ours.inspect(|&conn| cx.send(conn, &Message::Knock));
             }
-            (Some(_), None, _) => self.standbys.dismiss(cx),
             _ => {}
         }
         cx.wake_by(cx.now);
@@ -185,13 +195,14 @@ impl Publisher {
         if !self.wants_to_publish(cx) {
             return self.standbys.reset(cx);
         }
-        if let Some(session) = &self.session {
-            self.standbys.tend(cx, session);
+        if self.standbys.current.is_none() {
+            self.dial_standby(cx);
         }
-        match self.standbys.current {
-            Some(Standby { state: State::Accusing(_), .. }) => self.move_to_standby(cx),
-            Some(_) => {}
-            None => self.dial_standby(cx),
+        if let Some(session) = &self.session {
+            self.standbys.tend(cx, session, &mut self.route);
+        }
+        if let Some(Standby { state: State::Accusing(_), .. }) = self.standbys.current {
+            self.move_to_standby(cx);
         }
     }
 
@@ -208,7 +219,6 @@ impl Publisher {
             tracing::debug!(archive = cx.name_of(archive), "dialling a standby");
             cx.tell(News::DialStandby(archive));
             self.standbys.adopt(cx, archive);
-            cx.wake_by(cx.now);
         }
     }
 

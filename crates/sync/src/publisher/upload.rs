@@ -3,7 +3,7 @@
 //! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
 //! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
 //!
-//! While the check after a start holds pages back, bodies go on. A flight that lacks only its page is then *parked* at the
+//! While a check of the roster holds pages back, bodies go on. A flight that lacks only its page is then *parked* at the
 //! archive (`transfer/parking.rs`), and the next takes its lane. Once pages may leave, those go before any further bodies.
 
 use super::cutter::Cutter;
@@ -49,7 +49,7 @@ impl Upload<'_> {
             if self.is_held_for_newest(range) {
                 return;
             }
-            let next = if self.session.awaits_start_check() {
+            let next = if self.session.is_held() {
                 self.flights.next_with_bodies_of(range)
             } else {
                 self.flights.next_of(range)
@@ -140,8 +140,8 @@ impl Upload<'_> {
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);
-        } else if self.session.awaits_start_check() {
-            // The answer takes a round trip, which the other lanes can fill.
+        } else {
+            // A grant takes a round trip, which the other lanes can fill.
             self.parking_bytes(cx);
         }
     }
@@ -154,16 +154,13 @@ impl Upload<'_> {
         self.flights.iter().position(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane)
     }
 
-    /// Whether a flight may take the lane of another. All that are open need room, since any may have to make way for a page.
-    fn may_displace(&mut self, cx: &mut Cx, index: usize, occupant: usize) -> bool {
-        if !self.session.awaits_start_check() || !self.flights.get_mut(occupant).lacks_only_its_page() {
+    /// Whether another flight may take this one's lane.
+    fn may_displace(&mut self, cx: &mut Cx, occupant: usize) -> bool {
+        if !self.session.is_held() || !self.flights.get_mut(occupant).lacks_only_its_page() {
             return false;
         }
-        let is_open = |(other, it): &(usize, &Flight)| {
-            !it.is_large() && (*other == index || matches!(it.stage, Stage::Sending(_) | Stage::Parked(_)))
-        };
-        let open_bytes: u64 = self.flights.iter().enumerate().filter(is_open).map(|(_, it)| it.bytes()).sum();
-        open_bytes <= self.parking_bytes(cx)
+        let whole = self.flights.iter().filter(|it| !it.is_large() && it.lacks_only_its_page());
+        whole.map(Flight::bytes).sum::<u64>() <= self.parking_bytes(cx)
     }
 
     /// Gives a parked flight its lane back. Only a page is worth taking that from another.
@@ -185,7 +182,7 @@ impl Upload<'_> {
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
         let occupant = self.occupant_of(lane);
-        let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, index, occupant));
+        let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, occupant));
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || flight.rests_until.is_some() || !flight.is_new && !self.session.is_welcomed() {

@@ -1,8 +1,8 @@
 //! Keeping a publisher's bodies while their batches cannot follow.
 //!
-//! After a start, a gateway may sign nothing for several seconds, and a lane holds only one parcel. So it asks for room to
-//! *park* parcels. Its next offer then moves the open parcel out of the lane, and a later offer brings that back as it was.
-//! The room is granted beforehand, since bodies that had to be dropped would cross the radio twice.
+//! A gateway may sign nothing for a round trip after each dial, and for many seconds after a start. A lane holds only one parcel,
+//! so a publisher's next offer *parks* the one that is open, and a later offer brings that back as it was.
+//! Room for more than a little is granted beforehand, since bodies that had to be dropped would cross the radio twice.
 
 use blindmesh_seal::saturating_usize;
 
@@ -10,7 +10,8 @@ use super::Transfer;
 use super::staging::{Place, Staged};
 use crate::ConnId;
 use crate::cx::Cx;
-use crate::limits::{FLIGHTS, PARKING_BYTES};
+use crate::limits::{FLIGHTS, FREE_PARKING_BYTES, PARKED_BEGUN, PARKING_BYTES};
+use crate::peers::Peer;
 use crate::wire::{Contents, Lane, Message};
 
 /// Each publisher gets at most one part in this many of the room that is left, so that late ones get some too.
@@ -25,9 +26,13 @@ pub(super) struct Parking {
 
 impl Parking {
     fn has_room_for(&self, staged: &Staged) -> bool {
-        let bytes: u64 = self.parcels.iter().chain([staged]).map(|it| it.contents.size()).sum();
-        let is_small = matches!(staged.contents, Contents::Small { .. });
-        is_small && self.parcels.len() < FLIGHTS && (1..=self.granted_bytes as u64).contains(&bytes)
+        let is_whole = |it: &&Staged| it.offset == it.contents.size();
+        let (whole, begun): (Vec<_>, Vec<_>) = self.parcels.iter().chain([staged]).partition(is_whole);
+        let whole_bytes: u64 = whole.iter().map(|it| it.contents.size()).sum();
+        matches!(staged.contents, Contents::Small { .. })
+            && whole_bytes <= FREE_PARKING_BYTES.max(self.granted_bytes as u64)
+            && whole.len() <= FLIGHTS
+            && begun.len() <= PARKED_BEGUN
     }
 
     /// A batch has come. If it was the last that had to wait, the room is free for others.
@@ -56,17 +61,19 @@ impl Transfer {
     /// Parks what is in a lane that has a new offer, if there is room. Says whether the offer has brought a parcel back.
     pub(super) fn swap_with_parked(
         &mut self,
-        conn: ConnId,
+        sender: Peer,
         lane: Lane,
         contents: Contents,
         offset: u64,
     ) -> bool {
-        let Some(inbound) = self.inbound.get_mut(&conn) else { return false };
+        let Some(inbound) = self.inbound.get_mut(&sender.conn) else { return false };
         let is_offered = |it: &mut Staged| (it.contents, it.offset) == (contents, offset);
         let back = inbound.parking.parcels.extract_if(.., is_offered).next().map(|it| Staged { lane, ..it });
         let is_back = back.is_some();
         match std::mem::replace(&mut inbound.lanes[lane as usize], back) {
-            Some(open) if inbound.parking.has_room_for(&open) => inbound.parking.parcels.push(open),
+            Some(open) if !sender.is_archive() && inbound.parking.has_room_for(&open) => {
+                inbound.parking.parcels.push(open)
+            }
             Some(open) => self.staging.keep(open),
             None => {}
         }

@@ -152,7 +152,7 @@ impl Transfer {
         if offset > contents.size() || !contents.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if self.swap_with_parked(sender.conn, lane, contents, offset) {
+        if self.swap_with_parked(sender, lane, contents, offset) {
             return Ok(());
         }
         // What a cut leaves is kept by name, so made-up names must not each get a place.

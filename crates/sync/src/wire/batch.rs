@@ -55,6 +55,8 @@ impl SentBatch {
 #[cfg(any(test, feature = "testing"))]
 pub struct Listener {
     bodies: [Vec<u8>; Lane::ALL.len()],
+    offered: [Option<super::Contents>; Lane::ALL.len()],
+    parked: std::collections::BTreeMap<Option<super::Contents>, Vec<u8>>,
 }
 
 #[cfg(any(test, feature = "testing"))]
@@ -62,7 +64,12 @@ impl Listener {
     /// Takes the next frame, and gives its batch if it has one.
     pub fn hear(&mut self, mesh: MeshId, frame: &Frame) -> Option<Result<Batch, Refusal>> {
         match frame {
-            Frame::Message(Message::Offer { lane, .. }) => self.bodies[*lane as usize].clear(),
+            Frame::Message(Message::Offer { lane, contents, offset, .. }) => {
+                let back = self.parked.remove(&Some(*contents)).filter(|it| it.len() as u64 == *offset);
+                let displaced = std::mem::replace(&mut self.bodies[*lane as usize], back.unwrap_or_default());
+                let earlier = self.offered[*lane as usize].replace(*contents);
+                self.parked.extend((!displaced.is_empty()).then_some((earlier, displaced)));
+            }
             Frame::Data(lane @ (Lane::Urgent | Lane::Newest), bytes) => {
                 self.bodies[*lane as usize].extend_from_slice(bytes)
             }

@@ -73,11 +73,11 @@ fn an_archive_that_resumes_names_the_spool_that_it_was_told_of() {
 
 /// One byte under each of a million names would count as a megabyte, and take hundreds.
 #[test]
-fn parcels_cut_short_under_made_up_names_share_one_place() {
+fn parcels_cut_short_under_made_up_names_share_their_senders_few_places() {
     let mut ring = Ring::of([RECEIVER], |_| {});
     let line = ring.break_in(SENDER, RECEIVER);
     let (name, contents) = (|n| MachineId::from_bytes([n; 32]), |first| Contents::Small { first, size: 2 });
-    (0..3).for_each(|n| send_part(&mut ring, line, contents(n.into()), 0, name(n), &[0]));
+    (0..9).for_each(|n| send_part(&mut ring, line, contents(n.into()), 0, name(n), &[0]));
     send_part(&mut ring, line, contents(0), 1, name(0), &[]);
     ring.settle();
     assert!(!ring.lines().contains(&line), "the first was kept beside the rest");

@@ -91,3 +91,14 @@ fn a_silent_witness_is_dialled_at_once_and_its_answer_is_still_waited_for() {
     gateway.wait(Duration::ZERO, Some(conn));
     assert!(!gateway.upload(conn).batches.is_empty());
 }
+
+#[test]
+fn a_small_first_batch_does_not_leave_the_link_idle_during_the_check_of_the_roster() {
+    let mut gateway = Gateway::new();
+    gateway.save(100);
+    let (conn, _) = gateway.connect(ARCHIVES[0]);
+    gateway.upload(conn);
+    gateway.save(5_000);
+    let upload = gateway.upload(conn);
+    assert!(upload.body_bytes > 5_000 && upload.batches.is_empty());
+}
