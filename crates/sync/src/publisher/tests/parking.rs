@@ -46,7 +46,8 @@ fn no_more_is_parked_than_the_archive_has_granted() {
             granted_files as u64 * (FILE as u64 + 1_000),
         );
         let sent_files = (first.body_bytes + gateway.upload(conn).body_bytes) / FILE;
-        assert_eq!(sent_files, granted_files.max(first.body_bytes / FILE));
+        // The last keeps its lane, and so needs no room.
+        assert_eq!(sent_files, (granted_files + 1).max(first.body_bytes / FILE));
     }
 }
 
