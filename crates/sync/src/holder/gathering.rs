@@ -181,3 +181,35 @@ impl Gathering {
         self.challenge.witnesses.contains(&key_prefix(archive))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::kit::{ARCHIVES, GATEWAYS, Kit, id, signer};
+
+    #[test]
+    fn a_visitor_hears_early_of_a_witness_that_is_silent_and_not_of_one_that_is_only_late() {
+        for is_talking in [false, true] {
+            let (mut kit, nonce) = (Kit::new(ARCHIVES[0]), Nonce([1; 16]));
+            let conns = Vec::from_iter(ARCHIVES[1..].iter().map(|name| kit.connect(name)));
+            let witnesses = ARCHIVES[1..].iter().map(|name| key_prefix(id(name))).collect();
+            let (visitor, challenge) =
+                (kit.connect(GATEWAYS[0]), Challenge { nonce, witnesses, has_backlog: true });
+            let mut gathering = Gathering::new(&kit.cx(), visitor, challenge);
+            gathering.advance(&mut kit.cx());
+            for name in &ARCHIVES[2..] {
+                let answer = Answer::sign(&signer(name), nonce, kit.roster.heads(), None);
+                gathering.on_answer(&kit.cx(), answer);
+            }
+            while gathering.advance(&mut kit.cx()) {
+                kit.advance(Duration::from_millis(100));
+                if is_talking {
+                    kit.conns.get_mut(conns[0]).unwrap().heard_at = kit.now;
+                }
+            }
+            let sent = kit.sent(visitor);
+            assert!(matches!(sent.last(), Some(Message::Answers { is_last: true, .. })));
+            assert_eq!(sent.iter().any(|it| matches!(it, Message::WitnessesAreSilent)), !is_talking);
+        }
+    }
+}

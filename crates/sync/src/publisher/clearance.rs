@@ -153,7 +153,8 @@ impl Clearance {
     /// For a visit that asks for our answers. It saves a round trip if those are not likely to be enough.
     pub fn inquire_early(&mut self, cx: &mut Cx, conn: ConnId) {
         let is_asking = self.answers == Answers::Awaited || cx.config.stays_running;
-        let is_likely_needed = self.is_in_doubt || cx.roster.archives().len() > SENIOR_ADDRESSES;
+        let asked = BTreeSet::from_iter(first_members(cx).map(|it| it.archive));
+        let is_likely_needed = self.is_in_doubt || asked.len() < cx.roster.archives().len();
         if is_asking && is_likely_needed && !self.is_granted && !self.has_read(cx) {
             self.findings.inquire(cx, conn);
         }

@@ -130,6 +130,10 @@ impl Route {
         Some((conn, open.peer))
     }
 
+    pub fn has_home(&self) -> bool {
+        self.home.is_some()
+    }
+
     pub fn is_home(&self, archive: MachineId) -> bool {
         self.home == Some(archive)
     }

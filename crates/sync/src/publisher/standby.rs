@@ -201,9 +201,21 @@ impl Publisher {
         if let Some(session) = &self.session {
             self.standbys.tend(cx, session, &mut self.route);
         }
-        if let Some(Standby { state: State::Accusing(_), .. }) = self.standbys.current {
+        let is_accused = matches!(self.standbys.current, Some(Standby { state: State::Accusing(_), .. }));
+        if self.session.as_mut().is_some_and(|session| session.watch().set_accused(is_accused)) {
+            self.stir(cx);
+        }
+        if is_accused || self.has_left_home_for_standby(cx) {
             self.move_to_standby(cx);
         }
+    }
+
+    /// An archive is left only while it talks, so then the link is up, and the standby's connection is good.
+    fn has_left_home_for_standby(&self, cx: &Cx) -> bool {
+        let Some(Standby { archive, state: State::Ready, .. }) = self.standbys.current else { return false };
+        self.session.is_none()
+            && !self.route.has_home()
+            && self.route.first_rival(cx, |_| true) == Some(archive)
     }
 
     fn dial_standby(&mut self, cx: &mut Cx) {
@@ -222,7 +234,7 @@ impl Publisher {
         }
     }
 
-    /// Frees the standby's connection for the next session, if home is silent to us too, or has hung up.
+    /// Frees the standby's connection for the next session, if home is silent to us too, or the session has ended.
     fn move_to_standby(&mut self, cx: &mut Cx) {
         if let Some(session) = &self.session {
             if session.silence(cx).is_none() {

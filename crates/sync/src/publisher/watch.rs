@@ -104,6 +104,8 @@ pub(super) struct Watch {
     prompt: Option<(Now, Duration)>,
     hedge: Option<Hedge>,
     hedged_at: Now,
+    /// Whether a standby hears nothing from the archive. A late word is then no lost packet.
+    is_accused: bool,
     /// How much later its answers may be, for the queue that it says it has.
     queue_wait: Duration,
     /// How late it has been in all, since we last had nothing to publish.
@@ -166,6 +168,15 @@ impl Watch {
 
     pub fn forget_lateness(&mut self) {
         self.lateness = Duration::ZERO;
+    }
+
+    pub fn is_accused(&self) -> bool {
+        self.is_accused
+    }
+
+    /// Says whether that is a change.
+    pub fn set_accused(&mut self, is_accused: bool) -> bool {
+        std::mem::replace(&mut self.is_accused, is_accused) != is_accused
     }
 
     pub fn begin_hedge(&mut self, now: Now, hedge: Hedge) {
@@ -243,7 +254,8 @@ impl Watch {
             None => {
                 let interval = self.progress_interval.max(progress_in_queue(self.queue_wait));
                 let until_next_word = (open.heard_at + interval).saturating_sub(since);
-                until_next_word.max(open.rtt) + open.rtt / 3 + WORD_SLACK
+                let jitter = if self.is_accused { Duration::ZERO } else { open.rtt / 3 };
+                until_next_word.max(open.rtt) + jitter + WORD_SLACK
             }
         };
         match self.hedge {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use blindmesh_roster::{Request, Role, Trust};
 use blindmesh_seal::{MachineKey, SeededEntropy};
-use blindmesh_sync::wire::{Contents, Message, Want};
+use blindmesh_sync::wire::{Contents, Lane, Message, Want};
 use blindmesh_sync::{Embargo, LinkCosts};
 
 use crate::*;
@@ -105,6 +105,22 @@ fn archives_that_have_all_lost_more_than_their_shares_are_mended_all_the_same() 
     let offers = offers.take();
     assert_eq!(BTreeSet::from_iter(&offers).len(), 30);
     assert!(offers.len() as u64 * 100_000 < BUDGET, "{}", offers.len());
+}
+
+#[test]
+fn mending_waits_for_what_has_no_copy_yet() {
+    let mut ring = gateway_with_copies(3);
+    let line = ring.break_in(HOSTILE, GATEWAY);
+    ring.settle();
+    ring.save_sized(GATEWAY, 200_000);
+    let (producer, run) = (CAST.signers[GATEWAY].id(), runs(&mut ring, GATEWAY, GATEWAY)[0]);
+    let (positions, max_bytes) = (run.positions(), 1 << 20);
+    let want = Want { number: 0, producer, run, positions, newest_first: false, bodies: true, max_bytes };
+    ring.say(line, &Message::Want(want));
+    ring.settle();
+    let lane = |heard| if let Message::Offer { lane, .. } = heard { Some(lane) } else { None };
+    let is_mending = ring.overhear(line).into_iter().filter_map(lane).map(|lane| lane == Lane::Bulk);
+    assert_eq!(Vec::from_iter(is_mending), [false, true, true, true]);
 }
 
 /// A gateway that shuns one archive for the copies that it has asked for. An honest one asks if a thief's archives keep theirs back.

@@ -111,3 +111,14 @@ fn before_a_long_upload_a_dark_archive_costs_no_timeout_and_the_slower_dial_goes
     let standby = gateway.reach(first);
     assert!(matches!(gateway.kit.sent(standby)[..], [Message::Watch(_)]));
 }
+
+#[test]
+fn nothing_more_is_sent_to_an_archive_that_the_standby_has_lost_until_it_speaks() {
+    let (mut gateway, home, standby, _) = uploading();
+    gateway.hear_of_silence(standby, kit::id(HOME));
+    gateway.wait(Duration::ZERO, None);
+    gateway.save(1_000);
+    assert_eq!(gateway.upload(home).body_bytes, 0);
+    gateway.wait(SECOND, Some(home));
+    assert!(gateway.upload(home).body_bytes > 0);
+}
