@@ -166,14 +166,14 @@ impl Upload<'_> {
     /// Gives a parked flight its lane back. Only a page is worth taking that from another.
     fn unpark(&mut self, index: usize, offset: u64) -> bool {
         let flight = self.flights.get_mut(index);
-        let (lane, contents, is_page) = (flight.lane, flight.contents(), flight.lacks_only_its_page());
+        let (lane, is_page) = (flight.lane, flight.lacks_only_its_page());
         match self.occupant_of(lane) {
             _ if !self.session.is_cleared() || !self.flights.may_sign(index) => return false,
             Some(occupant) if is_page => self.flights.get_mut(occupant).park(),
             Some(_) => return false,
             None => {}
         }
-        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None });
+        put_offer(self.out, self.flights.get_mut(index), lane, offset);
         self.flights.get_mut(index).stage = Stage::Sending(offset);
         true
     }
@@ -191,8 +191,7 @@ impl Upload<'_> {
         let contents = flight.contents();
         let offset = flight.choose_start(self.session.resume_at(contents));
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
-        let priority = flight.cut.draft.priority;
-        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None, priority });
+        put_offer(self.out, flight, lane, offset);
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(cx.now));
         if flight.begin_attempt(offset) {
             self.route.on_success();
@@ -226,4 +225,10 @@ impl Upload<'_> {
         tracing::debug!(first = flight.positions().start, "a batch has left");
         flight.stage = Stage::Sent(self.session.on_sent(sent));
     }
+}
+
+fn put_offer(out: &mut Vec<u8>, flight: &Flight, lane: Lane, offset: u64) {
+    let contents = flight.contents();
+    let priority = flight.cut.draft.priority;
+    wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None, priority });
 }
