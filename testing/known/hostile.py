@@ -79,6 +79,9 @@ class Seized:
         line.say("Unreachable", self.unreachable())
         line.say("Pong", number)
 
+    def on_Beat(self, line, number, *_):
+        self.on_Ping(line, number)
+
     def on_Challenge(self, line, nonce, with_list, *_):
         if not with_list:
             line.say(

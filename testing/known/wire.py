@@ -28,6 +28,7 @@ NAMES = dict(
     Welcome=12,
     Progress=13,
     Ping=14,
+    Beat=340,
     Pong=15,
     Challenge=16,
     Probe=17,

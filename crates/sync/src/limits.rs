@@ -71,9 +71,16 @@ pub const GATEWAY_BACKOFF: Duration = millis(120_000);
 
 // Liveness.
 
-/// The time between heartbeats.
+/// The time between heartbeats, with up to thirty archives.
 pub const HEARTBEAT: Duration = millis(8_000);
-/// How long an answer keeps an archive live, from the moment that we asked.
+/// The longest that it gets with more. A node that nobody else tells still knows of a dark archive within a minute.
+pub const SLOWEST_HEARTBEAT: Duration = millis(40_000);
+/// What it is for a node that is connected to so many archives.
+pub fn heartbeat_among(archives: usize) -> Duration {
+    (HEARTBEAT.saturating_mul(blindmesh_seal::saturating_u32(archives)) / 30)
+        .clamp(HEARTBEAT, SLOWEST_HEARTBEAT)
+}
+/// How long an answer keeps an archive live, from the moment that we asked. It grows by as much as the time between heartbeats.
 pub const LIVE_FOR: Duration = millis(20_000);
 /// How long an archive stays live after its connection ends, so that a redial raises no alarm.
 pub const LIVE_AFTER_CLOSE: Duration = millis(5_000);
@@ -152,8 +159,16 @@ pub const COLD_WAITERS: usize = 1_024;
 
 // Copies.
 
+/// So many archives tell each other of every change at once, since most of them hold each new batch anyway.
+pub const TALKATIVE_ARCHIVES: usize = 5;
 /// The least time between two announcements of changes to a have-list.
 pub const ANNOUNCE: Duration = millis(100);
+/// Changes that one heartbeat tells as marks. Any more are told in full.
+pub const MARKS_PER_MESSAGE: usize = 4_096;
+/// Runs that we remember having seen, so as to know their marks. We keep as many older ones too.
+pub const ALIKE_RUNS: usize = 16_384;
+/// Producers of whose every change another archive can ask to hear at once.
+pub const ASKED_PRODUCERS: usize = 1_024;
 /// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
@@ -227,6 +242,10 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 
 // Announcements.
 
+/// The longest time between two announcements of a producer that keeps writing.
+pub const ANNOUNCEMENT_GAP: Duration = millis(8_000);
+/// How long an announcement may take beyond any gap, before other archives go on without it.
+pub const ANNOUNCEMENT_GRACE: Duration = millis(2_000);
 /// One producer's announcements in a book. That is room for [`RUNS_PER_PRODUCER`], or for a few heads of the older kind.
 pub const ANNOUNCED_BYTES_PER_PRODUCER: usize = 2 * MIB;
 /// Earlier tips that an announcement names.

@@ -122,6 +122,8 @@ pub(crate) enum News {
         asker: Asker,
         query: Query,
     },
+    /// An archive has said what it holds of a producer that we asked about, or all have had time to.
+    Told,
     /// An archive's copies no longer count.
     Discounted,
     /// We know of an object that no live archive has, so our own summary is not the mesh's.
@@ -130,6 +132,10 @@ pub(crate) enum News {
     Damaged,
     // From roll calls.
     Called(Caller, CallId, Roll),
+    /// We need to know at once who holds a producer's newest batches.
+    AskAbout(MachineId),
+    /// A producer's run has just been announced, and each of these archives has pledged so much of it.
+    Announced(MachineId, Vec<(MachineId, Run)>),
     /// This archive has made a certain read since its start, and has stored the result.
     Sure,
     // From queries.

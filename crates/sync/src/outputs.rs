@@ -6,6 +6,9 @@ use crate::limits::{ALL_BACKLOG_BYTES, BACKLOG_BYTES, BACKLOG_PAUSE_BYTES};
 use crate::news::News;
 use crate::{Action, ConnId, Now, wire};
 
+/// About what one packet carries.
+const PACKET_BYTES: usize = 1_200;
+
 #[derive(Default)]
 pub(crate) struct Outputs {
     actions: VecDeque<Action>,
@@ -58,6 +61,14 @@ impl Outputs {
             self.queues.entry(conn).or_default().extend_from_slice(frame);
             self.wake(conn);
         }
+    }
+
+    /// The same, but the connection is woken only once there is enough for a packet.
+    pub fn queue_unhurried(&mut self, conn: ConnId, frame: &[u8]) {
+        if self.queued_bytes(conn) + frame.len() >= PACKET_BYTES {
+            return self.queue(conn, frame);
+        }
+        self.queues.entry(conn).or_default().extend_from_slice(frame);
     }
 
     pub fn queued_bytes(&self, conn: ConnId) -> usize {

@@ -177,7 +177,10 @@ impl World {
             Frame::decode(bytes.clone()).expect("the engine sends valid frames"),
         );
         if self.verbose
-            && !matches!(frame, Frame::Message(Message::Ping(_) | Message::Pong(..)) | Frame::Data(..))
+            && !matches!(
+                frame,
+                Frame::Message(Message::Ping(_) | Message::Beat { .. } | Message::Pong(..)) | Frame::Data(..)
+            )
         {
             self.tell(from, format_args!("    > {} {:.300}", self.machines[to].name, format!("{frame:?}")));
         }

@@ -102,7 +102,9 @@ impl Intruder {
     pub fn hear<T>(&mut self, mut pick: impl FnMut(Message) -> Option<T>) -> io::Result<T> {
         loop {
             match self.next_frame()? {
-                Frame::Message(Message::Ping(number)) => self.say(Message::Pong(number, None))?,
+                Frame::Message(Message::Ping(number) | Message::Beat { number, .. }) => {
+                    self.say(Message::Pong(number, None))?
+                }
                 Frame::Message(message) => {
                     if let Some(picked) = pick(message) {
                         return Ok(picked);

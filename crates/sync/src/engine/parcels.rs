@@ -118,6 +118,10 @@ impl Engine {
         let heads = open.their_heads.clone().unwrap_or_default();
         self.sightings.sight(cx!(self), visitor.id, heads);
         self.side.with_holder(|it| it.on_visit(cx!(self), visitor.conn, challenge, known, progress_ms));
+        // Or we would ask its radio for what other archives have yet to tell us of.
+        if runs.iter().any(|run| !self.follower.claims().has_live_copies(visitor.id, &run.positions())) {
+            self.follower.ask_about(cx!(self), visitor.id);
+        }
         self.follower.on_offer(cx!(self), visitor.conn, runs);
         self.welcome_visitors();
     }

@@ -12,6 +12,8 @@ use rangemap::RangeSet;
 
 use super::HaveList;
 use super::have::{is_well_formed, is_within};
+use super::heartbeat::Asked;
+use super::pledged::Pledged;
 use crate::Fault;
 use crate::Now;
 use crate::alerts::Faults;
@@ -28,6 +30,8 @@ pub(crate) struct Claims {
     set_aside: Option<(MachineId, HaveList)>,
     /// Whether we are an archive that has yet to refill, and so may ourselves be a signer that has lost its copy.
     pub is_ours_missing: bool,
+    /// The producers that we have asked all archives about, and until when their answers are waited for.
+    pub asking_until: BTreeMap<MachineId, Now>,
     /// Goes up whenever a census could come out differently.
     version: u64,
 }
@@ -36,6 +40,8 @@ pub(crate) struct Claimant {
     pub list: HaveList,
     /// That list as it was at its first heartbeat since we started.
     pub first_list: HaveList,
+    /// The part of `list` that it has only pledged so far.
+    pledged: Pledged,
     /// For each producer to whose runs in `list` others' word has added: those that it told us itself.
     before_hearsay: BTreeMap<MachineId, Vec<Run>>,
     /// What was added, by producer and by who said so.
@@ -50,6 +56,10 @@ pub(crate) struct Claimant {
     live_until: Now,
     /// When its last heartbeat was asked for.
     pub heard_at: Option<Now>,
+    /// When that runs out.
+    heard_until: Now,
+    /// When we last asked for a heartbeat that then came behind all that it had to tell.
+    listed_at: Option<Now>,
     known_since: Now,
     /// It is not dark before this, since we have only just started, or its list is still arriving.
     awaited_until: Now,
@@ -113,6 +123,10 @@ impl Claimant {
         self.overlaps.get(&producer).map_or(0, |it| it.repeated)
     }
 
+    pub fn has_unconfirmed_pledges(&self) -> bool {
+        !self.pledged.producers().is_empty()
+    }
+
     /// Whether its copies count.
     pub fn counts(&self) -> bool {
         self.is_live && !self.is_discounted
@@ -130,7 +144,7 @@ impl Claimant {
 
     /// Its heartbeat has expired, and it is live only because its bytes keep arriving. Those prove no copy.
     pub fn is_late(&self, now: Now) -> bool {
-        self.is_live && self.heard_at.is_some_and(|at| now >= at + LIVE_FOR)
+        self.is_live && self.heard_at.is_some() && now >= self.heard_until
     }
 
     /// Not live, and not merely because we have only just started.
@@ -153,6 +167,7 @@ impl Claims {
             entry.insert(Claimant {
                 list: set_aside.map(|(_, list)| list).unwrap_or_default(),
                 first_list: HaveList::default(),
+                pledged: Pledged::default(),
                 before_hearsay: BTreeMap::new(),
                 hearsay: BTreeMap::new(),
                 placed: HaveList::default(),
@@ -161,6 +176,8 @@ impl Claims {
                 is_live: is_me,
                 live_until: if is_me { Now::MAX } else { Now::ZERO },
                 heard_at: None,
+                heard_until: Now::ZERO,
+                listed_at: None,
                 is_unsure: false,
                 known_since: now,
                 awaited_until: now + LIVE_FOR / 2,
@@ -205,10 +222,39 @@ impl Claims {
                 (holder.overlaps, holder.shown) = Default::default();
             }
             changes.iter().for_each(|change| _ = holder.overlaps.remove(&change.producer));
+            let told = if fresh {
+                holder.pledged.producers()
+            } else {
+                changes.iter().map(|it| it.producer).collect()
+            };
             holder.list.apply(changes, fresh);
+            told.into_iter().for_each(|producer| holder.pledged.on_told(&mut holder.list, producer));
             holder.end_hearsay();
             self.version += 1;
         }
+    }
+
+    /// An announcement has an archive's pledge of this run.
+    pub fn add_pledge(&mut self, now: Now, archive: MachineId, producer: MachineId, run: Run) {
+        if let Some(holder) = self.holders.get_mut(&archive).filter(|holder| holder.is_live) {
+            holder.pledged.add(&mut holder.list, now, producer, run);
+            self.version += 1;
+        }
+    }
+
+    /// An archive's list just as it has told it, which is what it gives the digest of.
+    pub fn told_list(&self, archive: MachineId) -> Option<HaveList> {
+        self.get(archive).map(|holder| holder.pledged.without_pledges(&holder.list))
+    }
+
+    /// Whether we know all that an archive held at this time.
+    pub fn is_fresh(&self, archive: MachineId, since: Now) -> bool {
+        self.get(archive).is_some_and(|holder| holder.listed_at >= Some(since))
+    }
+
+    /// Whether archives may be about to claim more of a producer, since we have only just asked them.
+    pub fn is_asking_about(&self, producer: MachineId) -> bool {
+        self.asking_until.contains_key(&producer)
     }
 
     pub fn set_overlaps(&mut self, archive: MachineId, producer: MachineId, mut overlaps: Overlaps) {
@@ -291,6 +337,7 @@ impl Claims {
         let (_, archive) = others().max().filter(|_| is_too_much)?;
         let holder = self.holders.get_mut(&archive)?;
         (holder.list, holder.first_list, holder.placed, holder.overlaps) = Default::default();
+        holder.pledged = Pledged::default();
         holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
         self.version += 1;
@@ -389,16 +436,19 @@ impl Claims {
             .and_modify(|holder| (holder.free_bytes, holder.faults) = (Some(free_bytes), faults));
     }
 
-    pub fn heartbeat(&mut self, archive: MachineId, asked_at: Now, until_closed: bool) {
+    pub(super) fn heartbeat(&mut self, archive: MachineId, asked: Asked, until_closed: bool) {
         if let Some(holder) = self.holders.get_mut(&archive) {
             holder.end_hearsay();
+            self.version +=
+                u64::from(holder.pledged.end_unconfirmed(&mut holder.list, asked.tells_all_before()));
             if holder.heard_at.is_none() {
                 holder.first_list = holder.list.clone();
             }
-            holder.heard_at = holder.heard_at.max(Some(asked_at));
+            holder.heard_at = holder.heard_at.max(Some(asked.at));
+            holder.heard_until = holder.heard_until.max(asked.runs_out());
+            holder.listed_at = holder.listed_at.max(asked.is_afresh().then_some(asked.at));
             holder.awaited_until = Now::ZERO;
-            holder.live_until =
-                if until_closed { Now::MAX } else { holder.live_until.max(asked_at + LIVE_FOR) };
+            holder.live_until = if until_closed { Now::MAX } else { holder.live_until.max(asked.runs_out()) };
         }
     }
 

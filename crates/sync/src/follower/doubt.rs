@@ -14,6 +14,7 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 
 use super::Claims;
+use super::heartbeat::Asked;
 use super::probe::{Probes, witnesses};
 use super::traffic::Traffic;
 use crate::Now;
@@ -47,13 +48,13 @@ struct Doubt {
 }
 
 impl Doubts {
-    pub fn on_heartbeat(&mut self, now: Now, archive: MachineId, asked_at: Now) {
+    pub fn on_heartbeat(&mut self, now: Now, archive: MachineId, asked: Asked) {
         let doubt = self.archives.entry(archive).or_insert(Doubt {
             until: Now::ZERO,
             heard_at: now,
             has_reason: false,
         });
-        (doubt.until, doubt.heard_at) = (doubt.until.max(asked_at + DOUBT), now);
+        (doubt.until, doubt.heard_at) = (doubt.until.max(asked.at + (asked.period - HEARTBEAT) + DOUBT), now);
     }
 
     pub fn on_dial_failed(&mut self, archive: MachineId) {

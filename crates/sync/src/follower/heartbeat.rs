@@ -4,6 +4,9 @@
 //! own monotonic clock. So neither a replay, a wrong clock nor a long pause makes a dead archive live.
 //!
 //! On a thin line the answer waits behind all else that the archive has sent. So it stays live while that keeps arriving.
+//!
+//! A node sends about four pings a second, however many archives there are. Beyond thirty, each is therefore asked more seldom.
+//! But nodes ask at different times, so one of them soon misses a dark archive. It tells the rest, who then ask for themselves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,10 +15,11 @@ use blindmesh_roster::Role;
 
 use super::Claims;
 use super::announce::WINDOW_BYTES;
+use super::growth::YOUTH;
 use super::probe::Probes;
 use super::traffic::Traffic;
 use crate::cx::Cx;
-use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE};
+use crate::limits::{HEARTBEAT, LIVE_FOR, SILENCE, heartbeat_among};
 use crate::news::News;
 use crate::wire::Message;
 use crate::{ConnId, Now, Refusal};
@@ -31,6 +35,52 @@ const FLOW_BYTES: u64 = 2 << 10;
 const LONE_FLOW_BYTES: u64 = 20 << 10;
 const LONGEST_LONE_FLOW: Duration = Duration::from_secs(80);
 
+/// The time between this node's pings of one archive.
+pub(super) fn period(cx: &Cx) -> Duration {
+    heartbeat_among(cx.conns.archive_count())
+}
+
+/// A request for a heartbeat.
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    pub at: Now,
+    /// The next is made within this time.
+    pub period: Duration,
+    pub brings: Brings,
+}
+
+/// Which changes to its archive's list we have, once a heartbeat has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Brings {
+    All,
+    Public,
+    /// Some of them came as marks that have yet to be explained.
+    Some,
+}
+
+impl Asked {
+    pub fn now(cx: &Cx, brings: Brings) -> Self {
+        Self { at: cx.now, period: period(cx), brings }
+    }
+
+    pub fn runs_out(self) -> Now {
+        self.at + self.period + (LIVE_FOR - HEARTBEAT)
+    }
+
+    pub fn is_afresh(self) -> bool {
+        self.brings == Brings::All
+    }
+
+    /// The answer comes behind all that the archive had before this time.
+    pub fn tells_all_before(self) -> Now {
+        match self.brings {
+            Brings::All => self.at,
+            Brings::Public => self.at.saturating_sub(YOUTH),
+            Brings::Some => Now::ZERO,
+        }
+    }
+}
+
 /// The heartbeats of each connection to an archive.
 #[derive(Default)]
 pub(super) struct Heartbeats(BTreeMap<ConnId, Pings>);
@@ -38,10 +88,16 @@ pub(super) struct Heartbeats(BTreeMap<ConnId, Pings>);
 #[derive(Default)]
 struct Pings {
     /// Each ping's number is random, so that it cannot be answered ahead of time.
-    unanswered: VecDeque<(u32, Now)>,
+    unanswered: VecDeque<(u32, Asked)>,
     next_ping: Now,
-    /// When the latest ping that was answered was sent.
-    answered: Option<Now>,
+    /// The latest ping that was answered.
+    answered: Option<Asked>,
+    /// When the latest was sent whose answer came behind the whole list.
+    listed_at: Option<Now>,
+    /// Whether the next has to ask for the whole list.
+    needs_list: bool,
+    /// The ping for which marks may yet come.
+    unmarked: Option<u32>,
     /// How much of a have-list has come since our last ping.
     list_bytes: u64,
     /// Whether the latest answer came without delay.
@@ -75,12 +131,12 @@ impl Flow {
 
 impl Pings {
     fn is_prompt(&self, now: Now) -> bool {
-        self.was_prompt && self.unanswered.front().is_none_or(|&(_, asked_at)| now < asked_at + SILENCE)
+        self.was_prompt && self.unanswered.front().is_none_or(|(_, asked)| now < asked.at + SILENCE)
     }
 
     /// Whether the last heartbeat is about to run out, with no flow to excuse that.
     fn is_nearly_dark(&self, now: Now) -> bool {
-        let runs_out = |at: Now| (at + (LIVE_FOR - TIME_TO_DIAL)..at + LIVE_FOR).contains(&now);
+        let runs_out = |it: Asked| (it.runs_out() - TIME_TO_DIAL..it.runs_out()).contains(&now);
         self.answered.is_some_and(runs_out) && now > self.flow.mark.0 + FLOW_SPAN
     }
 
@@ -92,17 +148,71 @@ impl Pings {
 }
 
 impl Heartbeats {
+    fn of(&mut self, now: Now, conn: ConnId) -> &mut Pings {
+        let flow = Flow { since: now, mark: (now, 0) };
+        self.0.entry(conn).or_insert(Pings { flow, needs_list: true, ..Pings::default() })
+    }
+
     pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
-        let flow = Flow { since: cx.now, mark: (cx.now, 0) };
-        let pings = self.0.entry(conn).or_insert(Pings { flow, ..Pings::default() });
-        if pings.unanswered.len() < UNANSWERED_PINGS {
-            let number = cx.random_u32();
-            pings.unanswered.push_back((number, cx.now));
-            pings.list_bytes = 0;
-            // Not all at once, since each answer comes behind the changes to a have-list.
-            let early = cx.random_time(HEARTBEAT / 4);
-            pings.next_ping = cx.now + HEARTBEAT - early;
-            cx.send(conn, &Message::Ping(number));
+        let pings = self.of(cx.now, conn);
+        if pings.unanswered.len() >= UNANSWERED_PINGS {
+            return;
+        }
+        let is_afresh =
+            std::mem::take(&mut pings.needs_list) || cx.is_small_mesh() || cx.role == Role::Gateway;
+        let asked = Asked::now(cx, if is_afresh { Brings::All } else { Brings::Public });
+        let (number, is_alone) = (cx.random_u32(), pings.unanswered.is_empty());
+        pings.unanswered.push_back((number, asked));
+        if is_alone {
+            pings.unmarked = (!is_afresh).then_some(number);
+        }
+        pings.list_bytes = 0;
+        // Not all at once, since each answer comes behind the changes to a have-list. Whatever brought this ping
+        // forward may have done so on every node, and they must not stay in step.
+        let is_in_turn = pings.answered.is_some_and(|last| cx.now >= last.at + asked.period / 2);
+        let early =
+            cx.random_time(if is_in_turn { asked.period / 4 } else { asked.period - HEARTBEAT * 3 / 4 });
+        pings.next_ping = cx.now + asked.period - early;
+        cx.send(conn, &if is_afresh { Message::Ping(number) } else { Message::Beat { number, is_alone } });
+    }
+
+    /// Asks for a heartbeat that comes behind all of the list.
+    pub fn ask_afresh(&mut self, cx: &mut Cx, conn: ConnId) {
+        self.of(cx.now, conn).needs_list = true;
+        self.ping(cx, conn);
+    }
+
+    /// We are answering the peer's ping. If ours is nearly due, it shares the packet.
+    pub fn ping_along(&mut self, cx: &mut Cx, conn: ConnId) {
+        let is_nearly_due =
+            |pings: &Pings| pings.unanswered.is_empty() && pings.next_ping < cx.now + period(cx) / 2;
+        if self.0.get(&conn).is_some_and(is_nearly_due) {
+            self.ping(cx, conn);
+        }
+    }
+
+    /// There is reason to doubt the archives on some connections, so they are asked as soon as in a small mesh.
+    pub fn watch_closely(&mut self, is_meant: impl Fn(ConnId) -> bool) {
+        for (_, pings) in
+            self.0.iter_mut().filter(|(conn, pings)| is_meant(**conn) && pings.unanswered.is_empty())
+        {
+            pings.next_ping =
+                pings.next_ping.min(pings.answered.map_or(Now::ZERO, |last| last.at + HEARTBEAT));
+        }
+    }
+
+    /// Whether marks may come now for this ping. They may only once.
+    pub fn take_marks(&mut self, conn: ConnId, ping: u32) -> bool {
+        self.0.get_mut(&conn).is_some_and(|pings| pings.unmarked.take() == Some(ping))
+    }
+
+    /// We have asked what some marks mean. The heartbeats that are on their way will come ahead of that.
+    pub fn on_unexplained(&mut self, cx: &mut Cx, conn: ConnId) {
+        let unanswered = &mut self.of(cx.now, conn).unanswered;
+        let was_list_needed = unanswered.iter().any(|(_, asked)| asked.is_afresh());
+        unanswered.iter_mut().for_each(|(_, asked)| asked.brings = Brings::Some);
+        if was_list_needed {
+            self.ask_afresh(cx, conn);
         }
     }
 
@@ -110,24 +220,25 @@ impl Heartbeats {
         self.0.entry(conn).and_modify(|pings| pings.list_bytes += bytes);
     }
 
-    /// Says when the ping that this answers was sent.
-    pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Now, Refusal> {
+    /// Gives the request that this answers.
+    pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Asked, Refusal> {
         let pings = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
         let asked = pings.unanswered.pop_front_if(|(expected, _)| *expected == number);
-        let (_, asked_at) = asked.ok_or(Refusal::Unexpected)?;
-        (pings.answered, pings.was_prompt) = (Some(asked_at), cx.now < asked_at + SILENCE);
-        cx.tell(News::RoundTrip { conn, rtt: cx.now - asked_at });
-        Ok(asked_at)
+        let (_, asked) = asked.ok_or(Refusal::Unexpected)?;
+        (pings.answered, pings.was_prompt) = (Some(asked), cx.now < asked.at + SILENCE);
+        pings.listed_at = pings.listed_at.max(asked.is_afresh().then_some(asked.at));
+        cx.tell(News::RoundTrip { conn, rtt: cx.now - asked.at });
+        Ok(asked)
     }
 
-    /// Whether the archive has answered a ping that was sent no earlier than `since`.
+    /// Whether the archive has sent all of its list, for a ping that was sent no earlier than `since`.
     pub fn has_answered(&self, conn: ConnId, since: Now) -> bool {
-        self.0.get(&conn).and_then(|pings| pings.answered).is_some_and(|at| at >= since)
+        self.0.get(&conn).is_some_and(|pings| pings.listed_at >= Some(since))
     }
 
     /// When the oldest ping was sent that has yet to be answered.
     pub fn unanswered_since(&self, conn: ConnId) -> Option<Now> {
-        self.0.get(&conn)?.unanswered.front().map(|&(_, asked_at)| asked_at)
+        self.0.get(&conn)?.unanswered.front().map(|(_, asked)| asked.at)
     }
 
     /// Whether any archive answers without delay, which shows that our own line is not full.
@@ -144,7 +255,7 @@ impl Heartbeats {
     pub fn ask_if_still_behind(&mut self, cx: &mut Cx, conn: ConnId) -> Option<Now> {
         let pings = self.0.get(&conn)?;
         let (since, answered) = pings.behind_since.zip(pings.answered)?;
-        if pings.unanswered.is_empty() && cx.is_due(answered + ASK_AGAIN) {
+        if pings.unanswered.is_empty() && cx.is_due(answered.at + ASK_AGAIN) {
             self.ping(cx, conn);
         }
         Some(since)
@@ -169,7 +280,8 @@ impl Heartbeats {
             };
             let enough_bytes = if prompt.is_empty() { FLOW_BYTES } else { LONE_FLOW_BYTES };
             let until = pings.flow.observe(cx.now, open.received_bytes, enough_bytes);
-            let is_unbroken = pings.flow.since < pings.answered.unwrap_or(open.opened_at) + LIVE_FOR;
+            let is_unbroken =
+                pings.flow.since < pings.answered.map_or(open.opened_at + LIVE_FOR, Asked::runs_out);
             let is_too_long = !prompt.is_empty() && until > holder.unheard_since() + LONGEST_LONE_FLOW;
             // Only a heartbeat ends darkness, and no new connection does.
             let is_dark = pings.answered.is_none() && holder.is_dark(cx.now);
@@ -182,21 +294,23 @@ impl Heartbeats {
 
     /// Ends the connections that have been silent for too long since a ping. On a full line, that is one which has
     /// lost several packets in a row, and TCP would leave it silent until its archive passed for dark.
-    pub fn drop_the_silent(&self, cx: &mut Cx, traffic: &Traffic) {
+    /// Others may have failed with it, or our own line may have.
+    pub fn drop_the_silent(&mut self, cx: &mut Cx, traffic: &Traffic) {
         let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
             let pings = self.0.get(&conn);
-            let asked = pings.and_then(|pings| pings.unanswered.front());
+            let asked = pings.and_then(|pings| pings.unanswered.front()).map(|(_, asked)| asked.at);
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
             // No round trip has yet shown how slow a line is that has only just filled, and dials would fill it further.
-            let is_held_up = asked.is_some_and(|&(_, at)| traffic.is_choked_since(cx, at));
+            let is_held_up = asked.is_some_and(|at| traffic.is_choked_since(cx, at));
             let allowed = if is_held_up { allowed.max(LIVE_FOR) } else { allowed };
             // Its own pings show only that one way works, so they do not keep the connection until it is too late to dial.
             let is_last_chance =
                 cx.role != Role::Gateway && pings.is_some_and(|it| it.is_nearly_dark(cx.now));
             let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
-            if asked.is_some_and(|&(_, at)| cx.now > at.max(heard_at) + allowed) {
+            if asked.is_some_and(|at| cx.now > at.max(heard_at) + allowed) {
                 cx.close(conn, false);
+                self.watch_closely(|_| true);
             }
         }
     }

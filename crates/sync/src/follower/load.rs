@@ -34,6 +34,10 @@ impl Load {
         self.heard_waits.contains_key(&conn)
     }
 
+    pub fn is_any_queuing(&self) -> bool {
+        !self.heard_waits.is_empty()
+    }
+
     pub fn on_queue(&mut self, conn: ConnId, tenths: u32) {
         match tenths {
             0 => self.heard_waits.remove(&conn),

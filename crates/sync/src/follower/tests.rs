@@ -422,8 +422,13 @@ fn a_heartbeat_follows_every_change_to_our_list_even_between_announcements() {
     let conn = scene.peers[0];
     scene.follower.on_follow(&mut scene.kit.cx(), conn, None).unwrap();
     scene.run_for(STEP);
-    (1..=3)
-        .for_each(|end| scene.follower.on_committed(&mut scene.kit.cx(), vec![(id(GATEWAYS[0]), runs(end))]));
+    (1..=3).for_each(|end| {
+        scene.follower.on_committed(
+            &mut scene.kit.cx(),
+            &|_| Default::default(),
+            vec![(id(GATEWAYS[0]), runs(end))],
+        )
+    });
     scene.follower.on_ping(&mut scene.kit.cx(), conn, 7);
     let sent = scene.kit.sent(conn);
     assert!(
@@ -479,7 +484,7 @@ fn an_archive_whose_own_list_is_full_names_the_producers_that_it_leaves_out() {
     let runs: Vec<_> = (0..RUNS_PER_PRODUCER as u64).map(run).collect();
     let last = (RUNS_PER_LIST / RUNS_PER_PRODUCER) as u8;
     let held = (0..=last).map(|number| (MachineId::from_bytes([number; 32]), runs.clone()));
-    follower.on_committed(&mut kit.cx(), held.collect());
+    follower.on_committed(&mut kit.cx(), &|_| Default::default(), held.collect());
     assert_eq!(follower.unclaimed_producers().collect::<Vec<_>>(), [MachineId::from_bytes([last; 32])]);
 }
 
@@ -585,7 +590,11 @@ fn have_lists_do_not_pile_up_ahead_of_a_followers_next_heartbeat() {
     let (conn, producer) = (scene.peers[0], id(GATEWAYS[0]));
     scene.follower.on_follow(&mut scene.kit.cx(), conn, None).unwrap();
     let lists_sent = |scene: &mut Scene, number| {
-        scene.follower.on_committed(&mut scene.kit.cx(), vec![(producer, long_entry(number))]);
+        scene.follower.on_committed(
+            &mut scene.kit.cx(),
+            &|_| Default::default(),
+            vec![(producer, long_entry(number))],
+        );
         let sent = scene.run_for(Duration::from_secs(5));
         sent.iter()
             .filter(|(_, sent)| matches!(sent, Message::Have { changes, .. } if !changes.is_empty()))
@@ -617,7 +626,7 @@ fn rot_is_told_to_the_other_archives_even_in_a_commit_that_adds_more_than_it_tak
     let partner = kit.connect(ARCHIVES[1]);
     let with_hole = vec![runs(4)[0], Run { start: 5, ..runs(20)[0] }];
     for (held, is_told) in [(runs(10), false), (runs(12), false), (with_hole, true)] {
-        follower.on_committed(&mut kit.cx(), vec![(producer, held)]);
+        follower.on_committed(&mut kit.cx(), &|_| Default::default(), vec![(producer, held)]);
         assert_eq!(kit.sent(partner).iter().any(|sent| matches!(sent, Message::Refilling)), is_told);
     }
 }
@@ -685,7 +694,7 @@ fn a_twin_that_is_yet_to_be_fetched_does_not_put_the_history_behind_it_below_thr
 fn is_alarmed_beside(theirs: [&Sample; 3]) -> (bool, Scene) {
     let mut scene = Scene::new();
     let ours = vec![(id(GATEWAYS[0]), vec![list_one(&mut scene, 1)])];
-    scene.follower.on_committed(&mut scene.kit.cx(), ours);
+    scene.follower.on_committed(&mut scene.kit.cx(), &|_| Default::default(), ours);
     for (peer, sample) in theirs.iter().enumerate() {
         let run = Run { start: 1, end: 2, base: sample.batch.prev(), tip: sample.batch.id() };
         claim_runs(&mut scene, peer, id(GATEWAYS[0]), vec![run]);
@@ -1164,7 +1173,7 @@ fn what_only_this_archive_had_and_could_not_read_is_tried_again_also_after_a_res
     fn run_for(scene: &mut Scene, seconds: u64) -> u64 {
         for _ in 0..seconds {
             let held = scene.kit.store.commit().unwrap().held;
-            scene.follower.on_committed(&mut scene.kit.cx(), held);
+            scene.follower.on_committed(&mut scene.kit.cx(), &|_| Default::default(), held);
             scene.run_for(Duration::from_secs(1));
         }
         scene.kit.store.objects(Shelf::Held, id(GATEWAYS[0]))
@@ -1253,7 +1262,7 @@ fn a_transfer_gives_way_that_was_asked_for_before_the_other_holders_had_been_hea
 fn the_scarce_side_of_a_fork_is_asked_for_before_safe_objects() {
     let mut scene = Scene::new();
     let ours = vec![(id(GATEWAYS[0]), vec![list_one(&mut scene, 0)])];
-    scene.follower.on_committed(&mut scene.kit.cx(), ours);
+    scene.follower.on_committed(&mut scene.kit.cx(), &|_| Default::default(), ours);
     (0..3).for_each(|peer| scene.claim(peer, 40));
     scene.claim(3, 1);
     let asked = wants(scene.run_for(STEP));

@@ -185,6 +185,10 @@ impl Conns {
         self.archives.values().map(|&id| (id, &self.open[&id]))
     }
 
+    pub fn archive_count(&self) -> usize {
+        self.archives.len()
+    }
+
     /// The longest round trip at which an archive counts as near.
     pub fn near_rtt(&self) -> Duration {
         let nearest = self.archives().map(|(_, conn)| conn.least_rtt).min().unwrap_or_default();

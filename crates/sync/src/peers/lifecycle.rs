@@ -11,7 +11,8 @@ use super::Conn;
 use super::crowd::displaced_by;
 use crate::cx::Cx;
 use crate::limits::{
-    CONNS_PER_PEER, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
+    CONNS_PER_PEER, HEARTBEAT, LIVE_FOR, OUTSIDER_CONNS, OUTSIDER_SILENCE, OUTSIDER_STAY, PARCEL_SILENCE,
+    heartbeat_among,
 };
 use crate::{ConnId, Embargo, Refusal};
 
@@ -85,7 +86,9 @@ pub(crate) fn expire(cx: &mut Cx, is_mid_parcel: impl Fn(ConnId) -> bool) {
             None => silent_for > OUTSIDER_SILENCE + 2 * conn.rtt || has_overstayed(cx, conn),
             // Heartbeats see to those.
             Some(Role::Archive) => false,
-            Some(Role::Analyst) => silent_for > 2 * LIVE_FOR,
+            Some(Role::Analyst) => {
+                silent_for > 2 * LIVE_FOR + (heartbeat_among(cx.roster.archives().len()) - HEARTBEAT)
+            }
             Some(Role::Gateway) => silent_for > PARCEL_SILENCE && is_mid_parcel(id),
         };
         if has_expired || cx.out.is_overflowing(id) {

@@ -110,7 +110,7 @@ impl Sightings {
                     heads: heads.clone(),
                 })
             });
-            cx.send_all(conns, &Message::Sightings(sightings.collect()));
+            cx.send_unhurried(conns, &Message::Sightings(sightings.collect()));
         }
     }
 }

@@ -79,6 +79,11 @@ impl Announcement {
         Announced { run: self.run(), holders: self.sent.pledges.map(|it| it.signer) }
     }
 
+    /// Its three archives, each with as much of the run as it has pledged.
+    pub fn pledged_runs(&self) -> Vec<(MachineId, Run)> {
+        self.sent.pledges.iter().map(|it| (it.signer, Run { start: it.start, ..self.run() })).collect()
+    }
+
     /// Whether a writer made the batch, and archives pledge it. Any of them may have left since.
     pub fn has_rightful_signers(&self, roster: &Roster) -> bool {
         let role = |machine| roster.machine(machine).map(|it| it.role);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Store};
+use rangemap::RangeSet;
 
 use super::announcement::Verified;
 use crate::limits::{ANNOUNCED_BYTES_PER_PRODUCER, PARTS_PER_CALL};
@@ -99,6 +100,11 @@ impl Parts {
 impl Book {
     pub fn of(&self, producer: MachineId) -> &[Verified] {
         self.pages.get(&producer).map_or(&[], |page| &page.announcements)
+    }
+
+    /// The positions of a producer that are announced.
+    pub fn positions(&self, producer: MachineId) -> RangeSet<u64> {
+        self.of(producer).iter().map(|it| it.run().positions()).collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Verified> {

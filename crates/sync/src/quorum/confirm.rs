@@ -15,6 +15,7 @@ use super::sweep::wish_for;
 use super::{CallId, Certainty, Knowledge, Roll, View};
 use crate::cx::Cx;
 use crate::limits::{ANNOUNCING, AWAITED_RUNS, CALLS_PER_CONN, COPIES, FIRST_WORD, NAMED_PRODUCERS, REDIAL};
+use crate::news::News;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::statement::{key_prefix, prefix};
@@ -161,6 +162,8 @@ impl Confirmations {
             }
             if has_quorum && !was_covered && cx.now < check.since + ANNOUNCING {
                 if !check.asker.is_archive() && !pledging.is_busy_with(check.producer) {
+                    // Its holders may not have told us of it yet.
+                    cx.tell(News::AskAbout(check.producer));
                     wish_all(cx, view, pledging, check.producer, &check.runs);
                 }
                 check.next_search = cx.now + PAUSE;

@@ -9,6 +9,7 @@ use super::book::Added;
 use super::book_file::{self, BookFile, Saved};
 use super::{Book, LiveLists};
 use crate::cx::Cx;
+use crate::news::News;
 use crate::wire;
 
 /// Stands for all that was known at some moment.
@@ -69,6 +70,12 @@ impl Knowledge {
             }
         }
         has_all
+    }
+
+    /// Adds announcements that have only just been made, and so also tell who holds their runs now.
+    pub(super) fn add_fresh(&mut self, cx: &mut Cx, announcements: Vec<Verified>) {
+        announcements.iter().for_each(|it| cx.tell(News::Announced(it.producer(), it.pledged_runs())));
+        self.add(cx, announcements);
     }
 
     pub(super) fn tidy(&mut self, cx: &Cx, producer: MachineId) {

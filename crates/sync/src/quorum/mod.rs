@@ -61,7 +61,7 @@ use crate::limits::QUERY_TIMEOUT;
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
-use crate::wire::{self, Passes, Piece, Pledge};
+use crate::wire::{self, Piece};
 use crate::{ConnId, Nonce, Refusal};
 
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
@@ -71,7 +71,7 @@ pub(crate) struct RollCalls {
     calls: BTreeMap<CallId, Call>,
     // The rest is only an archive's.
     responses: Responses,
-    pledging: Pledging,
+    pub pledging: Pledging,
     sweep: Sweep,
     catch_up: CatchUp,
     confirmations: Confirmations,
@@ -84,7 +84,6 @@ pub(crate) struct View<'a> {
     pub dialler: &'a Dialler,
     /// Whether the disk has the whole roster.
     pub is_roster_stored: bool,
-    pub line_bytes_per_s: u64,
 }
 
 /// The outcome of a job. Announcements are `None` if any signature was false.
@@ -194,7 +193,7 @@ impl RollCalls {
         match finished {
             Finished::Saved(saved) => self.knowledge.on_saved(cx, saved),
             Finished::Made(made) => {
-                self.knowledge.add(cx, made.ok_or(Refusal::BadStatement)?);
+                self.knowledge.add_fresh(cx, made.ok_or(Refusal::BadStatement)?);
                 if self.confirmations.is_checking() {
                     cx.wake_by(cx.now);
                 }
@@ -353,20 +352,6 @@ impl RollCalls {
             }
             producers.iter().for_each(|&producer| self.sweep.on_changed(cx, view, producer));
         }
-    }
-
-    pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
-        self.pledging.on_want_pledge(cx, view, conn, batch, passes);
-    }
-
-    pub fn on_pledged(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        batch: BatchRef,
-        pledge: Option<Pledge>,
-    ) -> Handled {
-        self.pledging.on_pledged(cx, conn, batch, pledge)
     }
 
     pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {

@@ -1,7 +1,8 @@
 //! Making announcements: three archives pledge a run, and the one that asked them tells all the others.
 //!
 //! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
-//! like one whose holders are dark. It announces only a producer's newest batch, at most twice a second, and more seldom on a thin line.
+//! like one whose holders are dark. It announces only a producer's newest batch. Every archive checks four signatures for
+//! that, so the next waits for a *gap*, unless the producer waits for it, or has finished an upload.
 //! Whatever that leaves out, `sweep` finds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,27 +16,27 @@ use super::announcement::{Announcement, in_frames, is_behind};
 use super::{Knowledge, View};
 use crate::cx::Cx;
 use crate::limits::{
-    ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE, REREADS,
-    RUNS_PER_PRODUCER,
+    ANNOUNCEMENT_GAP, ANNOUNCEMENT_PAGE_BYTES, COLD_WAIT, COPIES, FIRST_WORD, PASSED_TIPS, QUERY_SILENCE,
+    REREADS, RUNS_PER_PRODUCER,
 };
 use crate::refusal::Handled;
 use crate::wire::{self, Message, Passes, Pledge};
 use crate::{ConnId, Now, Refusal};
 
-/// The least time between two announcements of one producer, unless it waits for them.
-const GAP: Duration = Duration::from_millis(500);
-/// On a thin line it is longer, up to this, so that one producer's announcements take a hundredth of the line.
-const LONGEST_GAP: Duration = Duration::from_secs(4);
-const SHARE_OF_LINE: u64 = 100;
-const USUAL_BYTES: u64 = 650;
+/// The gap in a small mesh, and the least in any.
+const SHORT_GAP: Duration = Duration::from_millis(500);
+/// An upload has finished once its connection has been quiet for this long.
+const QUIET: Duration = Duration::from_millis(1_500);
+/// Less than this is a few live writes, and no upload.
+const UPLOAD_BYTES: u64 = 16 << 10;
 
-pub(super) fn gap(cx: &Cx, view: View) -> Duration {
-    let bytes = USUAL_BYTES * cx.roster.archives().len() as u64;
-    Duration::from_millis(1000 * SHARE_OF_LINE * bytes / view.line_bytes_per_s).clamp(GAP, LONGEST_GAP)
+/// The time between two announcements of a producer that keeps writing.
+pub(super) fn gap(cx: &Cx) -> Duration {
+    if cx.is_small_mesh() { SHORT_GAP } else { ANNOUNCEMENT_GAP }
 }
 
 #[derive(Default)]
-pub(super) struct Pledging {
+pub(crate) struct Pledging {
     producers: BTreeMap<MachineId, Queue>,
     /// The pledges that we will sign once a write is durable, oldest first.
     unsigned: VecDeque<(WriteNumber, Request)>,
@@ -48,7 +49,8 @@ struct Queue {
     wishes: Vec<Wish>,
     round: Vec<Wish>,
     attempt: Option<Attempt>,
-    not_before: Now,
+    /// When the last round began, and how much the producer's connections had brought by then.
+    last_round: Option<(Now, u64)>,
     /// Its publisher waits for the next round.
     is_awaited: bool,
 }
@@ -82,7 +84,7 @@ struct Request {
 
 /// The side that asks.
 impl Pledging {
-    pub fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
+    pub(super) fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
         let wishes = &mut self.producers.entry(producer).or_default().wishes;
         if wishes.iter().all(|earlier| earlier.run != wish.run) {
             wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
@@ -105,10 +107,10 @@ impl Pledging {
         for (&producer, queue) in &mut self.producers {
             if let Some(attempt) = queue.attempt.take_if(|attempt| attempt.is_over(cx)) {
                 let announcement = attempt.into_announcement(cx).map(Announcement::trust);
-                knowledge.add(cx, announcement.iter().cloned().collect());
+                knowledge.add_fresh(cx, announcement.iter().cloned().collect());
                 made.extend(announcement);
             }
-            if queue.attempt.is_none() && queue.has_work_due(cx, view) {
+            if queue.attempt.is_none() && queue.has_work_due(cx, producer) {
                 queue.attempt = queue.next_attempt(cx, view, knowledge, producer);
                 if let Some(Attempt { batch, passes, .. }) = &queue.attempt {
                     let request = Request::of(cx, view, None, *batch, passes.clone());
@@ -117,7 +119,8 @@ impl Pledging {
             }
             queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
         }
-        self.producers.retain(|_, it| it.is_busy() || cx.now < it.not_before);
+        self.producers
+            .retain(|_, it| it.is_busy() || it.last_round.is_some_and(|(at, _)| cx.now < at + gap(cx)));
         for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
             cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
         }
@@ -223,13 +226,26 @@ impl Queue {
     }
 
     /// Begins the next round, if the last is over and the gap has passed.
-    fn has_work_due(&mut self, cx: &mut Cx, view: View) -> bool {
-        if self.round.is_empty() && !self.wishes.is_empty() && (self.is_awaited || cx.is_due(self.not_before))
-        {
+    fn has_work_due(&mut self, cx: &mut Cx, producer: MachineId) -> bool {
+        if self.round.is_empty() && !self.wishes.is_empty() && cx.is_due(self.next_round(cx, producer)) {
             self.round = std::mem::take(&mut self.wishes);
-            (self.not_before, self.is_awaited) = (cx.now + gap(cx, view), false);
+            (self.last_round, self.is_awaited) = (Some((cx.now, received_from(cx, producer))), false);
         }
         !self.round.is_empty()
+    }
+
+    fn next_round(&self, cx: &Cx, producer: MachineId) -> Now {
+        let Some((began, received_bytes)) = self.last_round.filter(|_| !self.is_awaited) else {
+            return Now::ZERO;
+        };
+        let finished_at = match cx.conns.of_peer(producer).map(|(_, open)| open.heard_at).max() {
+            None => Now::ZERO,
+            Some(heard_at) if received_from(cx, producer).abs_diff(received_bytes) >= UPLOAD_BYTES => {
+                heard_at + QUIET
+            }
+            Some(_) => Now::MAX,
+        };
+        finished_at.clamp(began + SHORT_GAP, began + gap(cx))
     }
 
     /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
@@ -275,6 +291,10 @@ impl Queue {
         }
         None
     }
+}
+
+fn received_from(cx: &Cx, producer: MachineId) -> u64 {
+    cx.conns.of_peer(producer).map(|(_, open)| open.received_bytes).sum()
 }
 
 /// How far back we hold the chain behind a run's tip. `None` if we do not hold the tip.

@@ -69,7 +69,7 @@ impl Sweep {
 
     pub fn on_changed(&mut self, cx: &mut Cx, view: View, producer: MachineId) {
         match self.looks.get_mut(&producer) {
-            Some(look) if look.at > cx.now + gap(cx, view) + GRACE && !look.has_waited_its_turn => {
+            Some(look) if look.at > cx.now + gap(cx) + GRACE && !look.has_waited_its_turn => {
                 *look = Look::after(cx, view, producer, GRACE)
             }
             Some(_) => {}
@@ -121,7 +121,7 @@ impl Look {
     fn after(cx: &Cx, view: View, producer: MachineId, pause: Duration) -> Self {
         let runs = view.follower.claims().runs(cx.me(), producer).to_vec();
         Self {
-            at: cx.now + gap(cx, view) + pause,
+            at: cx.now + gap(cx) + pause,
             runs,
             pause: (2 * pause).min(LONGEST_PAUSE),
             has_waited_its_turn: false,

@@ -324,7 +324,10 @@ fn are_losses_written_off(producer: MachineId, roster: &Roster, runs: &RunsOf) -
 }
 
 fn send(cx: &mut Cx, conns: &[ConnId], relayed: &[RelayedReport]) {
-    relayed.chunks(PER_MESSAGE).for_each(|some| cx.send_all(conns, &Message::Reports(some.to_vec())));
+    for some in relayed.chunks(PER_MESSAGE) {
+        let send = if some.iter().any(|it| it.alarm.is_some()) { Cx::send_all } else { Cx::send_unhurried };
+        send(cx, conns, &Message::Reports(some.to_vec()));
+    }
 }
 
 /// A removal ends a gateway's alerts.
