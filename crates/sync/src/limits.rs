@@ -91,7 +91,7 @@ pub const PARCEL_SILENCE: Duration = millis(60_000);
 
 // Publishing.
 
-/// A gateway hears from every archive, or dials it, once in this many syncs.
+/// A gateway hears from every archive, or dials it, once in this many syncs, if there are about thirty.
 pub const TURNS: u32 = 6;
 /// The same for an archive that it had to dial last time, since a handshake costs as much as thirty answers.
 pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
@@ -169,6 +169,8 @@ pub const MARKS_PER_MESSAGE: usize = 4_096;
 pub const ALIKE_RUNS: usize = 16_384;
 /// Producers of whose every change another archive can ask to hear at once.
 pub const ASKED_PRODUCERS: usize = 1_024;
+/// The most parts into which a new follower cuts a have-list.
+pub const PARTS_PER_LIST: usize = 4_096;
 /// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.

@@ -80,6 +80,7 @@ impl Engine {
             cx!(self).emit(Event::Connected(peer));
         }
         if role == Some(Role::Archive) {
+            self.reports.on_opened(cx!(self), id);
             self.follower.on_opened(cx!(self), id, peer);
             self.roll_calls.on_new_archive(cx!(self), peer);
             match &mut self.side {
@@ -241,6 +242,7 @@ impl Engine {
         }
         self.membership.on_closed(id);
         self.callers.on_closed(id);
+        self.reports.on_closed(id);
         self.out.wake_by(self.now);
     }
 }

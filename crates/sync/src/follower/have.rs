@@ -34,6 +34,10 @@ impl HaveList {
         producers.into_iter()
     }
 
+    pub fn producer_count(&self) -> usize {
+        self.runs.len()
+    }
+
     pub fn total_runs(&self) -> usize {
         self.total_runs
     }

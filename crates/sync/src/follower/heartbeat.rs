@@ -8,7 +8,7 @@
 //! A node sends about four pings a second, however many archives there are. Beyond thirty, each is therefore asked more seldom.
 //! But nodes ask at different times, so one of them soon misses a dark archive. It tells the rest, who then ask for themselves.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::Role;
@@ -83,7 +83,11 @@ impl Asked {
 
 /// The heartbeats of each connection to an archive.
 #[derive(Default)]
-pub(super) struct Heartbeats(BTreeMap<ConnId, Pings>);
+pub(super) struct Heartbeats {
+    pings: BTreeMap<ConnId, Pings>,
+    /// Those on which we have yet to ask for the have-list. A heartbeat would make it pass for empty.
+    pub unfollowed: BTreeSet<ConnId>,
+}
 
 #[derive(Default)]
 struct Pings {
@@ -150,10 +154,13 @@ impl Pings {
 impl Heartbeats {
     fn of(&mut self, now: Now, conn: ConnId) -> &mut Pings {
         let flow = Flow { since: now, mark: (now, 0) };
-        self.0.entry(conn).or_insert(Pings { flow, needs_list: true, ..Pings::default() })
+        self.pings.entry(conn).or_insert(Pings { flow, needs_list: true, ..Pings::default() })
     }
 
     pub fn ping(&mut self, cx: &mut Cx, conn: ConnId) {
+        if self.unfollowed.contains(&conn) {
+            return;
+        }
         let pings = self.of(cx.now, conn);
         if pings.unanswered.len() >= UNANSWERED_PINGS {
             return;
@@ -186,7 +193,7 @@ impl Heartbeats {
     pub fn ping_along(&mut self, cx: &mut Cx, conn: ConnId) {
         let is_nearly_due =
             |pings: &Pings| pings.unanswered.is_empty() && pings.next_ping < cx.now + period(cx) / 2;
-        if self.0.get(&conn).is_some_and(is_nearly_due) {
+        if self.pings.get(&conn).is_some_and(is_nearly_due) {
             self.ping(cx, conn);
         }
     }
@@ -194,7 +201,7 @@ impl Heartbeats {
     /// There is reason to doubt the archives on some connections, so they are asked as soon as in a small mesh.
     pub fn watch_closely(&mut self, is_meant: impl Fn(ConnId) -> bool) {
         for (_, pings) in
-            self.0.iter_mut().filter(|(conn, pings)| is_meant(**conn) && pings.unanswered.is_empty())
+            self.pings.iter_mut().filter(|(conn, pings)| is_meant(**conn) && pings.unanswered.is_empty())
         {
             pings.next_ping =
                 pings.next_ping.min(pings.answered.map_or(Now::ZERO, |last| last.at + HEARTBEAT));
@@ -203,7 +210,7 @@ impl Heartbeats {
 
     /// Whether marks may come now for this ping. They may only once.
     pub fn take_marks(&mut self, conn: ConnId, ping: u32) -> bool {
-        self.0.get_mut(&conn).is_some_and(|pings| pings.unmarked.take() == Some(ping))
+        self.pings.get_mut(&conn).is_some_and(|pings| pings.unmarked.take() == Some(ping))
     }
 
     /// We have asked what some marks mean. The heartbeats that are on their way will come ahead of that.
@@ -217,12 +224,12 @@ impl Heartbeats {
     }
 
     pub fn on_have(&mut self, conn: ConnId, bytes: u64) {
-        self.0.entry(conn).and_modify(|pings| pings.list_bytes += bytes);
+        self.pings.entry(conn).and_modify(|pings| pings.list_bytes += bytes);
     }
 
     /// Gives the request that this answers.
     pub fn on_pong(&mut self, cx: &mut Cx, conn: ConnId, number: u32) -> Result<Asked, Refusal> {
-        let pings = self.0.get_mut(&conn).ok_or(Refusal::Unexpected)?;
+        let pings = self.pings.get_mut(&conn).ok_or(Refusal::Unexpected)?;
         let asked = pings.unanswered.pop_front_if(|(expected, _)| *expected == number);
         let (_, asked) = asked.ok_or(Refusal::Unexpected)?;
         (pings.answered, pings.was_prompt) = (Some(asked), cx.now < asked.at + SILENCE);
@@ -233,27 +240,27 @@ impl Heartbeats {
 
     /// Whether the archive has sent all of its list, for a ping that was sent no earlier than `since`.
     pub fn has_answered(&self, conn: ConnId, since: Now) -> bool {
-        self.0.get(&conn).is_some_and(|pings| pings.listed_at >= Some(since))
+        self.pings.get(&conn).is_some_and(|pings| pings.listed_at >= Some(since))
     }
 
     /// When the oldest ping was sent that has yet to be answered.
     pub fn unanswered_since(&self, conn: ConnId) -> Option<Now> {
-        self.0.get(&conn)?.unanswered.front().map(|(_, asked)| asked.at)
+        self.pings.get(&conn)?.unanswered.front().map(|(_, asked)| asked.at)
     }
 
     /// Whether any archive answers without delay, which shows that our own line is not full.
     pub fn is_any_prompt(&self, now: Now) -> bool {
-        self.0.values().any(|pings| pings.is_prompt(now))
+        self.pings.values().any(|pings| pings.is_prompt(now))
     }
 
     pub fn note_behind(&mut self, now: Now, conn: ConnId, is_behind: bool) {
-        if let Some(pings) = self.0.get_mut(&conn) {
+        if let Some(pings) = self.pings.get_mut(&conn) {
             pings.behind_since = is_behind.then(|| pings.behind_since.unwrap_or(now));
         }
     }
 
     pub fn ask_if_still_behind(&mut self, cx: &mut Cx, conn: ConnId) -> Option<Now> {
-        let pings = self.0.get(&conn)?;
+        let pings = self.pings.get(&conn)?;
         let (since, answered) = pings.behind_since.zip(pings.answered)?;
         if pings.unanswered.is_empty() && cx.is_due(answered.at + ASK_AGAIN) {
             self.ping(cx, conn);
@@ -263,7 +270,7 @@ impl Heartbeats {
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            if self.0.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
+            if self.pings.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
                 self.ping(cx, conn);
             }
         }
@@ -272,10 +279,10 @@ impl Heartbeats {
     /// Excuses the archives whose answers may be behind what is arriving. The flow must have had no break since the last
     /// one was due, or it could be what a dead archive left in our buffers while we were paused.
     pub fn excuse_the_flowing(&mut self, cx: &Cx, claims: &mut Claims, probes: &Probes) {
-        let prompt = self.0.iter().filter(|(_, pings)| pings.is_prompt(cx.now));
+        let prompt = self.pings.iter().filter(|(_, pings)| pings.is_prompt(cx.now));
         let prompt: Vec<_> = prompt.map(|(&conn, _)| conn).collect();
         for (conn, open) in cx.conns.archives() {
-            let (Some(pings), Some(holder)) = (self.0.get_mut(&conn), claims.get(open.peer)) else {
+            let (Some(pings), Some(holder)) = (self.pings.get_mut(&conn), claims.get(open.peer)) else {
                 continue;
             };
             let enough_bytes = if prompt.is_empty() { FLOW_BYTES } else { LONE_FLOW_BYTES };
@@ -298,7 +305,7 @@ impl Heartbeats {
     pub fn drop_the_silent(&mut self, cx: &mut Cx, traffic: &Traffic) {
         let shared_rtt = cx.conns.shared_rtt(cx.role, cx.now);
         for (conn, open) in cx.conns.archives() {
-            let pings = self.0.get(&conn);
+            let pings = self.pings.get(&conn);
             let asked = pings.and_then(|pings| pings.unanswered.front()).map(|(_, asked)| asked.at);
             let allowed = open.silence_timeout().max(SILENCE + 3 * shared_rtt);
             // No round trip has yet shown how slow a line is that has only just filled, and dials would fill it further.
@@ -316,6 +323,7 @@ impl Heartbeats {
     }
 
     pub fn on_closed(&mut self, conn: ConnId) {
-        self.0.remove(&conn);
+        self.pings.remove(&conn);
+        self.unfollowed.remove(&conn);
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! | Its last answer | Syncs until the next |
 //! |---|---|
-//! | came with no dial of its own | [`TURNS`] |
+//! | came with no dial of its own | [`TURNS`] for each thirty addresses, up to [`TURNS_AFTER_DIAL`] |
 //! | took a dial | [`TURNS_AFTER_DIAL`] |
 //! | did not come | twice as many as last time, up to [`TURNS_AFTER_DIAL`] |
 //! | was cut short | one, and then as for a dial |
@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::{Address, Roster};
-use blindmesh_seal::saturating_usize;
+use blindmesh_seal::{saturating_u32, saturating_usize};
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 
@@ -37,6 +37,9 @@ pub(super) struct Schedule {
     /// How many syncs just before the latest were counted, and never took place.
     #[cbor(skip)]
     skipped: u64,
+    /// The wait of an address whose answer took no dial, as of the latest sync.
+    #[cbor(skip)]
+    cheap_wait: u32,
 }
 
 /// Stands for an address, which can be 300 bytes long.
@@ -50,6 +53,9 @@ struct Turn {
     /// How many syncs that is after its last turn.
     #[n(1)]
     wait: u32,
+    /// Whether its last answer took no dial, where the wait alone does not show that.
+    #[n(2)]
+    is_cheap: Option<bool>,
 }
 
 /// What came of asking an address.
@@ -83,17 +89,18 @@ impl Schedule {
     /// Counts a sync, and gives its witnesses.
     pub fn begin_sync(&mut self, roster: &Roster) -> Vec<Address> {
         self.sync += 1;
+        self.cheap_wait = cheap_wait(roster);
         let (mut due, mut queue) = (Vec::new(), Vec::new());
         for (place, address) in roster.addresses().iter().enumerate() {
             // Neighbours get different turns, so that every sync costs about the same.
             let is_senior = place < SENIOR_ADDRESSES;
-            let wait = if is_senior { TURNS } else { TURNS_AFTER_DIAL };
+            let wait = if is_senior { self.cheap_wait } else { TURNS_AFTER_DIAL };
             let period = u64::from(wait);
             let first = self.sync + (place as u64 + period - self.sync % period) % period;
-            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait });
+            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait, is_cheap: is_senior.then_some(true) });
             // Earlier releases let a wait grow without end.
             if turn.wait > TURNS_AFTER_DIAL {
-                *turn = Turn { due: first, wait: TURNS_AFTER_DIAL };
+                *turn = Turn { due: first, wait: TURNS_AFTER_DIAL, is_cheap: None };
             }
             if turn.due <= self.sync {
                 let list =
@@ -138,7 +145,7 @@ impl Schedule {
     /// Any senior address whose last answer took no dial.
     pub fn draw_cheap_address(&self, cx: &mut Cx) -> Option<Address> {
         let is_cheap =
-            |it: &&Address| self.turns.get(&fingerprint(it)).is_some_and(|turn| turn.wait == TURNS);
+            |it: &&Address| self.turns.get(&fingerprint(it)).is_some_and(|turn| turn.wait == TURNS || turn.is_cheap == Some(true));
         let cheap: Vec<_> = cx.roster.addresses().iter().take(SENIOR_ADDRESSES).filter(is_cheap).collect();
         cheap.get(saturating_usize(cx.random_below(cheap.len() as u64))).copied().cloned()
     }
@@ -150,17 +157,24 @@ impl Schedule {
 
     pub fn note(&mut self, address: &Address, outcome: Outcome) {
         let Some(turn) = self.turns.get_mut(&fingerprint(address)) else { return };
+        turn.is_cheap = matches!(outcome, Outcome::Heard).then_some(true);
         turn.wait = match outcome {
-            Outcome::Heard => TURNS,
+            Outcome::Heard => self.cheap_wait,
             Outcome::CutShort if turn.wait > 0 => 0,
             Outcome::Dialled | Outcome::CutShort => TURNS_AFTER_DIAL,
-            Outcome::Silent => turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL),
+            Outcome::Silent => turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL).max(self.cheap_wait),
         };
         // The latest sync within that wait which keeps the address's place among its neighbours.
         let latest = self.sync + u64::from(turn.wait);
         let period = u64::from(TURNS);
         turn.due = latest.saturating_sub((latest + period - turn.due % period) % period);
     }
+}
+
+/// A sync asks for about five answers, until that would leave some archive unheard for more than a day.
+fn cheap_wait(roster: &Roster) -> u32 {
+    let thirties = saturating_u32((roster.addresses().len() + 15) / 30);
+    TURNS.saturating_mul(thirties).clamp(TURNS, TURNS_AFTER_DIAL)
 }
 
 /// About one turn's share of the junior addresses from this place on, except those that would queue.

@@ -71,6 +71,10 @@ impl Announcement {
         self.batch.producer
     }
 
+    pub fn tip(&self) -> BatchRef {
+        self.batch
+    }
+
     pub fn run(&self) -> Run {
         Run { start: self.start, end: self.batch.end(), base: None, tip: self.batch.id }
     }
@@ -99,6 +103,11 @@ impl Announcement {
     /// Whether its positions include those of a run. The two may still be sides of a fork.
     pub fn spans(&self, run: &Run) -> bool {
         self.start <= run.start && run.end <= self.batch.end()
+    }
+
+    /// The same, if it also goes further.
+    pub fn outgrows(&self, run: &Run) -> bool {
+        self.spans(run) && run.end < self.batch.end()
     }
 
     /// Whether whoever has our run has this one too: we span it, and hashes link our tip to its tip.

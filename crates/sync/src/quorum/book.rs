@@ -3,7 +3,7 @@
 //! Two books are compared in *parts*, each of which has a digest. A part is one producer's page, or the pages of all
 //! the producers whose keys begin alike.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
@@ -19,6 +19,8 @@ use crate::wire::PartDigest;
 pub(crate) struct Book {
     pages: BTreeMap<MachineId, Page>,
     bytes: usize,
+    /// The producers that have got an announcement which outgrows another, and is not known to cover it.
+    tangled: BTreeSet<MachineId>,
 }
 
 /// One producer's announcements, in the order of their runs.
@@ -84,7 +86,7 @@ impl Parts {
                 joined[part].extend(digest);
             }
         }
-        joined.iter().map(|bytes| digest("blindmesh 1 part of a book", bytes)).collect()
+        joined.iter().map(|bytes| PartDigest::of("blindmesh 1 part of a book", bytes)).collect()
     }
 
     /// The digests that a book would have if it had just these runs, and replaced none by another.
@@ -152,6 +154,9 @@ impl Book {
         let producer = new.producer();
         let kept = self.of(producer).iter().filter(|old| !new.covers(&old.run(), roster, store));
         let mut announcements = Vec::from_iter(kept.cloned());
+        if announcements.iter().any(|old| new.outgrows(&old.run()) || old.outgrows(&new.run())) {
+            self.tangled.insert(producer);
+        }
         announcements.insert(announcements.partition_point(|old| old.run() < new.run()), new);
         if bytes_of(&announcements) > ANNOUNCED_BYTES_PER_PRODUCER {
             return Added::NoRoom;
@@ -170,6 +175,15 @@ impl Book {
         if kept.len() < all.len() {
             self.set(producer, kept);
         }
+    }
+
+    pub(super) fn take_tangled(&mut self) -> BTreeSet<MachineId> {
+        std::mem::take(&mut self.tangled)
+    }
+
+    /// Drops an announcement that another of this book has been proved to cover.
+    pub(super) fn drop_covered(&mut self, producer: MachineId, run: &Run) {
+        self.set(producer, self.of(producer).iter().filter(|it| it.run() != *run).cloned().collect());
     }
 
     fn set(&mut self, producer: MachineId, announcements: Vec<Verified>) {
@@ -210,7 +224,7 @@ fn bytes_of(announcements: &[Verified]) -> usize {
 
 /// Who pledged is left out, so two archives agree even if each has announced the same run.
 fn page_digest(producer: MachineId, runs: impl Iterator<Item = Run>) -> PartDigest {
-    digest("blindmesh 1 page of a book", &runs_as_bytes(producer, runs))
+    PartDigest::of("blindmesh 1 page of a book", &runs_as_bytes(producer, runs))
 }
 
 pub(super) fn runs_as_bytes(producer: MachineId, runs: impl Iterator<Item = Run>) -> Vec<u8> {
@@ -221,8 +235,4 @@ pub(super) fn runs_as_bytes(producer: MachineId, runs: impl Iterator<Item = Run>
         bytes.extend(run.tip.as_bytes());
     }
     bytes
-}
-
-pub(super) fn digest(context: &str, bytes: &[u8]) -> PartDigest {
-    PartDigest(*blake3::derive_key(context, bytes).first_chunk().expect("a hash is longer"))
 }

@@ -6,13 +6,13 @@
 //! A sure archive may still have missed announcements while it was cut off. No promise rests on its having those, but
 //! readers should see them. So it compares books with each archive that connects, and now and then with one at random.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, saturating_u32};
 
 use super::knowledge::Mark;
-use super::{CallId, Certainty, Knowledge, Roll, View};
+use super::{Book, CallId, Certainty, Knowledge, Roll, View};
 use crate::Now;
 use crate::cx::Cx;
 use crate::follower::Claimant;
@@ -22,6 +22,12 @@ const RETRY: Duration = Duration::from_secs(1);
 /// An archive hears nothing from one that it is not connected to, so then it compares often.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
 const COMPARE_IF_APART: Duration = Duration::from_secs(10);
+/// A comparison costs more with a larger book. So its pauses grow by as long again for each so many bytes.
+const BYTES_PER_PAUSE: usize = 256 << 10;
+
+fn pause_for(book: &Book) -> Duration {
+    COMPARE_IF_APART.saturating_mul(saturating_u32(book.bytes() / BYTES_PER_PAUSE)).min(COMPARE_EVERY)
+}
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -29,7 +35,8 @@ pub(super) struct CatchUp {
     /// The archives that did not answer the last read, if that was not certain.
     unheard: Option<BTreeSet<MachineId>>,
     pub best_read: Option<Certainty>,
-    to_compare: BTreeSet<MachineId>,
+    /// Whom to compare books with, and from when.
+    to_compare: BTreeMap<MachineId, Now>,
     is_comparing: bool,
     compared_at: Now,
 }
@@ -53,8 +60,11 @@ impl CatchUp {
         self.stage = Stage::default();
     }
 
-    pub fn on_new_archive(&mut self, archive: MachineId) {
-        self.to_compare.insert(archive);
+    /// If most archives are in our reach, it is the other that has been away. It is left to catch up first, or each of us
+    /// would fetch its whole book, which is out of date.
+    pub fn on_new_archive(&mut self, cx: &Cx, book: &Book, archive: MachineId) {
+        let has_most = 2 * cx.conns.archive_count() > cx.roster.archives().len();
+        self.to_compare.entry(archive).or_insert(if has_most { cx.now + pause_for(book) } else { cx.now });
         self.hurry();
     }
 
@@ -98,7 +108,7 @@ impl CatchUp {
     }
 
     /// The archive to compare books with now, if any.
-    pub fn next_comparison(&mut self, cx: &mut Cx, view: View) -> Option<MachineId> {
+    pub fn next_comparison(&mut self, cx: &mut Cx, view: View, book: &Book) -> Option<MachineId> {
         if self.is_comparing {
             return None;
         }
@@ -106,14 +116,14 @@ impl CatchUp {
             it.is_live && archive != cx.me() && cx.conns.to_archive(archive).is_none()
         };
         let since = cx.now.saturating_sub(self.compared_at);
-        if since >= COMPARE_EVERY || since >= COMPARE_IF_APART && view.follower.claims().iter().any(is_apart)
+        if since >= COMPARE_EVERY || since >= COMPARE_IF_APART + pause_for(book) && view.follower.claims().iter().any(is_apart)
         {
             self.compared_at = cx.now;
             let connected = Vec::from_iter(cx.conns.archives().map(|(_, open)| open.peer));
-            self.to_compare.extend(cx.random_choice(&connected));
+            self.to_compare.extend(cx.random_choice(&connected).map(|&archive| (archive, cx.now)));
         }
-        let archive = std::iter::from_fn(|| self.to_compare.pop_first())
-            .find(|&it| cx.conns.to_archive(it).is_some())?;
+        let mut due = self.to_compare.extract_if(.., |_, at| *at <= cx.now).map(|(archive, _)| archive);
+        let archive = due.find(|&it| cx.conns.to_archive(it).is_some())?;
         self.is_comparing = true;
         Some(archive)
     }

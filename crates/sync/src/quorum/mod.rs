@@ -3,7 +3,7 @@
 //! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those,
 //!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
 //! - An `announcement` says that three archives hold a run. `pledge` makes them, and `sweep` finds what was left out.
-//! - The `book` keeps them, and `book_file` stores that. With the lists, they are a node's `knowledge`.
+//! - The `book` keeps them, `links` keeps that short, and `book_file` stores it. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
@@ -19,6 +19,7 @@ mod hand_over;
 mod inquiry;
 mod knowledge;
 mod line;
+mod links;
 mod lists;
 mod pledge;
 mod respond;
@@ -46,6 +47,7 @@ use self::confirm::Confirmations;
 pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
 pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
+use self::links::Links;
 pub(crate) use self::lists::LiveLists;
 use self::pledge::{Pledging, Wish};
 use self::respond::Responses;
@@ -61,7 +63,7 @@ use crate::limits::QUERY_TIMEOUT;
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
-use crate::wire::{self, Piece};
+use crate::wire::{self, Piece, Pledge};
 use crate::{ConnId, Nonce, Refusal};
 
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
@@ -73,6 +75,7 @@ pub(crate) struct RollCalls {
     responses: Responses,
     pub pledging: Pledging,
     sweep: Sweep,
+    links: Links,
     catch_up: CatchUp,
     confirmations: Confirmations,
 }
@@ -152,7 +155,7 @@ impl RollCalls {
 
     pub fn on_new_archive(&mut self, cx: &mut Cx, archive: MachineId) {
         if cx.role == Role::Archive {
-            self.catch_up.on_new_archive(archive);
+            self.catch_up.on_new_archive(cx, &self.knowledge.book, archive);
             self.sweep.on_new_archive(cx);
         }
     }
@@ -170,6 +173,7 @@ impl RollCalls {
         if cx.role == Role::Archive {
             self.responses.expire(cx);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
+            self.links.keep_house(cx, view, &mut self.knowledge);
         }
     }
 
@@ -264,7 +268,7 @@ impl RollCalls {
         if let Some(id) = self.catch_up.next_read(cx) {
             self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
-        if let Some(archive) = self.catch_up.next_comparison(cx, view) {
+        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book) {
             let id = CallId(cx.next_number());
             self.begin_as(
                 cx,
@@ -352,6 +356,13 @@ impl RollCalls {
             }
             producers.iter().for_each(|&producer| self.sweep.on_changed(cx, view, producer));
         }
+    }
+
+    pub fn on_pledged(&mut self, cx: &mut Cx, archive: Peer, batch: BatchRef, answer: Option<Pledge>) -> Handled {
+        if let Some(pledge) = answer {
+            self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
+        }
+        self.pledging.on_pledged(cx, archive.conn, batch, answer)
     }
 
     pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {

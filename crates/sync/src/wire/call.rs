@@ -33,10 +33,16 @@ pub struct Pledge {
     #[n(2)] pub signature: Signature,
 }
 
-/// The hash of some announced runs.
+/// The hash of a part of what two machines compare, such as some announced runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(transparent)]
 pub struct PartDigest(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 16]);
+
+impl PartDigest {
+    pub(crate) fn of(context: &str, bytes: &[u8]) -> Self {
+        Self(*blake3::derive_key(context, bytes).first_chunk().expect("a hash is longer"))
+    }
+}
 
 /// Asks an archive what it knows beyond what the caller has.
 #[derive(Clone, Debug, Encode, Decode)]

@@ -4,6 +4,7 @@
 //! came. Figures are hearsay, and no rule rests on them. Those of the youngest visit stand.
 
 mod earlier;
+mod exchange;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,9 +18,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::earlier::EarlierReport;
 pub use self::earlier::earlier_losses;
+use self::exchange::{Exchange, is_large_fleet};
 use super::{Fault, Faults};
 use crate::cx::Cx;
-use crate::wire::{Alarm, Backlog, Message, RelayedReport, Report};
+use crate::follower::follows;
+use crate::wire::{Alarm, Backlog, Message, PartDigest, RelayedReport, Report};
 use crate::{ConnId, EARLIER_REPORTS_FILE, Now};
 
 /// A producer's runs, as far as this node knows them.
@@ -61,6 +64,7 @@ pub(crate) struct Reports {
     next_relay: Now,
     /// When an alarm first differed from that in the file.
     unsaved_since: Option<Now>,
+    exchange: Exchange,
 }
 
 /// A silent visit has no figures, so it does not take the place of one that had.
@@ -69,6 +73,8 @@ struct Known {
     alarm: Option<Alarm>,
     reported: Option<Visit>,
     silent: Option<Visit>,
+    /// Whether it was here that we last heard of it.
+    is_our_visitor: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -112,6 +118,7 @@ impl Known {
         if kept.is_none_or(|kept| kept.rank(now) <= visit.rank(now)) {
             *kept = Some(visit);
         }
+        self.is_our_visitor &= self.visits().any(|ours| ours.rank(now) > visit.rank(now));
     }
 
     fn relayed(&self, gateway: MachineId, now: Now) -> impl Iterator<Item = RelayedReport> {
@@ -161,6 +168,7 @@ impl Reports {
             report.saved_ago_s = report.saved_ago_s.or_else(|| known.saved_ago_s(cx.now)?.try_into().ok());
         }
         known.take_visit(cx.now, report, Some(0));
+        known.is_our_visitor = true;
         self.unrelayed.insert(gateway);
         if has_changed {
             self.save(cx);
@@ -239,15 +247,44 @@ impl Reports {
             let relayed = Vec::from_iter(relayed);
             send(cx, &followers, &relayed);
         }
+        self.exchange.tick(cx, |cx| digest_of_alarms(&self.gateways, cx.roster));
         if self.unsaved_since.is_some_and(|since| cx.now >= since + GATHER_FOR) {
             self.save(cx);
         }
     }
 
-    /// Tells a new follower all that we know, since the archive that heard it may be dark, or have restarted.
-    pub fn share(&self, cx: &mut Cx, conn: ConnId) {
-        let all = self.all(cx.now);
-        send(cx, &[conn], &all);
+    /// Brings a new follower up to date, as far as other archives will not.
+    pub fn share(&mut self, cx: &mut Cx, conn: ConnId) {
+        if !is_large_fleet(cx) {
+            return self.share_all(cx, conn);
+        }
+        let visitors = self.gateways.iter().filter(|(_, known)| known.is_our_visitor);
+        let visits = Vec::from_iter(visitors.flat_map(|(&gateway, known)| known.relayed(gateway, cx.now)));
+        send(cx, &[conn], &visits);
+        cx.send(conn, &Message::Alarms(digest_of_alarms(&self.gateways, cx.roster)));
+    }
+
+    /// Tells a follower all that we know, since the archive that heard it may be dark, or have restarted.
+    pub fn share_all(&mut self, cx: &mut Cx, conn: ConnId) {
+        if self.exchange.serves(conn) {
+            let all = self.all(cx.now);
+            send(cx, &[conn], &all);
+        }
+    }
+
+    /// A connection to an archive has opened.
+    pub fn on_opened(&mut self, cx: &mut Cx, conn: ConnId) {
+        if cx.role != Role::Gateway && follows(cx) {
+            self.exchange.on_opened(cx, conn);
+        }
+    }
+
+    pub fn on_digest(&mut self, conn: ConnId, digest: PartDigest) {
+        self.exchange.on_digest(conn, digest);
+    }
+
+    pub fn on_closed(&mut self, conn: ConnId) {
+        self.exchange.on_closed(conn);
     }
 
     pub fn save(&mut self, cx: &mut Cx) {
@@ -315,6 +352,12 @@ impl Reports {
             spared: bytes(figures.spared_kb),
         })
     }
+}
+
+fn digest_of_alarms(gateways: &BTreeMap<MachineId, Known>, roster: &Roster) -> PartDigest {
+    let alarms = gateways.iter().filter_map(|(&gateway, known)| Some((gateway, known.alarm?.rank())));
+    let alarms = Vec::from_iter(alarms.filter(|&(gateway, _)| is_recorded(roster, gateway)));
+    PartDigest::of("blindmesh 1 alarms", &minicbor::to_vec(alarms).expect("a Vec takes any write"))
 }
 
 fn are_losses_written_off(producer: MachineId, roster: &Roster, runs: &RunsOf) -> bool {
