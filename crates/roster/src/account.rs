@@ -74,7 +74,7 @@ impl Roster {
             let was_answered = |removal| {
                 graph
                     .grants_to(machine)
-                    .any(|it| graph.saw(it.record, removal) && is_believed(graph.admitter(it)))
+                    .any(|it| graph.saw(it.record(), removal) && is_believed(graph.admitter(it)))
             };
             graph.removals_of(machine).any(|removal| match view.effect(removal, machine) {
                 Effect::Suspends => true,
@@ -98,10 +98,10 @@ impl Roster {
     /// The member that brought a machine in. A thief can admit that again, but only beside or after the true admission.
     fn sponsor_of(&self, machine: MachineId) -> Option<MachineId> {
         let graph = self.graph();
-        let first = graph.grants_to(machine).min_by_key(|grant| graph.rank(grant.record))?;
+        let first = graph.grants_to(machine).min_by_key(|grant| graph.rank(grant.record()))?;
         let is_undisputed = graph
             .grants_to(machine)
-            .all(|it| it.record == first.record || graph.saw(it.record, first.record));
+            .all(|it| it.record() == first.record() || graph.saw(it.record(), first.record()));
         Some(graph.admitter(first)).filter(|&it| is_undisputed && self.member(it).is_some())
     }
 }

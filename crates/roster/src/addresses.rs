@@ -27,7 +27,7 @@ impl Roster {
     /// Whether a restatement has left the machine out, which no thief can bring about.
     pub fn is_left_out(&self, machine: MachineId) -> bool {
         let graph = self.graph();
-        !graph.grants_to(machine).any(|grant| graph.survives(grant.record, machine))
+        !graph.grants_to(machine).any(|grant| graph.survives(grant.record(), machine))
     }
 
     /// The role that a machine asked for, whatever it has been admitted as since.
@@ -40,7 +40,7 @@ impl Roster {
 pub(crate) fn addresses(graph: &Graph) -> Vec<Address> {
     let mut addresses = Vec::new();
     for profile in graph.listeners() {
-        if let Some(host_and_port) = profile.address.clone() {
+        if let Some(host_and_port) = profile.address.clone().map(String::from) {
             addresses.push(Address { archive: profile.id, host_and_port });
         }
     }

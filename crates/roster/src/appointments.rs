@@ -40,7 +40,7 @@ impl Roster {
     pub fn may_remove(&self, key: MachineId) -> bool {
         let graph = self.graph();
         key == self.recovery_id()
-            || graph.grants_to(key).any(|grant| grant.admin && graph.survives(grant.record, key))
+            || graph.grants_to(key).any(|grant| grant.admin && graph.survives(grant.record(), key))
     }
 
     /// How many restatements there are.
@@ -87,7 +87,7 @@ impl Roster {
         let sponsor = line.peek()?.author();
         line.find_map(|record| match record.deed() {
             Deed::Admit { machines, .. } => {
-                Some((sponsor, machines.iter().find(|it| it.id == stranger)?.name.clone()))
+                Some((sponsor, machines.iter().find(|it| it.id == stranger)?.name.to_string()))
             }
             _ => None,
         })

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::{Heads, MAX_HEADS, MachineId, ObjectId, RecordId, SealingKey, Signer};
 
 use crate::graph::Graph;
-use crate::limits::{MAX_ANALYSTS, MAX_EXTRA_TIPS, MAX_MEMBERS, MAX_RETRACTED, MAX_TIPS, MAX_TIPS_OF_ALL};
+use crate::limits::{MAX_EXTRA_TIPS, MAX_RETRACTED, MAX_TIPS, MAX_TIPS_OF_ALL};
 use crate::record::NOTHING;
 use crate::trust::Decisions;
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
 
 /// Even the longest profiles of gateways or archives fit one record, and analysts are few.
 const MACHINES_PER_ADMISSION: usize = 750;
+const MACHINES_PER_SETTLEMENT: usize = 12_000;
 
 impl Roster {
     /// Founds a mesh whose first admin is `founder`. It has no generation yet.
@@ -119,10 +120,10 @@ impl Roster {
                 && station.is_none_or(|station| self.station_offered(profile) == station)
         };
         let grants = graph.grants_to(gateway).filter(|grant| is_so_named(graph.profile(grant)));
-        let grant = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.profile.0)));
+        let grant = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.admission())));
         let grant = grant.ok_or_else(|| Error::UnknownName(name.to_owned()))?;
         if is_removed {
-            return self.choose(signer, &[(gateway, graph.record(grant.profile.0).id())].into());
+            return self.choose(signer, &[(gateway, graph.record(grant.admission()).id())].into());
         }
         self.sign_all(signer, admissions(vec![graph.profile(grant).clone()], false))
     }
@@ -162,7 +163,10 @@ impl Roster {
         let naming = |ids: &[_]| Deed::Settle { machines: ids.to_vec(), parted: None, choice: None };
         let parting =
             |ids: &[_]| Deed::Settle { machines: Vec::new(), parted: Some(ids.to_vec()), choice: None };
-        let deeds = named.chunks(MAX_MEMBERS).map(naming).chain(parted.chunks(MAX_MEMBERS).map(parting));
+        let deeds = named
+            .chunks(MACHINES_PER_SETTLEMENT)
+            .map(naming)
+            .chain(parted.chunks(MACHINES_PER_SETTLEMENT).map(parting));
         self.sign_all(signer, deeds.collect())
     }
 
@@ -332,16 +336,27 @@ impl Roster {
         if !self.view().has_authority(signer.id()) {
             return Err(Error::NotAdmin(signer.id()));
         }
+        self.check_room_for(&deeds)?;
         let mut next = self.clone();
         let records = deeds.into_iter().map(|deed| next.sign(signer, deed)).collect::<Result<_, _>>()?;
-        if next.members().count() > MAX_MEMBERS.max(self.members().count()) {
-            return Err(Error::Full("members"));
-        }
-        if next.analysts().len() > MAX_ANALYSTS.max(self.analysts().len()) {
-            return Err(Error::Full("analysts"));
-        }
         *self = next;
         Ok(records)
+    }
+
+    /// Refuses admissions beyond a role's limit, before anything is signed. Concurrent admins can still pass it between them.
+    fn check_room_for(&self, deeds: &[Deed]) -> Result<(), Error> {
+        let admitted = deeds.iter().flat_map(|deed| match deed {
+            Deed::Admit { machines, .. } => &machines[..],
+            _ => &[],
+        });
+        for role in Role::ALL {
+            let new = admitted.clone().filter(|it| it.role == role && self.member(it.id).is_none()).count();
+            let count = new + self.members().filter(|it| it.role == role).count();
+            if new > 0 && count > role.most_members() {
+                return Err(Error::TooMany { role, count });
+            }
+        }
+        Ok(())
     }
 }
 

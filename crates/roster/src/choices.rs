@@ -43,12 +43,12 @@ pub(crate) fn choices<'a>(graph: &Graph, records: impl Iterator<Item = (Index, &
 
 fn admission(graph: &Graph, machine: MachineId, record: RecordId) -> Option<Grant> {
     let record = graph.index(&record)?;
-    graph.grants_to(machine).find(|grant| grant.record == record && grant.is_admission()).copied()
+    graph.grants_to(machine).find(|grant| grant.record() == record && grant.is_admission()).copied()
 }
 
 impl Question {
     pub fn about(view: &View<'_>, entry: &Entry, choices: &Choices) -> Option<Self> {
-        let (graph, id, ours) = (view.graph, entry.member.id, entry.grant.profile.0);
+        let (graph, id, ours) = (view.graph, entry.member.id, entry.grant.admission());
         let described = graph.profile(&entry.grant);
         let differs = |grant: &Grant| !graph.profile(grant).is_same_machine(described);
         let is_gateway = described.role == Role::Gateway;
@@ -64,8 +64,8 @@ impl Question {
             grants = choices.get(&id)?.iter().collect();
         } else if is_backed {
             // An admin that has since left may have put right the admission of one that stays.
-            let corrects = |it: &Grant| replaces(it) && graph.saw(it.profile.0, ours);
-            grants.retain(|it| !graph.saw(ours, it.profile.0) && (is_in_office(it) || corrects(it)));
+            let corrects = |it: &Grant| replaces(it) && graph.saw(it.admission(), ours);
+            grants.retain(|it| !graph.saw(ours, it.admission()) && (is_in_office(it) || corrects(it)));
         } else {
             // A thief can void the true admission, and it can choose against it.
             grants = view.grants_to(id).collect();
@@ -144,7 +144,7 @@ impl Roster {
     /// The station that an admission is for.
     fn station_asked(&self, profile: &Profile) -> String {
         let old = profile.replaces.as_deref();
-        old.map_or_else(|| profile.name.clone(), |&old| self.station_of(old).name.to_string())
+        old.map_or_else(|| profile.name.to_string(), |&old| self.station_of(old).name.to_string())
     }
 
     fn questions(&self) -> &BTreeMap<MachineId, Question> {

@@ -99,8 +99,8 @@ impl Roster {
         let all = choices(view.graph, statements(&view, &(&authors | &with.heeded)));
         for (machine, theirs) in choices(view.graph, statements(&view, &authors)) {
             // Another admin may have overruled them, or chosen otherwise at the same time.
-            if all.get(&machine).is_some_and(|all| all.iter().all(|it| it.record == theirs[0].record)) {
-                deeds.chosen.insert(machine, view.graph.record(theirs[0].record).id());
+            if all.get(&machine).is_some_and(|all| all.iter().all(|it| it.record() == theirs[0].record())) {
+                deeds.chosen.insert(machine, view.graph.record(theirs[0].record()).id());
             }
         }
         let (hidden_with, hidden_without) = (with.retracted(&view), without.retracted(&view));
@@ -231,7 +231,7 @@ impl Roster {
         let (graph, Some(member)) = (self.graph(), self.member(machine)) else { return };
         let by_others: Vec<_> =
             view.valid_grants_to(machine).filter(|grant| !admins.contains(&graph.admitter(grant))).collect();
-        let Some(last) = by_others.iter().max_by_key(|grant| graph.rank(grant.record)) else {
+        let Some(last) = by_others.iter().max_by_key(|grant| graph.rank(grant.record())) else {
             if self.station_of(machine).place > 0 {
                 deeds.replacements.insert(machine);
             }

@@ -87,7 +87,7 @@ impl Roster {
     /// Whether a restatement in an edition had seen the machine admitted, so that its operator was shown it.
     pub fn was_restated_knowing(&self, edition: &Edition, machine: MachineId) -> bool {
         let graph = self.graph();
-        let has_seen_it = |&it: &Index| graph.grants_to(machine).any(|grant| graph.saw(it, grant.record));
+        let has_seen_it = |&it: &Index| graph.grants_to(machine).any(|grant| graph.saw(it, grant.record()));
         graph.restatements.iter().filter(|&&it| edition.records.contains(it)).any(has_seen_it)
     }
 
@@ -111,7 +111,7 @@ impl Roster {
         let archives = BTreeSet::from_iter(graph.listeners().map(|profile| profile.id));
         let has_seen_enough = |index: Index| {
             let has_seen = |record| record == index || graph.saw(index, record);
-            let is_seen = |id: &&MachineId| graph.grants_to(**id).any(|grant| has_seen(grant.record));
+            let is_seen = |id: &&MachineId| graph.grants_to(**id).any(|grant| has_seen(grant.record()));
             archives.iter().filter(is_seen).nth(FEWEST_ARCHIVES - 1).is_some()
         };
         let signers = [self.founder(), Some(self.recovery_id())];

@@ -2,6 +2,8 @@
 
 use blindmesh_seal::{MachineId, RecordId};
 
+use crate::Role;
+
 /// Why the roster refused something. It is unchanged after any of these.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -100,6 +102,17 @@ pub enum Error {
     /// A bound of [`crate::limits`] would be passed.
     #[error("the list of members has no room for more {0}, so nothing was changed")]
     Full(&'static str),
+    /// An admission would give the mesh this many members of a role, which is more than [`Role::most_members`].
+    #[error(
+        "a mesh can have at most {} {role}s, and this would make {count}, so nothing was changed; remove some first, or admit fewer",
+        .role.most_members()
+    )]
+    TooMany {
+        /// The role.
+        role: Role,
+        /// How many would have it.
+        count: usize,
+    },
     /// Only the recovery key can sign on a full roster (rule 8).
     #[error(
         "the list of members is full, which only a stolen admin's laptop can cause, and nothing is sent until that is put right; run `blindmesh recover restate --without NAME`, with that laptop's name"

@@ -74,7 +74,7 @@ impl Graph {
     /// The parents of a record that joins as many heads as one record can. They include what gives
     /// `author` the right to sign, since the heads that fit may all be older than that.
     pub(crate) fn parents_to_join(&self, author: MachineId) -> Heads {
-        let grants = self.grants_to(author).map(|grant| grant.record);
+        let grants = self.grants_to(author).map(|grant| grant.record());
         let mut parents: BTreeSet<Index> = grants.chain(self.restatements.iter().copied()).collect();
         parents.extend(self.heads.iter().take(MAX_HEADS.saturating_sub(parents.len())));
         Heads::new(parents.into_iter().map(|index| self.record(index).id()))

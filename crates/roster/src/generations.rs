@@ -79,7 +79,7 @@ impl Roster {
     /// Whether a machine was admitted only after all of those, so that its ticket had them.
     pub fn was_admitted_after_removals(&self, machine: MachineId) -> bool {
         let (graph, barriers) = (self.graph(), &self.state().generations.barriers);
-        graph.grants_to(machine).all(|grant| barriers.iter().all(|&it| graph.saw(grant.record, it)))
+        graph.grants_to(machine).all(|grant| barriers.iter().all(|&it| graph.saw(grant.record(), it)))
     }
 
     /// The latest removals and restatements that this copy has gained since its [`Self::record_count`]
@@ -127,7 +127,7 @@ impl Roster {
         let graph = self.graph();
         let seen = graph.closure_of([generation].into_iter()).unwrap_or_default();
         let analysts = self.analysts().map(|analyst| analyst.id);
-        analysts.filter(move |&id| graph.grants_to(id).any(|grant| seen.contains(grant.record)))
+        analysts.filter(move |&id| graph.grants_to(id).any(|grant| seen.contains(grant.record())))
     }
 
     /// The analysts that are out, or are `leaving`.

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use blindmesh_seal::{MachineId, RecordId, SealingKey};
+use blindmesh_seal::{MachineId, RecordId, SealingKey, saturating_u32};
 
 use crate::limits::{
-    MACHINE_OVERHEAD_BYTES, PAIR_BYTES, PREDECESSOR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES,
-    REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
+    FIRST_MACHINES_DISCOUNT_BYTES, MACHINE_OVERHEAD_BYTES, MAX_MEMBERS, PAIR_BYTES, PREDECESSOR_BYTES,
+    PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
 };
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role};
@@ -15,16 +15,27 @@ use crate::{Deed, Error, Profile, Record, Role};
 /// One record's giving of a place to one machine, by admission or by restatement.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Grant {
-    /// The record that gives it.
-    pub record: Index,
+    record: u32,
     pub admin: bool,
-    /// The admission that describes the machine, and where in it.
-    pub profile: (Index, usize),
+    profile: Place,
 }
 
+/// An admission, and a position among its machines.
+type Place = (u32, u32);
+
 impl Grant {
+    /// The record that gives it.
+    pub(crate) fn record(&self) -> Index {
+        self.record as Index
+    }
+
+    /// The admission that describes the machine.
+    pub(crate) fn admission(&self) -> Index {
+        self.profile.0 as Index
+    }
+
     pub(crate) fn is_admission(&self) -> bool {
-        self.record == self.profile.0
+        self.record() == self.admission()
     }
 }
 
@@ -55,10 +66,10 @@ pub(crate) struct Graph {
     pub recovery: Option<(MachineId, SealingKey)>,
     /// In order of their machines' ids, and then of arrival. A map would take five times the memory.
     grants: Vec<Grant>,
-    /// Each first admission of a key under a name, by the start of the name's hash.
-    names: BTreeSet<(u64, Index, usize)>,
+    /// Each first admission of a key under a name, in order of the start of the name's hash.
+    names: Vec<(u64, Place)>,
     /// Each first admission of an archive at an address, in order of arrival.
-    listeners: Vec<(Index, usize)>,
+    listeners: Vec<Place>,
     /// The removals that name each machine.
     pub removals: BTreeMap<MachineId, Vec<Index>>,
     removal_count: usize,
@@ -138,12 +149,12 @@ impl Graph {
 
     /// Who signed the admission that has this grant's profile.
     pub(crate) fn admitter(&self, grant: &Grant) -> MachineId {
-        self.record(grant.profile.0).author()
+        self.record(grant.admission()).author()
     }
 
-    fn admitted(&self, (record, position): (Index, usize)) -> &Profile {
-        match self.record(record).deed() {
-            Deed::Admit { machines, .. } => &machines[position],
+    fn admitted(&self, (record, position): Place) -> &Profile {
+        match self.record(record as Index).deed() {
+            Deed::Admit { machines, .. } => &machines[position as usize],
             _ => unreachable!("a grant's profile is always in an admission"),
         }
     }
@@ -171,22 +182,22 @@ impl Graph {
     /// The last grant in `past` that gives `machine` this role.
     pub(crate) fn last_grant(&self, machine: MachineId, role: Role, past: &Past) -> Option<&Grant> {
         self.grants_to(machine)
-            .filter(|grant| past.contains(grant.record) && self.profile(grant).role == role)
-            .max_by_key(|grant| self.rank(grant.record))
+            .filter(|grant| past.contains(grant.record()) && self.profile(grant).role == role)
+            .max_by_key(|grant| self.rank(grant.record()))
     }
 
     /// The keys that `past` admitted under a name.
     pub(crate) fn namesakes(&self, name: &str, past: &Past) -> impl Iterator<Item = MachineId> {
         self.named(name)
-            .filter(|(_, record, _)| past.contains(*record))
-            .map(|&(_, record, position)| self.admitted((record, position)))
+            .filter(|(_, (record, _))| past.contains(*record as Index))
+            .map(|&(_, place)| self.admitted(place))
             .filter(move |profile| profile.name == name)
             .map(|profile| profile.id)
     }
 
-    fn named(&self, name: &str) -> impl Iterator<Item = &(u64, Index, usize)> + use<'_> {
+    fn named(&self, name: &str) -> impl Iterator<Item = &(u64, Place)> + use<'_> {
         let hash = name_hash(name);
-        self.names.range((hash, 0, 0)..=(hash, Index::MAX, usize::MAX))
+        self.names[self.names.partition_point(|it| it.0 < hash)..].iter().take_while(move |it| it.0 == hash)
     }
 
     /// The gateway that a new one replaces, the one that that replaced, and so on; and how many grants they have.
@@ -195,7 +206,7 @@ impl Graph {
         let mut waiting = Vec::from_iter(machine.replaces.as_deref().copied());
         while let Some(next) = waiting.pop() {
             if found.insert(next) {
-                for grant in self.grants_to(next).filter(|grant| past.contains(grant.record)) {
+                for grant in self.grants_to(next).filter(|grant| past.contains(grant.record())) {
                     grants += 1;
                     waiting.extend(self.profile(grant).replaces.as_deref());
                 }
@@ -206,7 +217,7 @@ impl Graph {
 
     /// How `past` has admitted this profile's key.
     pub(crate) fn precedent(&self, profile: &Profile, past: &Past) -> Precedent {
-        let earlier = self.grants_to(profile.id).filter(|grant| past.contains(grant.record));
+        let earlier = self.grants_to(profile.id).filter(|grant| past.contains(grant.record()));
         match earlier.map(|grant| self.profile(grant).is_same_machine(profile)).max() {
             None => Precedent::None,
             Some(true) => Precedent::Same,
@@ -240,13 +251,15 @@ impl Graph {
     }
 
     fn index_deed(&mut self, index: Index, record: &Record, past: &Past) {
+        let number = saturating_u32(index);
         match record.deed() {
             Deed::Found { recovery } => self.recovery = Some((record.author(), recovery.clone())),
             Deed::Admit { admin, machines } => {
-                for (position, machine) in machines.iter().enumerate() {
+                self.make_room_for(machines.len(), machines.len());
+                for (machine, position) in machines.iter().zip(0..) {
                     self.admit(
                         machine,
-                        Grant { record: index, admin: *admin, profile: (index, position) },
+                        Grant { record: number, admin: *admin, profile: (number, position) },
                         past,
                     );
                 }
@@ -261,14 +274,26 @@ impl Graph {
             }
             Deed::Restate { seats, .. } => {
                 self.restatements.push(index);
+                self.make_room_for(seats.len(), 0);
                 for seat in seats {
                     if let Some(&Grant { profile, .. }) = self.last_grant(seat.id, seat.role, past) {
-                        self.grant(seat.id, Grant { record: index, admin: seat.admin, profile });
+                        self.grant(seat.id, Grant { record: number, admin: seat.admin, profile });
                     }
                 }
             }
             _ => {}
         }
+    }
+
+    /// The indexes grow by an eighth. Doubling would take a megabyte in a large fleet.
+    fn make_room_for(&mut self, grants: usize, names: usize) {
+        fn grow<T>(list: &mut Vec<T>, more: usize) {
+            if list.spare_capacity_mut().len() < more {
+                list.reserve_exact(more.max(list.len() / 8));
+            }
+        }
+        grow(&mut self.grants, grants);
+        grow(&mut self.names, names);
     }
 
     fn admit(&mut self, machine: &Profile, grant: Grant, past: &Past) {
@@ -281,7 +306,11 @@ impl Graph {
                 self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
                 let (predecessors, grants) = self.predecessors(machine, past);
                 self.record_bytes += PREDECESSOR_BYTES * predecessors.len() + grants;
-                self.names.insert((name_hash(&machine.name), grant.record, grant.profile.1));
+                if self.names.len() < MAX_MEMBERS && machine.address.is_none() {
+                    self.record_bytes -= FIRST_MACHINES_DISCOUNT_BYTES;
+                }
+                let name = (name_hash(&machine.name), grant.profile);
+                self.names.insert(self.names.partition_point(|other| *other < name), name);
             }
         }
         let is_same_place = |other: &Profile| other.role == Role::Archive && other.address == machine.address;
@@ -294,7 +323,7 @@ impl Graph {
 
     fn grant(&mut self, machine: MachineId, grant: Grant) {
         if grant.admin {
-            self.appointments.push((grant.record, machine));
+            self.appointments.push((grant.record(), machine));
         }
         let place = self.grants.partition_point(|earlier| self.profile(earlier).id <= machine);
         self.grants.insert(place, grant);

@@ -3,17 +3,26 @@
 /// The largest record. A bigger admission is split.
 pub const MAX_RECORD_BYTES: usize = 512 << 10;
 
-/// The most machines that a mesh may have at once: one restatement must be able to list them all.
-pub const MAX_MEMBERS: usize = 12_000;
+/// The largest restatement, which has to list every member.
+pub const MAX_RESTATEMENT_BYTES: usize = 880 << 10;
+
+/// The most gateways that a mesh may have at once: each must be able to keep the roster in its memory.
+pub const MAX_GATEWAYS: usize = 20_000;
+
+/// The most archives that a mesh may have at once: each is connected to every other.
+pub const MAX_ARCHIVES: usize = 300;
 
 /// The most analysts that a mesh may have at once: one capsule must be able to seal to them all.
-pub const MAX_ANALYSTS: usize = 64;
+pub const MAX_ANALYSTS: usize = 128;
+
+/// The most machines that a mesh may have at once: one restatement must be able to list them all.
+pub const MAX_MEMBERS: usize = MAX_GATEWAYS + MAX_ARCHIVES + MAX_ANALYSTS;
 
 /// What the records may weigh before the roster is full. A record weighs about the memory that it takes.
 pub const MAX_ROSTER_BYTES: usize = 8 << 20;
 
 /// The most concurrent records that a node names as its heads, besides removals. Honest admins make one each.
-pub const NAMED_HEADS: usize = MAX_ANALYSTS;
+pub const NAMED_HEADS: usize = 64;
 
 /// What a record weighs beyond its bytes, for the memory that indexes it.
 pub const RECORD_OVERHEAD_BYTES: usize = 256;
@@ -23,6 +32,9 @@ pub const PROFILE_OVERHEAD_BYTES: usize = 200;
 
 /// What each new machine weighs beyond that, for the memory that describes it.
 pub const MACHINE_OVERHEAD_BYTES: usize = 400;
+
+/// The first [`MAX_MEMBERS`] weigh this much less, unless they have an address. A gateway's memory has room set aside for them.
+pub const FIRST_MACHINES_DISCOUNT_BYTES: usize = 440;
 
 /// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record
 /// and an appointment. Their number can grow with the square of the records', so this bounds the time that a roster takes.

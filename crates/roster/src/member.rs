@@ -1,12 +1,15 @@
 //! A machine, as the roster sees it.
 
 use std::fmt;
+use std::ops::Deref;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use blindmesh_seal::{MachineId, SealingKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_ANALYSTS, MAX_ARCHIVES, MAX_GATEWAYS};
 use crate::{Error, MachineName, Offer};
 
 /// What a machine does.
@@ -30,6 +33,15 @@ pub enum Role {
 impl Role {
     /// Every role.
     pub const ALL: [Self; 3] = [Self::Gateway, Self::Archive, Self::Analyst];
+
+    /// How many members can have this role at once.
+    pub fn most_members(self) -> usize {
+        match self {
+            Self::Gateway => MAX_GATEWAYS,
+            Self::Archive => MAX_ARCHIVES,
+            Self::Analyst => MAX_ANALYSTS,
+        }
+    }
 
     /// The role's name on the command line.
     pub fn as_str(self) -> &'static str {
@@ -68,6 +80,21 @@ pub struct Member {
     pub role: Role,
     /// Whether it may sign records.
     pub admin: bool,
+    /// Gateways at one site share these, since a gateway has to keep thousands of them in its memory.
+    pub(crate) particulars: Arc<Particulars>,
+}
+
+impl Deref for Member {
+    type Target = Particulars;
+
+    fn deref(&self) -> &Particulars {
+        &self.particulars
+    }
+}
+
+/// The rest of what describes a [`Member`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Particulars {
     /// Where an archive listens. An archive without an address only dials.
     pub address: Option<String>,
     /// Machines at one site are likely to be lost together.

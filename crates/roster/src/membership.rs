@@ -1,6 +1,7 @@
 //! Every machine's description and standing, worked out once for each change of the roster.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use blindmesh_seal::MachineId;
 
@@ -9,7 +10,7 @@ use crate::choices::{Choices, Question, choices};
 use crate::graph::Grant;
 use crate::names::Names;
 use crate::view::View;
-use crate::{MachineName, Member, Role, Standing};
+use crate::{MachineName, Member, Particulars, Profile, Role, Standing, Text};
 
 pub(crate) struct Entry {
     pub member: Member,
@@ -35,7 +36,10 @@ impl Membership {
     pub(crate) fn of(view: &View<'_>) -> Self {
         let mut entries = Vec::with_capacity(view.graph.machines().count());
         let choices = choices(view.graph, view.heeded_settlements());
-        entries.extend(view.graph.machines().filter_map(|machine| describe(view, machine, &choices)));
+        let mut by_site = BySite::new();
+        entries.extend(
+            view.graph.machines().filter_map(|machine| describe(view, machine, &choices, &mut by_site)),
+        );
         let question = |entry: &Entry| Some((entry.member.id, Question::about(view, entry, &choices)?));
         let questions = entries.iter().filter_map(question).collect();
         let names = Names::give(view, &mut entries);
@@ -91,23 +95,23 @@ pub(crate) fn weight(view: &View<'_>, grant: &Grant) -> (Role, bool) {
 /// The one of a machine's telling grants that describes it, unless a settlement has chosen.
 fn prevailing(view: &View<'_>, grants: &[&Grant]) -> Option<Grant> {
     let graph = view.graph;
-    let chosen = grants.iter().max_by_key(|grant| (weight(view, grant), graph.rank(grant.profile.0)))?;
+    let chosen = grants.iter().max_by_key(|grant| (weight(view, grant), graph.rank(grant.admission())))?;
     // One admin may have known whose place a gateway takes, while another did not. Without that, its station would
     // read as the earlier gateway left it.
     let says_more = |grant: &&&Grant| {
         let (theirs, ours) = (graph.profile(grant), graph.profile(chosen));
         (theirs.replaces.is_some() && ours.replaces.is_none() && theirs.name == ours.name)
             && weight(view, grant) == weight(view, chosen)
-            && !graph.saw(chosen.profile.0, grant.profile.0)
+            && !graph.saw(chosen.admission(), grant.admission())
     };
     let chosen =
-        grants.iter().filter(says_more).max_by_key(|grant| graph.rank(grant.profile.0)).unwrap_or(chosen);
+        grants.iter().filter(says_more).max_by_key(|grant| graph.rank(grant.admission())).unwrap_or(chosen);
     // Later admissions as the same machine may have moved its address.
     let same = grants.iter().filter(|grant| graph.profile(grant).is_same_machine(graph.profile(chosen)));
-    same.max_by_key(|grant| graph.rank(grant.profile.0)).map(|grant| **grant)
+    same.max_by_key(|grant| graph.rank(grant.admission())).map(|grant| **grant)
 }
 
-fn describe(view: &View<'_>, machine: MachineId, choices: &Choices) -> Option<Entry> {
+fn describe(view: &View<'_>, machine: MachineId, choices: &Choices, by_site: &mut BySite) -> Option<Entry> {
     let (grants, standing) = (telling_grants(view, machine), view.standing(machine));
     let choice = choices.get(&machine).filter(|_| standing == Standing::Removed).map(|all| all[0]);
     let grant = choice.or_else(|| prevailing(view, &grants))?;
@@ -117,10 +121,24 @@ fn describe(view: &View<'_>, machine: MachineId, choices: &Choices) -> Option<En
         name: MachineName::new(profile.name.clone()),
         role: profile.role,
         admin: grants.iter().any(|grant| grant.admin),
-        address: profile.address.clone(),
-        site: profile.site.clone(),
-        offer: profile.offer.as_deref().copied().unwrap_or_default(),
-        sealing_key: profile.sealing_key.clone(),
+        particulars: particulars_of(profile, by_site),
     };
     Some(Entry { member, standing, grant, is_chosen: choice.is_some() })
+}
+
+/// The particulars of the machines that have nothing but a site, or not even that.
+type BySite = BTreeMap<Option<Text>, Arc<Particulars>>;
+
+fn particulars_of(profile: &Profile, by_site: &mut BySite) -> Arc<Particulars> {
+    let make = || {
+        Arc::new(Particulars {
+            address: profile.address.clone().map(String::from),
+            site: profile.site.clone().map(String::from),
+            offer: profile.offer.as_deref().copied().unwrap_or_default(),
+            sealing_key: profile.sealing_key.clone(),
+        })
+    };
+    let has_only_a_site =
+        profile.address.is_none() && profile.sealing_key.is_none() && profile.offer.is_none();
+    if has_only_a_site { by_site.entry(profile.site.clone()).or_insert_with(make).clone() } else { make() }
 }

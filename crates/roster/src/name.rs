@@ -6,10 +6,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Text;
+
 /// What an operator calls one machine. It says nothing of where that machine's files are.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct MachineName(String);
+pub struct MachineName(Text);
 
 /// The folder that a machine's files are in. A gateway that replaces another has the other's.
 ///
@@ -34,7 +36,7 @@ pub struct Station {
 }
 
 impl MachineName {
-    pub(crate) fn new(name: String) -> Self {
+    pub(crate) fn new(name: Text) -> Self {
         Self(name)
     }
 

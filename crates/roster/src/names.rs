@@ -53,11 +53,11 @@ impl Entitlement {
     pub fn of(view: &View<'_>, entry: &Entry) -> Self {
         let (graph, id) = (view.graph, entry.member.id);
         let is_same = |grant: &&Grant| graph.profile(grant).is_same_machine(graph.profile(&entry.grant));
-        let all: Vec<_> = view.grants_to(id).filter(is_same).map(|grant| grant.record).collect();
-        let valid: Vec<_> = view.valid_grants_to(id).filter(is_same).map(|grant| grant.record).collect();
+        let all: Vec<_> = view.grants_to(id).filter(is_same).map(|grant| grant.record()).collect();
+        let valid: Vec<_> = view.valid_grants_to(id).filter(is_same).map(|grant| grant.record()).collect();
         let was_seen = |&grant: &Index| graph.restatements.iter().any(|&it| graph.saw(it, grant));
         let first_admission =
-            all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record), Ord::min);
+            all.iter().map(|&it| graph.rank(it)).fold(graph.rank(entry.grant.record()), Ord::min);
         let (strength, grants) = if !valid.is_empty() {
             (Strength::Valid, valid)
         } else if entry.is_chosen || all.iter().any(was_seen) {
@@ -121,7 +121,7 @@ impl Names {
         }
         for at in losers {
             entries[at].member.name =
-                MachineName::new(suffixed(entries[at].member.name.as_str(), entries, at));
+                MachineName::new(suffixed(entries[at].member.name.as_str(), entries, at).into());
         }
         by_name.sort_by_key(|&at| &entries[at].member.name);
         Self { by_name, disputes, stations }
@@ -155,7 +155,7 @@ fn rivals<'a>(view: &View<'a>, entry: &Entry) -> Vec<&'a Profile> {
     }
     let is_rival = |grant: &&Grant| {
         Some(weight(view, grant).1) >= most.map(|(_, is_admin)| is_admin)
-            && !graph.saw(chosen.profile.0, grant.profile.0)
+            && !graph.saw(chosen.admission(), grant.admission())
     };
     let mut rivals: Vec<_> = others.into_iter().filter(is_rival).collect();
     if !rivals.is_empty() {
@@ -232,7 +232,7 @@ impl Ownership<'_> {
             .map(|&at| &self.entries[at])
             .filter(|it| it.member.role == Role::Gateway && it.standing == Standing::Removed)
             .flat_map(|it| view.removals_of(it.member.id))
-            .any(|removal| !grants.iter().any(|it| graph.saw(removal, it.record)))
+            .any(|removal| !grants.iter().any(|it| graph.saw(removal, it.record())))
     }
 
     /// A roster that has only records of version 1 reads as it did: a member wins, and then the lower rank.
@@ -241,7 +241,7 @@ impl Ownership<'_> {
         if graph.has_version_2 {
             return None;
         }
-        let order = |entry: &Entry| (entry.standing != Standing::Member, graph.rank(entry.grant.profile.0));
+        let order = |entry: &Entry| (entry.standing != Standing::Member, graph.rank(entry.grant.admission()));
         namesakes.iter().copied().min_by_key(|&at| order(&self.entries[at]))
     }
 
@@ -319,7 +319,8 @@ impl Roster {
 
     /// A machine's name, or its id if it was never admitted.
     pub fn name_of(&self, machine: MachineId) -> MachineName {
-        self.machine(machine).map_or_else(|| MachineName::new(machine.to_string()), |it| it.name.clone())
+        self.machine(machine)
+            .map_or_else(|| MachineName::new(machine.to_string().into()), |it| it.name.clone())
     }
 
     /// Where a machine's objects are filed. Those of a machine that was never admitted go under its id.

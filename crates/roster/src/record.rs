@@ -9,9 +9,9 @@ use blindmesh_seal::{
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
 
-use crate::limits::MAX_RECORD_BYTES;
+use crate::limits::{MAX_RECORD_BYTES, MAX_RESTATEMENT_BYTES};
 use crate::list::Source;
-use crate::{Error, Objects, Offer, Role, Tips};
+use crate::{Error, Objects, Offer, Role, Text, Tips};
 
 /// The layout's version, which every release can read. A [`Sequel`] makes a record one of version 2.
 const LAYOUT: u8 = 1;
@@ -145,6 +145,11 @@ impl Deed {
         }
     }
 
+    /// How long its record may be.
+    fn most_bytes(&self) -> usize {
+        if matches!(self, Self::Restate { .. }) { MAX_RESTATEMENT_BYTES } else { MAX_RECORD_BYTES }
+    }
+
     fn is_unknown_to_first_release(&self) -> bool {
         matches!(
             self,
@@ -168,13 +173,13 @@ pub struct Profile {
     pub role: Role,
     /// Its name.
     #[n(2)]
-    pub name: String,
+    pub name: Text,
     /// Its site.
     #[n(3)]
-    pub site: Option<String>,
+    pub site: Option<Text>,
     /// Where it listens.
     #[n(4)]
-    pub address: Option<String>,
+    pub address: Option<Text>,
     /// An analyst's public decryption key.
     #[n(5)]
     pub sealing_key: Option<SealingKey>,
@@ -387,7 +392,7 @@ impl Record {
     fn of(signer: &Signer, body: Body) -> Result<Self, Error> {
         let mut bytes = vec![LAYOUT, SUITE];
         bytes.extend(encode(&body));
-        if bytes.len() + Signature::BYTES > MAX_RECORD_BYTES {
+        if bytes.len() + Signature::BYTES > body.deed.most_bytes() {
             return Err(Error::Full("in one record"));
         }
         let id = hash(signer.mesh(), &bytes);
@@ -405,7 +410,11 @@ impl Record {
     pub(crate) fn verify_in(mesh: MeshId, bytes: &[u8], source: &impl Source) -> Result<Self, Error> {
         let (signed, signature) = split(bytes)?;
         let bytes = source.keep(bytes);
-        let mut body = parse(bytes.slice(..signed.len()))?;
+        let body = parse(bytes.slice(..signed.len()));
+        if bytes.len() > body.as_ref().map_or(MAX_RECORD_BYTES, |body| body.deed.most_bytes()) {
+            return Err(Error::Malformed("too long"));
+        }
+        let mut body = body?;
         let id = hash(mesh, signed);
         signature.verify(mesh, body.author, Domain::Record, signed).map_err(|_| Error::BadSignature)?;
         body.shrink_to_fit();
@@ -471,7 +480,7 @@ impl fmt::Debug for Record {
 }
 
 fn split(bytes: &[u8]) -> Result<(&[u8], Signature), Error> {
-    if bytes.len() > MAX_RECORD_BYTES {
+    if bytes.len() > MAX_RESTATEMENT_BYTES {
         return Err(Error::Malformed("too long"));
     }
     let (signed, signature) = bytes.split_last_chunk().ok_or(Error::Malformed("too short"))?;

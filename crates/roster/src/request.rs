@@ -31,9 +31,9 @@ impl Request {
         let profile = Profile {
             id: key.id(),
             role,
-            name: name.to_owned(),
-            site: site.map(str::to_owned),
-            address: address.map(str::to_owned),
+            name: name.into(),
+            site: site.map(Into::into),
+            address: address.map(Into::into),
             sealing_key,
             consent: None,
             replaces: None,
@@ -119,10 +119,10 @@ impl Profile {
 
     pub(crate) fn check_shape(&self) -> Result<(), Error> {
         if let Some(name) = [&self.name].into_iter().chain(&self.site).find(|name| !is_name(name)) {
-            return Err(Error::BadName(name.clone()));
+            return Err(Error::BadName(name.to_string()));
         }
         if let Some(address) = self.address.as_ref().filter(|address| !is_address(address)) {
-            return Err(Error::BadAddress(address.clone()));
+            return Err(Error::BadAddress(address.to_string()));
         }
         if self.sealing_key.is_some() != (self.role == Role::Analyst) {
             return Err(Error::WrongKeyForRole);

@@ -65,10 +65,10 @@ fn check_admission(view: &View<'_>, machines: &[Profile], admin: bool) -> Result
     for machine in machines {
         machine.check_shape()?;
         if admin && machine.role != Role::Analyst {
-            return Err(Error::AdminNotAnalyst(machine.name.clone()));
+            return Err(Error::AdminNotAnalyst(machine.name.to_string()));
         }
         if view.is_barred(machine.id) || view.graph.is_recovery_key(machine.id) {
-            return Err(Error::Barred(machine.name.clone()));
+            return Err(Error::Barred(machine.name.to_string()));
         }
         if machine.role != Role::Gateway && !machine.has_consent() {
             return Err(Error::Malformed("a machine did not ask for this admission"));
@@ -89,7 +89,7 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
     for machine in machines {
         match view.graph.precedent(machine, past) {
             Precedent::Same => continue,
-            Precedent::Other => return Err(Error::AlreadyMember(machine.name.clone())),
+            Precedent::Other => return Err(Error::AlreadyMember(machine.name.to_string())),
             Precedent::None => {}
         }
         if machine
@@ -97,14 +97,14 @@ fn check_names(view: &View<'_>, machines: &[Profile], past: &Past) -> Result<(),
             .as_deref()
             .is_some_and(|&old| machine.role != Role::Gateway || !is_replaceable(old))
         {
-            return Err(Error::CannotReplace(machine.name.clone()));
+            return Err(Error::CannotReplace(machine.name.to_string()));
         }
         let replaced = LazyCell::new(|| view.graph.predecessors(machine, past).0);
         // A void machine gives way: it may be a thief's.
         let holds_name = |other| view.standing(other) != Standing::Void && !replaced.contains(&other);
         if view.graph.namesakes(&machine.name, past).any(holds_name) || !new_names.insert(&machine.name) {
             let taken = if machine.role == Role::Gateway { Error::NameTaken } else { Error::NameSpent };
-            return Err(taken(machine.name.clone()));
+            return Err(taken(machine.name.to_string()));
         }
     }
     Ok(())
@@ -118,7 +118,7 @@ fn check_seats(graph: &Graph, seats: &[Seat], past: &Past) -> Result<(), Error> 
     for seat in seats {
         let grant = graph.last_grant(seat.id, seat.role, past).ok_or(Error::UnknownMachine(seat.id))?;
         if seat.admin && seat.role != Role::Analyst {
-            return Err(Error::AdminNotAnalyst(graph.profile(grant).name.clone()));
+            return Err(Error::AdminNotAnalyst(graph.profile(grant).name.to_string()));
         }
     }
     Ok(())

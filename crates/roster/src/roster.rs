@@ -181,7 +181,7 @@ impl Roster {
     pub fn admitted_by(&self, machine: MachineId) -> Option<MachineId> {
         let (graph, described) = (self.graph(), self.profile(machine)?);
         let grants = graph.grants_to(machine).filter(|grant| graph.profile(grant).is_same_machine(described));
-        Some(graph.admitter(grants.min_by_key(|grant| graph.rank(grant.record))?))
+        Some(graph.admitter(grants.min_by_key(|grant| graph.rank(grant.record()))?))
     }
 
     /// The profile that describes the machine.

@@ -85,7 +85,8 @@ impl Stations {
         // A thief must not move the history of a gateway that a restatement has left out, by admitting it again.
         let is_usurped = |at: usize| {
             let was_seen = |record| view.graph.restatements.iter().any(|&it| view.graph.saw(it, record));
-            entitlements[&at].is_void() && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record))
+            entitlements[&at].is_void()
+                && view.grants_to(entries[at].member.id).any(|it| was_seen(it.record()))
         };
         let (mut stations, partings) = (Self::default(), partings(view.graph, view.heeded_settlements()));
         let mut earlier = BTreeSet::new();

@@ -165,7 +165,7 @@ impl Roster {
         }
         let graph = without_thief.graph;
         let grants = without_thief.valid_grants_to(machine);
-        let latest = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.profile.0)))?;
+        let latest = grants.max_by_key(|grant| (graph.profile(grant).role, graph.rank(grant.admission())))?;
         Some(graph.profile(latest)).filter(|profile| profile.role != Role::Gateway)
     }
 
@@ -200,7 +200,7 @@ impl Roster {
     ) -> Vec<MachineId> {
         let (graph, admissions) = (self.graph(), Admissions::of(self));
         let accounted = admissions.accounted_for(keep, |key| !stolen.contains(&key));
-        let admitted = |id| graph.grants_to(id).map(|grant| graph.rank(grant.record)).min();
+        let admitted = |id| graph.grants_to(id).map(|grant| graph.rank(grant.record())).min();
         let mut machines: Vec<_> = machines.collect();
         machines.sort_by_cached_key(|&id| (!accounted.contains(&id), admitted(id)));
         machines.truncate(MAX_MEMBERS);

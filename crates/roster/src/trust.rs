@@ -251,7 +251,7 @@ impl Roster {
         }
         let graph = self.graph();
         let named = |(index, runs)| {
-            let is_late = graph.grants_to(successor).any(|grant| !graph.saw(grant.record, index));
+            let is_late = graph.grants_to(successor).any(|grant| !graph.saw(grant.record(), index));
             NamedRuns { runs, late_record: is_late.then(|| graph.record(index).id()) }
         };
         self.dated_runs(&predecessors).into_iter().map(named).collect()

@@ -216,14 +216,14 @@ impl<'a> View<'a> {
     pub(crate) fn confirmations_of(&self, machine: MachineId) -> Rc<[Index]> {
         let (graph, mut grants) = (self.graph, Vec::from_iter(self.grants_to(machine)));
         let mut unanswered = Past::from_iter(graph.removals_of(machine));
-        grants.sort_by_key(|grant| graph.rank(grant.record));
+        grants.sort_by_key(|grant| graph.rank(grant.record()));
         grants.retain(|grant| {
             let is_by_recovery = grant.is_admission() && graph.is_recovery_key(graph.admitter(grant));
-            let answers = graph.past(grant.record).overlaps(&unanswered);
-            unanswered.subtract(graph.past(grant.record));
-            answers || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record, it))
+            let answers = graph.past(grant.record()).overlaps(&unanswered);
+            unanswered.subtract(graph.past(grant.record()));
+            answers || is_by_recovery && self.restatements.iter().any(|&it| graph.saw(grant.record(), it))
         });
-        grants.iter().map(|grant| grant.record).collect()
+        grants.iter().map(|grant| grant.record()).collect()
     }
 
     /// The removals that keep a machine out.
@@ -270,13 +270,13 @@ impl<'a> View<'a> {
 
     /// Every grant to the machine that this view has seen, void or not.
     pub(crate) fn grants_to(&self, machine: MachineId) -> impl Iterator<Item = &'a Grant> {
-        self.graph.grants_to(machine).filter(|grant| self.seen.contains(grant.record))
+        self.graph.grants_to(machine).filter(|grant| self.seen.contains(grant.record()))
     }
 
     /// The grants to the machine that are not void.
     pub(crate) fn valid_grants_to(&self, machine: MachineId) -> impl Iterator<Item = &'a Grant> {
         self.grants_to(machine)
-            .filter(move |grant| self.survives(grant.record, machine) && self.is_authorised(grant.record))
+            .filter(move |grant| self.survives(grant.record(), machine) && self.is_authorised(grant.record()))
     }
 
     fn is_removed(&self, machine: MachineId) -> bool {
@@ -315,7 +315,7 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn was_left_out(&self, machine: MachineId) -> bool {
-        self.grants_to(machine).any(|grant| grant.is_admission() && !self.survives(grant.record, machine))
+        self.grants_to(machine).any(|grant| grant.is_admission() && !self.survives(grant.record(), machine))
     }
 
     pub(crate) fn standing(&self, machine: MachineId) -> Standing {

@@ -114,6 +114,18 @@ impl Kit {
         }
     }
 
+    /// Admits any number of machines, as a thief can with records that it signs by hand.
+    pub fn admit_beyond_limits(&mut self, admin: &str, requests: impl IntoIterator<Item = Request>) {
+        let mut machines = Vec::from_iter(requests.into_iter().map(|request| request.profile()));
+        machines.sort_by_key(|machine| machine.id);
+        for machines in machines.chunks(750) {
+            let deed = blindmesh_roster::Deed::Admit { admin: false, machines: machines.to_vec() };
+            let record =
+                blindmesh_roster::Record::sign(&signer(admin), self.roster.heads().clone(), deed).unwrap();
+            self.roster.merge(&[record.bytes().clone()], true).unwrap();
+        }
+    }
+
     pub fn cx(&mut self) -> Cx<'_> {
         Cx {
             now: self.now,

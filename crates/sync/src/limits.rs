@@ -179,9 +179,12 @@ pub const RUNS_SIDE_BY_SIDE: usize = 32;
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.
 pub const RUNS_PER_LIST: usize = 65_536;
+/// What a producer usually takes in a have-list: itself, and a run for each of two or three logs.
+pub const USUAL_ENTRIES: usize = 4;
 /// Runs in all the have-lists that are relayed to us, and again in those that we remember relaying.
+/// There is room for a usual list of each archive that only dials, on top of that.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
-/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own.
+/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own or of a usual list.
 pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
 /// What all archives together may have beyond that. Then the one with the most is dropped, and its list with it.
 pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
@@ -308,7 +311,7 @@ pub const UNKEYED_EACH: usize = 4;
 pub const UNKEYED_RUNS: usize = 1024;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
-pub const RELAYED_ENVELOPES: usize = 64;
+pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;
 
 /// How many reports from couriers' files a gateway passes on in one message.
 pub const CARRIED_REPORTS: usize = 16;

@@ -80,6 +80,13 @@ pub fn run_cards(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     play(World::found(seed, verbose), true)
 }
 
+/// The same as [`run`], among more archives than tell each other everything at once.
+pub fn run_crowd(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    let mut dice = fastrand::Rng::with_seed(seed);
+    let cast = cast::Cast { archives: dice.usize(7..=14), ..cast::Cast::draw(&mut dice) };
+    play(World::of(cast, dice, verbose), false)
+}
+
 fn play(mut world: World, has_bad_cards: bool) -> Result<Tally, Violation> {
     for _ in 0..world.dice.usize(10..60) {
         world.act()?;

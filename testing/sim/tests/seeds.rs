@@ -29,6 +29,15 @@ fn the_first_three_hundred_seeds_keep_every_promise() {
 }
 
 #[test]
+fn archives_that_tell_each_other_little_keep_every_promise() {
+    for seed in 0..20 {
+        if let Err(violation) = blindmesh_sim::run_crowd(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --crowd --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn erasure_leaves_a_way_in_and_nothing_for_a_thief() {
     // These found torn and rotten seals that were left in the files. The last found a rotten rewrap that was not fetched again.
     let once_failed = [15, 61, 65, 69, 118, 175, 276, 382, 479, 495, 550, 4_321_580];

@@ -87,7 +87,7 @@ fn recast_honest_archives(mesh: &Mesh) -> Roster {
         let Deed::Admit { admin: false, machines: admitted } = record.deed() else { continue };
         for profile in admitted.iter().cloned() {
             let as_gateway = Profile { role: Role::Gateway, address: None, consent: None, ..profile.clone() };
-            machines.push(if HONEST.contains(&profile.name) { as_gateway } else { profile });
+            machines.push(if HONEST.contains(profile.name.as_str()) { as_gateway } else { profile });
         }
     }
     machines.sort_by_key(|profile| profile.id);

@@ -2,7 +2,7 @@
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_lab::measure::{Usage, disk_bytes};
-use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
+use blindmesh_roster::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
 use blindmesh_roster::{Deed, Profile, Trust};
 use blindmesh_seal::{Heads, MAX_HEADS, MachineId, Note, SealingKey, Subject};
 use blindmesh_sync::limits::ENVELOPE_BYTES;
@@ -137,6 +137,35 @@ fn a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes() -
     Ok(())
 }
 
+#[test]
+fn the_largest_honest_roster_and_a_removal_fit_a_gateway() -> Result<()> {
+    let mesh = flooded(|forger, mut past| {
+        for role in Role::ALL {
+            let numbers = forger.roster.members().filter(|it| it.role == role).count()..role.most_members();
+            let mut machines =
+                Vec::from_iter(numbers.map(|number| made_up(role, &format!("river-{role}-{number}"))));
+            machines.sort_by_key(|machine| machine.id);
+            for machines in machines.chunks(750) {
+                past = forger.sign(&past, Deed::Admit { admin: false, machines: machines.to_vec() });
+            }
+        }
+    })?;
+    let gateway = &mesh["gateway-0"];
+    mesh["analyst-1"].remove("gateway-1", &[OFFLINE])?;
+    mesh["analyst-1"].start()?;
+    wait_until("the removal", || Ok(gateway.status()?.roster.members == MAX_MEMBERS as u64 - 1))?;
+    for life in 0..2 {
+        write(gateway, &format!("level-{life}"), 100)?;
+        wait_until("it to be replicated", || Ok(gateway.status()?.objects.unreplicated == 0))?;
+        let peak = peak_bytes(gateway);
+        println!("the gateway has taken {} KiB", peak >> 10);
+        assert!(peak < 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
+        gateway.stop();
+        gateway.start()?;
+    }
+    Ok(())
+}
+
 /// Fills the roster with a chain of these deeds, and ends the outage as the alert says.
 fn fill_and_restate(count: usize, deed: impl Fn(usize) -> Deed) -> Result<()> {
     let mesh = flooded(|forger, heads| {
@@ -175,9 +204,9 @@ fn so_does_a_roster_full_of_made_up_machines() -> Result<()> {
     let numbered = |number: usize| {
         let id =
             MachineId::from_bytes(std::array::from_fn(|at| number.to_be_bytes()[at % size_of::<usize>()]));
-        Profile { id, name: format!("gauge-{number}"), ..gateway.clone() }
+        Profile { id, name: format!("gauge-{number}").into(), ..gateway.clone() }
     };
-    fill_and_restate(20, |lot| Deed::Admit {
+    fill_and_restate(30, |lot| Deed::Admit {
         admin: false,
         machines: (lot * 1000..(lot + 1) * 1000).map(numbered).collect(),
     })

@@ -1,7 +1,8 @@
 //! Admitting machines, and readmitting those whose admission became void.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use blindmesh_roster::limits::MAX_GATEWAYS;
 use blindmesh_roster::{Request, Role, Roster, Standing, Ticket, Trust};
 use blindmesh_sync::limits::COPIES;
 use blindmesh_sync::{Engine, Reach};
@@ -135,6 +136,11 @@ impl Admin {
 }
 
 pub(crate) fn parse_requests(text: &str, expected: Role) -> Result<Vec<Request>, AdminError> {
+    // Checking a request takes a signature, so a hopeless number is refused first.
+    let count = BTreeSet::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty())).len();
+    if count > MAX_GATEWAYS {
+        return Err(AdminError::TooManyRequests { count, role: expected });
+    }
     let mut requests = Vec::new();
     for (line, number) in text.lines().filter(|line| !line.trim().is_empty()).zip(1..) {
         let request: Request = line.parse().map_err(|source| AdminError::BadRequest { number, source })?;

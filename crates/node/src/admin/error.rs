@@ -22,6 +22,14 @@ pub enum AdminError {
     NotAdmin(String),
     #[error("there are no requests in that: each machine prints its own with `blindmesh request`")]
     NoRequests,
+    /// There are more lines than any mesh could admit.
+    #[error("there are {count} requests, and a mesh can have at most {} {role}s, so nothing was changed", .role.most_members())]
+    TooManyRequests {
+        /// How many.
+        count: usize,
+        /// The role that they were to get.
+        role: Role,
+    },
     #[error("request {number}: {source}")]
     BadRequest { number: usize, source: blindmesh_roster::Error },
     #[error("{name} asks for the role {asked}, and not {expected}: admit each role on its own")]

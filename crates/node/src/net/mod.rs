@@ -47,8 +47,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Beyond this the oldest of the address with the most is dropped, so those who never finish cannot shut out those who would.
 const MAX_HANDSHAKES: usize = 2048;
 const MAX_ACCEPTED: u64 = 16_384;
-/// File descriptors that connections may not have, so that a flood of them cannot stop the disk.
+/// File descriptors that callers may not have, so that a flood of them cannot stop the disk or our own dials.
 const RESERVED_FILES: u64 = 512;
+/// Where the limit allows, as many more are kept for dialling a mesh of hundreds.
+const MOST_RESERVED_FILES: u64 = 2 * RESERVED_FILES;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// What all of a node's connections share.
@@ -142,7 +144,8 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 /// Accepts connections for as long as the node runs.
 pub async fn accept(driver: Arc<Driver>, listener: TcpListener) {
-    let capacity = file_limit().saturating_sub(RESERVED_FILES).clamp(64, MAX_ACCEPTED) as usize;
+    let reserved = (file_limit() / 2).clamp(RESERVED_FILES, MOST_RESERVED_FILES);
+    let capacity = file_limit().saturating_sub(reserved).clamp(64, MAX_ACCEPTED) as usize;
     let places = Arc::new(Semaphore::new(capacity));
     let mut handshakes = Handshakes { tasks: VecDeque::new(), max: MAX_HANDSHAKES.min(capacity / 2) };
     while let Ok(place) = places.clone().acquire_owned().await {

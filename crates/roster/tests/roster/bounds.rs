@@ -66,7 +66,27 @@ fn no_more_analysts_are_admitted_than_one_capsule_can_seal_to() {
     let names: Vec<_> = (4..MAX_ANALYSTS).map(|number| format!("analyst-{number}")).collect();
     let mut roster = founded().admits("a", &names.join(" ")).enrols("a", Role::Gateway, "gauge");
     let one_more = roster.admit(&signer("a"), &[request("last", Role::Analyst)], false);
-    assert_eq!(one_more.err(), Some(Error::Full("analysts")));
+    assert_eq!(one_more.err(), Some(Error::TooMany { role: Role::Analyst, count: MAX_ANALYSTS + 1 }));
+}
+
+#[test]
+fn the_largest_mesh_fits_a_roster_and_a_restatement_and_takes_no_further_machine() {
+    let mut roster = founded();
+    for role in Role::ALL {
+        let numbers = roster.members().filter(|it| it.role == role).count()..role.most_members();
+        let requests =
+            Vec::from_iter(numbers.map(|number| request(&format!("upper-fernhollow-{role}-{number}"), role)));
+        roster.admit(&signer("a"), &requests, false).unwrap();
+        let refusal = roster.admit(&signer("a"), &[request("last", role)], false).unwrap_err();
+        assert_eq!(refusal, Error::TooMany { role, count: role.most_members() + 1 });
+        assert!(refusal.to_string().contains(&format!("at most {} {role}s", role.most_members())));
+        // A repeated admission adds nobody.
+        assert!(roster.admit(&signer("a"), &requests[..1], false).unwrap().is_empty());
+    }
+    let stay = Vec::from_iter(roster.members().map(|it| it.id));
+    roster.restate(&signer(ROOT), &stay, Vec::new()).unwrap();
+    assert_eq!(Roster::from_bytes(mesh(), &roster.to_bytes()).unwrap().digest(), roster.digest());
+    assert_eq!(roster.members().count(), 20_428);
 }
 
 #[test]

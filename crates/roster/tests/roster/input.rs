@@ -144,12 +144,12 @@ fn a_thief_cannot_exhaust_a_gateways_memory_with_made_up_machines() {
         let made_up = (lot * 5000..(lot + 1) * 5000).map(|n| {
             let mut id = [0; 32];
             id[..4].copy_from_slice(&n.to_be_bytes());
-            Profile { id: MachineId::from_bytes(id), name: format!("gauge-{n}"), ..gateway.clone() }
+            Profile { id: MachineId::from_bytes(id), name: format!("gauge-{n}").into(), ..gateway.clone() }
         });
         let deed = Deed::Admit { admin: false, machines: made_up.collect() };
         roster.merge(&bytes(&[Record::sign(&signer("b"), roster.heads().clone(), deed).unwrap()]), true)
     };
-    assert_eq!(Vec::from_iter((0..5).flat_map(&mut admit)), [1, 1, 1, 0, 0]);
+    assert_eq!(Vec::from_iter((0..7).flat_map(&mut admit)), [1, 1, 1, 1, 1, 0, 0]);
     assert!(roster.is_flooded());
 }
 

@@ -11,7 +11,7 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeSet;
 
 use super::HaveList;
-use super::have::{is_well_formed, is_within};
+use super::have::{Pool, is_well_formed, is_within};
 use super::heartbeat::Asked;
 use super::pledged::Pledged;
 use crate::Fault;
@@ -26,6 +26,7 @@ use crate::wire::{Overlaps, ProducerRuns};
 #[derive(Default)]
 pub(crate) struct Claims {
     holders: BTreeMap<MachineId, Claimant>,
+    pool: Pool,
     /// Our own list, while we are an archive that is out. The disk is still there when we return.
     set_aside: Option<(MachineId, HaveList)>,
     /// Whether we are an archive that has yet to refill, and so may ourselves be a signer that has lost its copy.
@@ -222,13 +223,15 @@ impl Claims {
                 (holder.overlaps, holder.shown) = Default::default();
             }
             changes.iter().for_each(|change| _ = holder.overlaps.remove(&change.producer));
-            let told = if fresh {
-                holder.pledged.producers()
-            } else {
-                changes.iter().map(|it| it.producer).collect()
-            };
+            let mut told = BTreeSet::from_iter(changes.iter().map(|change| change.producer));
+            if fresh {
+                told.extend(holder.pledged.producers());
+            }
             holder.list.apply(changes, fresh);
-            told.into_iter().for_each(|producer| holder.pledged.on_told(&mut holder.list, producer));
+            for producer in told {
+                holder.pledged.on_told(&mut holder.list, producer);
+                self.pool.share(&mut holder.list, producer);
+            }
             holder.end_hearsay();
             self.version += 1;
         }
@@ -340,6 +343,7 @@ impl Claims {
         holder.pledged = Pledged::default();
         holder.end_hearsay();
         (holder.live_until, holder.is_live) = (Now::ZERO, false);
+        self.pool.drop_unused();
         self.version += 1;
         Some(archive)
     }
@@ -350,6 +354,7 @@ impl Claims {
             for change in list.changes_since(placed) {
                 if are_placed(change.producer, &change.runs) {
                     placed.set(change.producer, change.runs);
+                    self.pool.share(placed, change.producer);
                 }
             }
         }

@@ -1,26 +1,97 @@
 //! A have-list: all that one archive claims to hold.
 
+use std::borrow::Borrow;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
 use blindmesh_roster::limits::MAX_MEMBERS;
 use blindmesh_seal::{MAX_POSITION, MachineId};
 use blindmesh_store::Run;
-use foldhash::HashMap;
+use foldhash::HashSet;
 use rangemap::RangeSet;
 
-use crate::limits::{RUNS_ASSURED, RUNS_PER_LIST, RUNS_PER_PRODUCER};
+use crate::limits::{MIRRORED_RUNS, RUNS_ASSURED, RUNS_PER_LIST, RUNS_PER_PRODUCER, USUAL_ENTRIES};
 use crate::wire::ProducerRuns;
 
 /// Runs by producer. Its size follows the number of producers, forks and holes, never of objects.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub(crate) struct HaveList {
     /// Hashed, since every count of copies looks its producer up in every archive's list.
-    runs: HashMap<MachineId, Vec<Run>>,
+    runs: HashSet<Entry>,
     total_runs: usize,
     objects: u128,
 }
 
+/// One producer's runs, which are looked up by the producer. Lists that agree on them can share their memory.
+#[derive(Clone)]
+struct Entry(Arc<ProducerRuns>);
+
+impl Borrow<MachineId> for Entry {
+    fn borrow(&self) -> &MachineId {
+        &self.0.producer
+    }
+}
+
+impl Hash for Entry {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.producer.hash(hasher);
+    }
+}
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.producer == other.0.producer
+    }
+}
+
+impl Eq for Entry {}
+
+/// The entries that several lists may have in common.
+#[derive(Default)]
+pub(super) struct Pool {
+    entries: HashSet<Arc<ProducerRuns>>,
+    /// How many runs they have, and how many they had after the unused ones were last dropped.
+    runs: usize,
+    used_runs: usize,
+}
+
+impl Pool {
+    /// Has a list share its runs of a producer with any other that has the same.
+    pub fn share(&mut self, list: &mut HaveList, producer: MachineId) {
+        let Some(Entry(own)) = list.runs.get(&producer) else { return };
+        if let Some(common) = self.entries.get(own) {
+            list.runs.replace(Entry(common.clone()));
+            return;
+        }
+        self.runs += own.runs.len();
+        self.entries.insert(own.clone());
+        if self.runs > self.used_runs + self.used_runs / 8 + RUNS_PER_PRODUCER {
+            self.drop_unused();
+        }
+    }
+
+    pub fn drop_unused(&mut self) {
+        self.entries.retain(|entry| Arc::strong_count(entry) > 1);
+        self.runs = self.entries.iter().map(|entry| entry.runs.len()).sum();
+        self.used_runs = self.runs;
+    }
+}
+
+/// How long an honest list may well be, by the roster alone.
+pub(super) fn usual_entries(roster: &Roster) -> usize {
+    USUAL_ENTRIES * roster.machines().count()
+}
+
+/// How much may be in all the lists that are relayed to us, or by us.
+pub(super) fn most_mirrored(roster: &Roster) -> usize {
+    MIRRORED_RUNS
+        + usual_entries(roster) * roster.archives().filter(|archive| archive.address.is_none()).count()
+}
+
 impl HaveList {
     pub fn runs(&self, producer: MachineId) -> &[Run] {
-        self.runs.get(&producer).map_or(&[], Vec::as_slice)
+        self.runs.get(&producer).map_or(&[], |entry| &entry.0.runs)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (MachineId, &[Run])> {
@@ -29,7 +100,7 @@ impl HaveList {
 
     /// In order, which the digest needs, and so does a simulation that is to be replayed.
     pub fn producers(&self) -> impl Iterator<Item = MachineId> {
-        let mut producers = Vec::from_iter(self.runs.keys().copied());
+        let mut producers = Vec::from_iter(self.runs.iter().map(|entry| entry.0.producer));
         producers.sort_unstable();
         producers.into_iter()
     }
@@ -54,9 +125,10 @@ impl HaveList {
 
     /// Replaces one producer's runs. What is malformed or beyond the bounds is left unclaimed.
     pub fn set(&mut self, producer: MachineId, mut runs: Vec<Run>) {
-        let old = self.runs.remove(&producer).unwrap_or_default();
-        self.total_runs -= old.len();
-        self.objects -= u128::from(length(&old));
+        if let Some(Entry(old)) = self.runs.take(&producer) {
+            self.total_runs -= old.runs.len();
+            self.objects -= u128::from(length(&old.runs));
+        }
         runs.retain(is_well_formed);
         // Another archive's list may name any number of producers that it has made up.
         let assured = if self.runs.len() < MAX_MEMBERS { RUNS_ASSURED } else { 0 };
@@ -66,7 +138,7 @@ impl HaveList {
         self.objects += u128::from(length(&runs));
         if !runs.is_empty() {
             // A copy, since shrinking it in place leaves a hole in the heap that no later list fits.
-            self.runs.insert(producer, runs.as_slice().to_vec());
+            self.runs.insert(Entry(Arc::new(ProducerRuns { producer, runs: runs.as_slice().to_vec() })));
         }
     }
 
@@ -79,7 +151,7 @@ impl HaveList {
 
     /// What turns `old` into this list.
     pub fn changes_since(&self, old: &Self) -> Vec<ProducerRuns> {
-        let gone = old.producers().filter(|producer| !self.runs.contains_key(producer));
+        let gone = old.producers().filter(|producer| !self.runs.contains(producer));
         let changed = self.producers().filter(|&producer| self.runs(producer) != old.runs(producer));
         gone.chain(changed).map(|producer| self.entry(producer)).collect()
     }

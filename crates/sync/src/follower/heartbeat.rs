@@ -270,7 +270,11 @@ impl Heartbeats {
 
     pub fn ping_those_due(&mut self, cx: &mut Cx) {
         for (conn, open) in cx.conns.archives() {
-            if self.pings.get(&conn).map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now)) {
+            if self
+                .pings
+                .get(&conn)
+                .map_or(cx.now >= open.opened_at + HEARTBEAT, |pings| pings.is_due(cx.now))
+            {
                 self.ping(cx, conn);
             }
         }

@@ -40,14 +40,16 @@ struct Model {
 
 impl Model {
     fn of(list: HaveList) -> Arc<Self> {
-        let digests = part_digests(&list, (list.producer_count() / PRODUCERS_PER_PART).clamp(1, PARTS_PER_LIST));
+        let digests =
+            part_digests(&list, (list.producer_count() / PRODUCERS_PER_PART).clamp(1, PARTS_PER_LIST));
         Arc::new(Self { list, digests })
     }
 }
 
 /// Which of so many parts a producer is in.
 pub(super) fn part_of(producer: MachineId, parts: usize) -> usize {
-    usize::try_from((u128::from(prefix(producer.as_bytes())) * parts as u128) >> u64::BITS).expect("it is below `parts`")
+    usize::try_from((u128::from(prefix(producer.as_bytes())) * parts as u128) >> u64::BITS)
+        .expect("it is below `parts`")
 }
 
 pub(super) fn part_digests(list: &HaveList, parts: usize) -> Vec<PartDigest> {
@@ -96,7 +98,9 @@ impl Follower {
             self.claims.excuse(open.peer, cx.now + LIVE_FOR / 2, false);
         }
         self.beginnings.whole.retain(|&conn, asked_at| {
-            cx.conns.get(conn).is_some_and(|open| !cx.is_due(open.heard_at.max(*asked_at) + open.first_word_time()))
+            cx.conns
+                .get(conn)
+                .is_some_and(|open| !cx.is_due(open.heard_at.max(*asked_at) + open.first_word_time()))
         });
         while self.beginnings.whole.len() < WHOLE_AT_ONCE
             && let Some(&conn) = self.heartbeats.unfollowed.first()
@@ -114,7 +118,9 @@ impl Follower {
                 cx.send(conn, &Message::FollowLike(model.digests.clone()));
                 self.beginnings.models.insert(conn, model);
             }
-            None => cx.send(conn, &Message::Follow(self.claims.told_list(open.peer).map(|list| list.digest()))),
+            None => {
+                cx.send(conn, &Message::Follow(self.claims.told_list(open.peer).map(|list| list.digest())))
+            }
         }
         // Otherwise its `Hello` is yet to come, and brings the first ping.
         if has_waited && open.their_heads.is_some() {
@@ -123,7 +129,13 @@ impl Follower {
     }
 
     /// An archive's list has the `same` parts as our model, and otherwise begins with these changes.
-    pub fn on_have_like(&mut self, cx: &mut Cx, archive: Peer, same: &[u32], changes: Vec<ProducerRuns>) -> Handled {
+    pub fn on_have_like(
+        &mut self,
+        cx: &mut Cx,
+        archive: Peer,
+        same: &[u32],
+        changes: Vec<ProducerRuns>,
+    ) -> Handled {
         let model = self.beginnings.models.remove(&archive.conn).ok_or(Refusal::Unexpected)?;
         let same = BTreeSet::from_iter(same.iter().map(|&part| part as usize));
         let alike = model.list.producers().filter(|&it| same.contains(&part_of(it, model.digests.len())));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
+use blindmesh_roster::limits::MAX_ARCHIVES;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
@@ -10,8 +11,10 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::SENIOR_ADDRESSES;
 
-/// Beyond those at the senior addresses, only this many member archives are connected or being dialled, and as many that are out.
-pub(super) const JUNIOR_ARCHIVES: usize = 64;
+/// Beyond those at the senior addresses, only this many member archives are connected or being dialled. The seniors may all have retired.
+pub(super) const JUNIOR_ARCHIVES: usize = MAX_ARCHIVES;
+/// The same for those that are out.
+pub(super) const JUNIORS_THAT_ARE_OUT: usize = 64;
 
 pub(super) fn is_senior(cx: &Cx, archive: MachineId) -> bool {
     cx.roster.addresses().iter().take(SENIOR_ADDRESSES).any(|it| it.archive == archive)
@@ -52,9 +55,9 @@ mod tests {
 
     fn admit_by_thief(kit: &mut Kit, role: Role) -> Vec<String> {
         kit.roster.admit(&signer(ADMIN), &[request("tom", Role::Analyst)], true).unwrap();
-        let names = Vec::from_iter((0..300).map(|number| format!("x{number}")));
+        let names = Vec::from_iter((0..2 * JUNIOR_ARCHIVES).map(|number| format!("x{number}")));
         let requests = Vec::from_iter(names.iter().map(|name| request(name, role)));
-        kit.roster.admit(&signer("tom"), &requests, false).unwrap();
+        kit.admit_beyond_limits("tom", requests);
         names
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 
-use super::crowd::{JUNIOR_ARCHIVES, is_senior};
+use super::crowd::{JUNIOR_ARCHIVES, JUNIORS_THAT_ARE_OUT, is_senior};
 use super::{Conn, role_of};
 use crate::cx::Cx;
 use crate::limits::{DIAL_STAGGER, DIAL_TIMEOUT, REDIAL, REDIAL_OUT};
@@ -214,10 +214,13 @@ impl Dialler {
         let is_settled = open.iter().all(|it| is_senior(cx, it.peer) || cx.now > it.opened_at + REDIAL_OUT);
         let mut taken = [0, 0];
         let mut has_room = |archive| {
-            let count = &mut taken[usize::from(role_of(cx, archive).is_some())];
+            let is_member = role_of(cx, archive).is_some();
+            let (count, most) = (
+                &mut taken[usize::from(is_member)],
+                if is_member { JUNIOR_ARCHIVES } else { JUNIORS_THAT_ARE_OUT },
+            );
             is_senior(cx, archive)
-                || std::mem::replace(count, *count + 1)
-                    < JUNIOR_ARCHIVES + usize::from(is_settled && !open.is_empty())
+                || std::mem::replace(count, *count + 1) < most + usize::from(is_settled && !open.is_empty())
         };
         self.dials
             .values()
@@ -298,9 +301,9 @@ mod tests {
     #[test]
     fn archives_that_answer_keep_their_places_among_the_dials() {
         let (mut kit, mut dialler) = (Kit::new(ARCHIVES[0]), Dialler::default());
-        let names = Vec::from_iter((0..300).map(|number| format!("more-{number}")));
+        let names = Vec::from_iter((0..2 * JUNIOR_ARCHIVES).map(|number| format!("more-{number}")));
         let requests = Vec::from_iter(names.iter().map(|name| crate::kit::request(name, Role::Archive)));
-        kit.roster.admit(&crate::kit::signer(crate::kit::ADMIN), &requests, false).unwrap();
+        kit.admit_beyond_limits(crate::kit::ADMIN, requests);
         dialler.on_roster_changed(&kit.cx());
         for (dial, peer) in dials(&mut kit, &mut dialler) {
             dialler.on_succeeded(&mut kit.cx(), dial, peer);
@@ -315,12 +318,12 @@ mod tests {
     fn a_thousand_archives_that_never_answer_take_few_files_and_each_has_its_turn() {
         let (mut kit, mut dialler) = (Kit::new(ARCHIVES[0]), Dialler::default());
         let requests = (0..1_000).map(|number| crate::kit::request(&format!("more-{number}"), Role::Archive));
-        kit.roster.admit(&crate::kit::signer(crate::kit::ADMIN), &Vec::from_iter(requests), false).unwrap();
+        kit.admit_beyond_limits(crate::kit::ADMIN, requests);
         dialler.on_roster_changed(&kit.cx());
         let mut dialled = std::collections::BTreeSet::new();
         for _ in 0..20 {
             let round = Vec::from_iter(dials(&mut kit, &mut dialler).into_iter().map(|(_, peer)| peer));
-            assert!(dialler.dials.len() <= 128 && round.contains(&id(ARCHIVES[1])));
+            assert!(dialler.dials.len() <= 64 + 300 && round.contains(&id(ARCHIVES[1])));
             dialled.extend(round);
             kit.advance(2 * DIAL_TIMEOUT);
         }

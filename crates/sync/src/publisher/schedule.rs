@@ -97,7 +97,11 @@ impl Schedule {
             let wait = if is_senior { self.cheap_wait } else { TURNS_AFTER_DIAL };
             let period = u64::from(wait);
             let first = self.sync + (place as u64 + period - self.sync % period) % period;
-            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn { due: first, wait, is_cheap: is_senior.then_some(true) });
+            let turn = self.turns.entry(fingerprint(address)).or_insert(Turn {
+                due: first,
+                wait,
+                is_cheap: is_senior.then_some(true),
+            });
             // Earlier releases let a wait grow without end.
             if turn.wait > TURNS_AFTER_DIAL {
                 *turn = Turn { due: first, wait: TURNS_AFTER_DIAL, is_cheap: None };
@@ -144,8 +148,11 @@ impl Schedule {
 
     /// Any senior address whose last answer took no dial.
     pub fn draw_cheap_address(&self, cx: &mut Cx) -> Option<Address> {
-        let is_cheap =
-            |it: &&Address| self.turns.get(&fingerprint(it)).is_some_and(|turn| turn.wait == TURNS || turn.is_cheap == Some(true));
+        let is_cheap = |it: &&Address| {
+            self.turns
+                .get(&fingerprint(it))
+                .is_some_and(|turn| turn.wait == TURNS || turn.is_cheap == Some(true))
+        };
         let cheap: Vec<_> = cx.roster.addresses().iter().take(SENIOR_ADDRESSES).filter(is_cheap).collect();
         cheap.get(saturating_usize(cx.random_below(cheap.len() as u64))).copied().cloned()
     }
@@ -162,7 +169,9 @@ impl Schedule {
             Outcome::Heard => self.cheap_wait,
             Outcome::CutShort if turn.wait > 0 => 0,
             Outcome::Dialled | Outcome::CutShort => TURNS_AFTER_DIAL,
-            Outcome::Silent => turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL).max(self.cheap_wait),
+            Outcome::Silent => {
+                turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL).max(self.cheap_wait)
+            }
         };
         // The latest sync within that wait which keeps the address's place among its neighbours.
         let latest = self.sync + u64::from(turn.wait);

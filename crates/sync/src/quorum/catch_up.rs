@@ -116,7 +116,8 @@ impl CatchUp {
             it.is_live && archive != cx.me() && cx.conns.to_archive(archive).is_none()
         };
         let since = cx.now.saturating_sub(self.compared_at);
-        if since >= COMPARE_EVERY || since >= COMPARE_IF_APART + pause_for(book) && view.follower.claims().iter().any(is_apart)
+        if since >= COMPARE_EVERY
+            || since >= COMPARE_IF_APART + pause_for(book) && view.follower.claims().iter().any(is_apart)
         {
             self.compared_at = cx.now;
             let connected = Vec::from_iter(cx.conns.archives().map(|(_, open)| open.peer));

@@ -51,7 +51,11 @@ impl Links {
             self.due.entry(producer).or_insert((cx.now + GRACE, FIRST_PAUSE));
         }
         self.open.retain(|_, question| cx.now < question.asked_at + QUERY_SILENCE);
-        let due = self.due.iter().filter(|(_, (at, _))| *at <= cx.now).map(|(&producer, &(_, pause))| (producer, pause));
+        let due = self
+            .due
+            .iter()
+            .filter(|(_, (at, _))| *at <= cx.now)
+            .map(|(&producer, &(_, pause))| (producer, pause));
         for (producer, pause) in Vec::from_iter(due.take(AT_ONCE.saturating_sub(self.open.len()))) {
             knowledge.tidy(cx, producer);
             let Some((old, new)) = draw_pair(cx, knowledge.book.of(producer)) else {
@@ -63,7 +67,14 @@ impl Links {
         }
     }
 
-    pub fn on_pledged(&mut self, cx: &Cx, knowledge: &mut Knowledge, archive: Peer, batch: BatchRef, pledge: Pledge) {
+    pub fn on_pledged(
+        &mut self,
+        cx: &Cx,
+        knowledge: &mut Knowledge,
+        archive: Peer,
+        batch: BatchRef,
+        pledge: Pledge,
+    ) {
         let Some(question) = self.open.get_mut(&batch.producer).filter(|it| it.tip == batch) else { return };
         // A pledge says nothing of a pass that lies before its start.
         let is_proof = question.pending.contains(&archive.conn)
@@ -92,8 +103,10 @@ fn draw_pair<'a>(cx: &mut Cx, page: &'a [Verified]) -> Option<(&'a Verified, &'a
 /// Asks three of the archives that claim both tips, at random, so that no liar is always among them.
 fn ask(cx: &mut Cx, view: View, old: Run, new: &Verified) -> Option<Question> {
     let (claims, tip) = (view.follower.claims(), new.tip());
-    let has_both = |archive| claims.covers(archive, &tip) && claims.run_at(archive, tip.producer, old.end - 1).is_some();
-    let mut holders = Vec::from_iter(cx.conns.archives().filter(|(_, open)| has_both(open.peer)).map(|(conn, _)| conn));
+    let has_both =
+        |archive| claims.covers(archive, &tip) && claims.run_at(archive, tip.producer, old.end - 1).is_some();
+    let mut holders =
+        Vec::from_iter(cx.conns.archives().filter(|(_, open)| has_both(open.peer)).map(|(conn, _)| conn));
     holders.sort_by_cached_key(|_| cx.random_u32());
     let holders = holders.get(..COPIES)?;
     let question = Question { tip, old, asked_at: cx.now, pending: holders.iter().copied().collect() };

@@ -358,7 +358,13 @@ impl RollCalls {
         }
     }
 
-    pub fn on_pledged(&mut self, cx: &mut Cx, archive: Peer, batch: BatchRef, answer: Option<Pledge>) -> Handled {
+    pub fn on_pledged(
+        &mut self,
+        cx: &mut Cx,
+        archive: Peer,
+        batch: BatchRef,
+        answer: Option<Pledge>,
+    ) -> Handled {
         if let Some(pledge) = answer {
             self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
         }

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use blindmesh_links::Kind;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::Options;
@@ -44,15 +45,21 @@ pub fn check(workload: &Workload, dataset: &Dataset, options: &Options) -> Resul
         enough("memory", processes + objects as u64 * LAB_BYTES_PER_OBJECT, available)?;
     }
 
-    let needed = (gateways + archives + analysts) * FILES_PER_NODE
-        + archives * (archives + analysts) * 2
-        + SPARE_FILES;
+    // On packet links a node's connections are its own, and pass through the lab on one device.
+    let (needed, cure) = match options.links {
+        Kind::Packet => ((gateways + archives + analysts) * FILES_PER_NODE, ""),
+        Kind::Stream => (
+            (gateways + archives + analysts) * FILES_PER_NODE + archives * (archives + analysts) * 2,
+            ", or use `--links packet`",
+        ),
+    };
+    let needed = needed + SPARE_FILES;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let allowed = maximum.unwrap_or(u64::MAX);
     ensure!(
         needed <= allowed,
-        "this run needs {needed} open files, and {allowed} are allowed; raise `ulimit -Hn`"
+        "this run needs {needed} open files, and {allowed} are allowed; raise `ulimit -Hn`{cure}"
     );
     Ok(())
 }

@@ -47,13 +47,19 @@ impl Exchange {
 
     /// Asks the next archive whose alarms are not `ours`.
     pub fn tick(&mut self, cx: &mut Cx, ours: impl FnOnce(&Cx) -> PartDigest) {
-        let is_awaited = |(conn, at)| cx.conns.get(conn).is_some_and(|open| cx.now < at + PAUSE + 2 * open.rtt.min(4 * PAUSE));
+        let is_awaited = |(conn, at)| {
+            cx.conns.get(conn).is_some_and(|open| cx.now < at + PAUSE + 2 * open.rtt.min(4 * PAUSE))
+        };
         if self.unasked.is_empty() || self.latest.is_some_and(is_awaited) {
             return;
         }
         let ours = ours(cx);
-        let is_needed = |digest: PartDigest| digest != ours && self.asked.values().filter(|&&it| it == Some(digest)).count() < ASKED;
-        if let Some((conn, digest)) = std::iter::from_fn(|| self.unasked.pop_first()).find(|it| is_needed(it.1)) {
+        let is_needed = |digest: PartDigest| {
+            digest != ours && self.asked.values().filter(|&&it| it == Some(digest)).count() < ASKED
+        };
+        if let Some((conn, digest)) =
+            std::iter::from_fn(|| self.unasked.pop_first()).find(|it| is_needed(it.1))
+        {
             self.ask(cx, conn, Some(digest));
         }
     }

@@ -118,7 +118,9 @@ impl Known {
         if kept.is_none_or(|kept| kept.rank(now) <= visit.rank(now)) {
             *kept = Some(visit);
         }
-        self.is_our_visitor &= self.visits().any(|ours| ours.rank(now) > visit.rank(now));
+        if self.visits().all(|known| known.rank(now) <= visit.rank(now)) {
+            self.is_our_visitor = false;
+        }
     }
 
     fn relayed(&self, gateway: MachineId, now: Now) -> impl Iterator<Item = RelayedReport> {

@@ -19,7 +19,7 @@ fn play(kit: &Kit, schedule: &mut Schedule, syncs: u32, outcome: Asked) -> Vec<V
 
 fn admit_archives(kit: &mut Kit, count: usize) {
     let requests = (0..count).map(|number| kit::request(&format!("more-{number}"), Role::Archive));
-    kit.roster.admit(&kit::signer(ADMIN), &Vec::from_iter(requests), false).unwrap();
+    kit.admit_beyond_limits(ADMIN, requests);
 }
 
 #[track_caller]
@@ -36,6 +36,17 @@ fn thirty_archives_are_heard_in_six_syncs_for_five_answers_each() {
     let played = play(&kit, &mut schedule, 100, Asked::Heard);
     assert_asked_every(TURNS as usize, kit.roster.addresses(), &played);
     assert!(played.iter().all(|witnesses| witnesses.len() <= 5));
+}
+
+#[test]
+fn a_sync_asks_for_no_more_answers_among_120_archives_than_among_thirty() {
+    for (archives, most) in [(60, 5), (120, 5), (300, 13)] {
+        let (mut kit, mut schedule) = (Kit::new(ME), Schedule::default());
+        admit_archives(&mut kit, archives - ARCHIVES.len());
+        let played = play(&kit, &mut schedule, 100, Asked::Heard);
+        assert_asked_every(TURNS_AFTER_DIAL as usize, kit.roster.addresses(), &played);
+        assert!(played.iter().all(|witnesses| witnesses.len() <= most), "{archives} archives");
+    }
 }
 
 #[test]
