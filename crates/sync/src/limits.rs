@@ -181,6 +181,8 @@ pub const RUNS_ASSURED: usize = 8;
 pub const RUNS_PER_LIST: usize = 65_536;
 /// What a producer usually takes in a have-list: itself, and a run for each of two or three logs.
 pub const USUAL_ENTRIES: usize = 4;
+/// All honest lists together have no more different runs than so many usual ones.
+pub const USUAL_VARIETY: usize = 8;
 /// Runs in all the have-lists that are relayed to us, and again in those that we remember relaying.
 /// There is room for a usual list of each archive that only dials, on top of that.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;

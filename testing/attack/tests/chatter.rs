@@ -130,7 +130,7 @@ fn a_gateway_that_keeps_writing_is_announced_once_in_a_while_and_no_write_looks_
         let others = mesh.statuses().into_iter().filter(|it| it.objects.held < written);
         assert!(others.into_iter().all(|it| it.objects.below_three == 0));
     }
-    assert_eq!(count(&heard, |it| matches!(it, Message::Announcements(_))), 7 * 6);
+    assert_eq!(count(&heard, |it| matches!(it, Message::Announcements(_))), 7 * 40 / 8);
     assert!(mesh.time_until(|it| it.copies[8] == 40 && it.alerts.is_empty()) <= 2 * HEARTBEAT);
 }
 

@@ -42,7 +42,7 @@ class Record:
     """`grants` and `trusts` go by machine. What the deed does not have is empty."""
 
     def __init__(self, mesh, data):
-        require(len(data) <= 524288, "out-of-bounds")
+        require(len(data) <= 901120, "out-of-bounds")
         fields = Fields(data)
         layout = fields.uint(8)
         require(layout in (1, 2), "unknown-version")
@@ -58,6 +58,7 @@ class Record:
         self.sealing_key, self.grants, self.trusts, self.objects, self.machines = None, {}, {}, [], []
         self.parted, self.choice = [], None
         self._read_deed(*array(deed, 4))
+        require(len(data) <= 524288 or self.deed == Deed.RESTATE, "out-of-bounds")
         require(layout == 2 or self.deed < Deed.SETTLE, "malformed")
         if hidden is not None:
             require(self.deed == Deed.RESTORE and not self.objects, "malformed")

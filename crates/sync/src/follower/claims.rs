@@ -18,7 +18,9 @@ use crate::Fault;
 use crate::Now;
 use crate::alerts::Faults;
 use crate::cx::Cx;
-use crate::limits::{EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS};
+use crate::limits::{
+    EXTRA_CLAIMS, HEARSAY_RUNS, LIVE_AFTER_CLOSE, LIVE_FOR, ORDINARY_CLAIMS, STRANDED_RUNS, USUAL_VARIETY,
+};
 use crate::peers::Conn;
 use crate::wire::{Overlaps, ProducerRuns};
 
@@ -330,7 +332,16 @@ impl Claims {
 
     /// If lists that are much longer than ours take too much memory between them, forgets the longest, and says whose
     /// it was. None is cut short, since it would then pass for all that its archive has.
-    pub fn shed_longest(&mut self, me: MachineId, our_entries: usize) -> Option<MachineId> {
+    ///
+    /// Ours may be empty. So a list may also have the `usual_entries`, as long as the lists have most of their runs in common.
+    pub fn shed_longest(
+        &mut self,
+        me: MachineId,
+        our_entries: usize,
+        usual_entries: usize,
+    ) -> Option<MachineId> {
+        let are_alike = self.pool.runs() <= USUAL_VARIETY * usual_entries;
+        let our_entries = if are_alike { our_entries.max(usual_entries) } else { our_entries };
         let extra = |it: &Claimant| {
             let entries = it.list.entries() + it.first_list.entries() + it.placed.entries();
             entries.saturating_sub(ORDINARY_CLAIMS + 3 * our_entries)

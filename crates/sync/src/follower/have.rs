@@ -71,6 +71,10 @@ impl Pool {
         }
     }
 
+    pub fn runs(&self) -> usize {
+        self.runs
+    }
+
     pub fn drop_unused(&mut self) {
         self.entries.retain(|entry| Arc::strong_count(entry) > 1);
         self.runs = self.entries.iter().map(|entry| entry.runs.len()).sum();

@@ -65,7 +65,7 @@ mod tests {
     fn a_thiefs_archives_take_few_connections_and_push_out_no_honest_one() {
         let mut kit = Kit::new(ARCHIVES[0]);
         let thiefs = admit_by_thief(&mut kit, Role::Archive);
-        kit.roster.admit(&signer(ADMIN), &[request("far", Role::Archive)], false).unwrap();
+        kit.admit_beyond_limits(ADMIN, [request("far", Role::Archive)]);
         for name in [ARCHIVES[1], "far"].into_iter().chain(thiefs.iter().map(String::as_str)) {
             let new = Conn::new(id(name), Some(Role::Archive), kit.roster.heads().clone(), None, kit.now);
             replaced_by(&kit.cx(), &new, |_| false).unwrap().into_iter().for_each(|it| kit.disconnect(it));

@@ -24,14 +24,14 @@ use crate::wire::{self, Message, Passes, Pledge};
 use crate::{ConnId, Now, Refusal};
 
 /// The gap in a small mesh, and the least in any.
-const SHORT_GAP: Duration = Duration::from_millis(500);
+pub(super) const SHORT_GAP: Duration = Duration::from_millis(500);
 /// An upload has finished once its connection has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(1_500);
 /// Less than this is a few live writes, and no upload.
 const UPLOAD_BYTES: u64 = 16 << 10;
 
 /// The time between two announcements of a producer that keeps writing.
-pub(super) fn gap(cx: &Cx) -> Duration {
+fn gap(cx: &Cx) -> Duration {
     if cx.is_small_mesh() { SHORT_GAP } else { ANNOUNCEMENT_GAP }
 }
 

@@ -11,15 +11,15 @@ use std::time::Duration;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 
-use super::pledge::{Pledging, Wish, gap};
+use super::pledge::{Pledging, SHORT_GAP, Wish};
 use super::{Knowledge, View};
 use crate::Now;
 use crate::cx::Cx;
-use crate::limits::COPIES;
+use crate::limits::{ANNOUNCEMENT_GAP, ANNOUNCEMENT_GRACE, COPIES};
 use crate::peers::affinity;
 
 /// How long a run is left to its first archive.
-const GRACE: Duration = Duration::from_secs(2);
+const GRACE: Duration = ANNOUNCEMENT_GRACE;
 /// How long it is then left to each holder that is ahead of us, of so many at most.
 const TURN: Duration = Duration::from_secs(1);
 const TURNS: usize = 16;
@@ -41,6 +41,7 @@ struct Look {
     /// The next pause, if this look finds something that is still not announced.
     pause: Duration,
     has_waited_its_turn: bool,
+    has_waited_a_gap: bool,
 }
 
 impl Sweep {
@@ -69,7 +70,11 @@ impl Sweep {
 
     pub fn on_changed(&mut self, cx: &mut Cx, view: View, producer: MachineId) {
         match self.looks.get_mut(&producer) {
-            Some(look) if look.at > cx.now + gap(cx) + GRACE && !look.has_waited_its_turn => {
+            Some(look)
+                if look.at > cx.now + SHORT_GAP + GRACE
+                    && !look.has_waited_its_turn
+                    && !look.has_waited_a_gap =>
+            {
                 *look = Look::after(cx, view, producer, GRACE)
             }
             Some(_) => {}
@@ -87,6 +92,11 @@ impl Sweep {
         let due = self.looks.iter().filter(|(_, look)| look.at <= cx.now).map(|(&producer, _)| producer);
         for producer in Vec::from_iter(due.take(AT_ONCE)) {
             let Some(look) = self.looks.remove(&producer) else { continue };
+            if !look.has_waited_a_gap && view.follower.has_young_copies(producer) {
+                self.looks
+                    .insert(producer, Look { at: cx.now + ANNOUNCEMENT_GAP, has_waited_a_gap: true, ..look });
+                continue;
+            }
             knowledge.tidy(cx, producer);
             let unannounced =
                 Vec::from_iter(look.runs.iter().filter(|run| {
@@ -121,10 +131,11 @@ impl Look {
     fn after(cx: &Cx, view: View, producer: MachineId, pause: Duration) -> Self {
         let runs = view.follower.claims().runs(cx.me(), producer).to_vec();
         Self {
-            at: cx.now + gap(cx) + pause,
+            at: cx.now + SHORT_GAP + pause,
             runs,
             pause: (2 * pause).min(LONGEST_PAUSE),
             has_waited_its_turn: false,
+            has_waited_a_gap: false,
         }
     }
 }
