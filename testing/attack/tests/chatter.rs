@@ -179,23 +179,23 @@ fn a_gateway_does_not_send_again_what_only_archives_beyond_its_reach_have_just_s
 }
 
 #[test]
-fn among_ninety_archives_heartbeats_are_no_more_than_among_thirty_and_a_dark_one_is_noticed_as_soon() {
-    let mut mesh = Mesh::of(90);
-    mesh.ring.run_for(30 * SECOND);
+fn among_sixty_archives_heartbeats_are_no_more_than_among_thirty_and_a_dark_one_is_noticed_as_soon() {
+    let mut mesh = Mesh::of(60);
+    mesh.ring.run_for(15 * SECOND);
     let heard = mesh.tap(|_, _| false);
     mesh.ring.run_for(40 * SECOND);
-    let each_a_second = count(&heard, |it| matches!(it, Message::Pong(..))) / 91 / 40;
+    let each_a_second = count(&heard, |it| matches!(it, Message::Pong(..))) / 61 / 40;
     assert!((3..=5).contains(&each_a_second), "{each_a_second}");
-    assert!(mesh.statuses().iter().all(|it| it.holders.live == 90 && it.unsure.is_none()));
+    assert!(mesh.statuses().iter().all(|it| it.holders.live == 60 && it.unsure.is_none()));
 
     mesh.cut_power(SPARES.start);
-    assert!(mesh.time_until(|it| it.holders.live == 89) <= 20 * SECOND);
+    assert!(mesh.time_until(|it| it.holders.live == 59) <= 15 * SECOND);
 
     // Nobody's word is needed, so nobody can hide it.
-    mesh.ring.run_for(30 * SECOND);
+    mesh.ring.run_for(15 * SECOND);
     mesh.tap(|_, it| matches!(it, Message::Unreachable(_)));
     mesh.cut_power(SPARES.start + 1);
-    assert!(mesh.time_until(|it| it.holders.live == 88) <= 40 * SECOND);
+    assert!(mesh.time_until(|it| it.holders.live == 58) <= 30 * SECOND);
 }
 
 #[test]

@@ -98,9 +98,12 @@ fn nothing_is_published_under_more_concurrent_removals_than_heads_can_name() -> 
 fn peak_bytes(node: &Node) -> u64 {
     let pid = node.pid().unwrap();
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let code = status.split("RssFile:").nth(1).and_then(|rest| rest.split_whitespace().next());
+    let kib = |field| {
+        status.split(field).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    // Code that was built on a file system in memory counts as shared memory.
     let (peak, code) =
-        (Usage::of(pid).unwrap().peak_rss_kib << 10, code.unwrap().parse::<u64>().unwrap() << 10);
+        (Usage::of(pid).unwrap().peak_rss_kib << 10, (kib("RssFile:") + kib("RssShmem:")) << 10);
     if cfg!(debug_assertions) { peak.saturating_sub(code) + RELEASE_CODE_BYTES } else { peak }
 }
 

@@ -27,6 +27,8 @@ pub(super) struct ListKeepers {
     pub inquiries: Inquiries,
     absences: Absences,
     unsettled_since: Option<Now>,
+    /// Whether the list was settled when we last looked, and no roster or bulletin has come since. It spares each tick a look.
+    pub is_at_rest: bool,
 }
 
 /// What stands in the way of removing some archives without force.
@@ -125,6 +127,7 @@ impl Engine {
         }
         let since = self.list_keepers.unsettled_since.unwrap_or(self.now);
         self.list_keepers.unsettled_since = self.is_list_unsettled().then_some(since);
+        self.list_keepers.is_at_rest = self.list_keepers.unsettled_since.is_none();
         if self.role == Role::Archive {
             let (in_reach, dark) = (self.archives_in_reach(), self.dark_archives());
             let long_dark = self.list_keepers.absences.review(cx!(self), &in_reach, &dark);
@@ -148,7 +151,8 @@ impl Engine {
     }
 
     fn tick_hand_over(&mut self) {
-        if !self.is_list_unsettled() {
+        self.list_keepers.is_at_rest = self.list_keepers.is_at_rest || !self.is_list_unsettled();
+        if self.list_keepers.is_at_rest {
             return;
         }
         let has_announced_stored =

@@ -89,6 +89,7 @@ impl Engine {
     }
 
     pub(super) fn on_roster_changed(&mut self) {
+        self.list_keepers.is_at_rest = false;
         self.roll_calls.knowledge.lists.on_roster_changed(cx!(self));
         // News must not sit in a connection that died silently.
         self.conns.archive_ids().into_iter().for_each(|conn| self.follower.ping(cx!(self), conn));

@@ -79,7 +79,12 @@ fn with_a_pledge() -> (Node, Peer, MachineId) {
     let changes = vec![ProducerRuns { producer, runs: vec![run(0, 10)] }];
     node.take(holder, vec![Message::Have { changes, fresh: true, of: None }]);
     node.hear(holder);
-    node.follower.on_announced(&mut node.kit.cx(), &|_| [0..20].into(), producer, &[(holder.id, run(0, 20))]);
+    node.follower.on_announced(
+        &mut node.kit.cx(),
+        &|_| Default::default(),
+        producer,
+        &[(holder.id, run(0, 20))],
+    );
     node.kit.advance(SECOND);
     (node, holder, producer)
 }

@@ -1,6 +1,7 @@
 //! A have-list: all that one archive claims to hold.
 
 use std::borrow::Borrow;
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -155,9 +156,12 @@ impl HaveList {
 
     /// What turns `old` into this list.
     pub fn changes_since(&self, old: &Self) -> Vec<ProducerRuns> {
-        let gone = old.producers().filter(|producer| !self.runs.contains(producer));
-        let changed = self.producers().filter(|&producer| self.runs(producer) != old.runs(producer));
-        gone.chain(changed).map(|producer| self.entry(producer)).collect()
+        let gone = old.runs.iter().filter(|&entry| !self.runs.contains(entry));
+        let changed =
+            self.runs.iter().filter(|&entry| old.runs.get(entry).is_none_or(|before| before.0 != entry.0));
+        let gone = BTreeSet::from_iter(gone.map(|entry| entry.0.producer));
+        let changed = BTreeSet::from_iter(changed.map(|entry| entry.0.producer));
+        gone.into_iter().chain(changed).map(|producer| self.entry(producer)).collect()
     }
 
     pub fn entry(&self, producer: MachineId) -> ProducerRuns {

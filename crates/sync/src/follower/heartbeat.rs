@@ -134,6 +134,12 @@ impl Flow {
 }
 
 impl Pings {
+    fn hurry(&mut self, pause: Duration) {
+        if let Some(last) = self.answered.filter(|_| self.unanswered.is_empty()) {
+            self.next_ping = self.next_ping.min(last.at + pause);
+        }
+    }
+
     fn is_prompt(&self, now: Now) -> bool {
         self.was_prompt && self.unanswered.front().is_none_or(|(_, asked)| now < asked.at + SILENCE)
     }
@@ -198,14 +204,9 @@ impl Heartbeats {
         }
     }
 
-    /// There is reason to doubt the archives on some connections, so they are asked as soon as in a small mesh.
-    pub fn watch_closely(&mut self, is_meant: impl Fn(ConnId) -> bool) {
-        for (_, pings) in
-            self.pings.iter_mut().filter(|(conn, pings)| is_meant(**conn) && pings.unanswered.is_empty())
-        {
-            pings.next_ping =
-                pings.next_ping.min(pings.answered.map_or(Now::ZERO, |last| last.at + HEARTBEAT));
-        }
+    /// There is reason to doubt an archive, so it is asked again once its last heartbeat is this old.
+    pub fn hurry(&mut self, conn: ConnId, pause: Duration) {
+        self.pings.entry(conn).and_modify(|pings| pings.hurry(pause));
     }
 
     /// Whether marks may come now for this ping. They may only once.
@@ -321,7 +322,7 @@ impl Heartbeats {
             let heard_at = if is_last_chance { Now::ZERO } else { open.heard_at };
             if asked.is_some_and(|at| cx.now > at.max(heard_at) + allowed) {
                 cx.close(conn, false);
-                self.watch_closely(|_| true);
+                self.pings.values_mut().for_each(|pings| pings.hurry(HEARTBEAT));
             }
         }
     }

@@ -165,13 +165,12 @@ impl Schedule {
     pub fn note(&mut self, address: &Address, outcome: Outcome) {
         let Some(turn) = self.turns.get_mut(&fingerprint(address)) else { return };
         turn.is_cheap = matches!(outcome, Outcome::Heard).then_some(true);
+        let least_if_silent = self.cheap_wait.max(2 * TURNS);
         turn.wait = match outcome {
             Outcome::Heard => self.cheap_wait,
             Outcome::CutShort if turn.wait > 0 => 0,
             Outcome::Dialled | Outcome::CutShort => TURNS_AFTER_DIAL,
-            Outcome::Silent => {
-                turn.wait.saturating_mul(2).clamp(2 * TURNS, TURNS_AFTER_DIAL).max(self.cheap_wait)
-            }
+            Outcome::Silent => turn.wait.saturating_mul(2).clamp(least_if_silent, TURNS_AFTER_DIAL),
         };
         // The latest sync within that wait which keeps the address's place among its neighbours.
         let latest = self.sync + u64::from(turn.wait);

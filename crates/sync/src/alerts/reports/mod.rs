@@ -321,7 +321,11 @@ impl Reports {
         runs: &RunsOf,
     ) -> impl Iterator<Item = MachineId> {
         let has_it = move |gateway: &MachineId| self.faults_of(*gateway, roster, runs).contains(fault);
-        self.gateways.keys().copied().filter(has_it)
+        let signed_for_it = self
+            .gateways
+            .iter()
+            .filter(move |(_, known)| known.alarm.is_some_and(|it| it.faults.contains(fault)));
+        signed_for_it.map(|(&gateway, _)| gateway).filter(has_it)
     }
 
     /// An admin's write-off ends the alert of a loss, since its card may never be heard from again.
