@@ -6,8 +6,9 @@ use std::sync::Arc;
 use blindmesh_seal::{MachineId, RecordId, SealingKey, saturating_u32};
 
 use crate::limits::{
-    FIRST_MACHINES_DISCOUNT_BYTES, MACHINE_OVERHEAD_BYTES, MAX_MEMBERS, PAIR_BYTES, PREDECESSOR_BYTES,
-    PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_CHECKS_PER_BYTE, REMOVAL_PAIRS_PER_BYTE,
+    FIRST_MACHINES_DISCOUNT_BYTES, FURTHER_MACHINE_BYTES, MACHINE_OVERHEAD_BYTES, MAX_MEMBERS, PAIR_BYTES,
+    PREDECESSOR_BYTES, PROFILE_OVERHEAD_BYTES, RECORD_OVERHEAD_BYTES, REMOVAL_CHECKS_PER_BYTE,
+    REMOVAL_PAIRS_PER_BYTE,
 };
 use crate::past::{Index, Past};
 use crate::{Deed, Error, Profile, Record, Role};
@@ -306,7 +307,9 @@ impl Graph {
                 self.record_bytes += MACHINE_OVERHEAD_BYTES + PAIR_BYTES * self.named(&machine.name).count();
                 let (predecessors, grants) = self.predecessors(machine, past);
                 self.record_bytes += PREDECESSOR_BYTES * predecessors.len() + grants;
-                if self.names.len() < MAX_MEMBERS && machine.address.is_none() {
+                if self.names.len() >= MAX_MEMBERS {
+                    self.record_bytes += FURTHER_MACHINE_BYTES;
+                } else if machine.address.is_none() {
                     self.record_bytes -= FIRST_MACHINES_DISCOUNT_BYTES;
                 }
                 let name = (name_hash(&machine.name), grant.profile);

@@ -36,6 +36,9 @@ pub const MACHINE_OVERHEAD_BYTES: usize = 400;
 /// The first [`MAX_MEMBERS`] weigh this much less, unless they have an address. A gateway's memory has room set aside for them.
 pub const FIRST_MACHINES_DISCOUNT_BYTES: usize = 440;
 
+/// Each further one weighs this much more, since little of that memory is left.
+pub const FURTHER_MACHINE_BYTES: usize = 1_000;
+
 /// What a pair weighs whose one half is checked against the other: two admissions of one key or of one name, or a record
 /// and an appointment. Their number can grow with the square of the records', so this bounds the time that a roster takes.
 pub const PAIR_BYTES: usize = 2;
