@@ -71,12 +71,21 @@ impl Announcement {
         self.batch.producer
     }
 
+    pub fn tip(&self) -> BatchRef {
+        self.batch
+    }
+
     pub fn run(&self) -> Run {
         Run { start: self.start, end: self.batch.end(), base: None, tip: self.batch.id }
     }
 
     pub fn announced(&self) -> Announced {
         Announced { run: self.run(), holders: self.sent.pledges.map(|it| it.signer) }
+    }
+
+    /// Its three archives, each with as much of the run as it has pledged.
+    pub fn pledged_runs(&self) -> Vec<(MachineId, Run)> {
+        self.sent.pledges.iter().map(|it| (it.signer, Run { start: it.start, ..self.run() })).collect()
     }
 
     /// Whether a writer made the batch, and archives pledge it. Any of them may have left since.
@@ -94,6 +103,11 @@ impl Announcement {
     /// Whether its positions include those of a run. The two may still be sides of a fork.
     pub fn spans(&self, run: &Run) -> bool {
         self.start <= run.start && run.end <= self.batch.end()
+    }
+
+    /// The same, if it also goes further.
+    pub fn outgrows(&self, run: &Run) -> bool {
+        self.spans(run) && run.end < self.batch.end()
     }
 
     /// Whether whoever has our run has this one too: we span it, and hashes link our tip to its tip.
