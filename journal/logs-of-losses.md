@@ -52,4 +52,11 @@ We first let a suspect account say nothing, like any suspect batch. A tester the
 So did a loss that came while `remove` asked, or by courier afterwards. That was [W54](bug-W54-removal-forgets-a-loss.md) again, and its rule is back: such an account adds its holes, and takes none away. The price is that a thief's account, if an archive takes it,
 stops that station's reads until an admin writes it off. A suspect version costs the same for one name.
 
-One case is unchecked. A log of losses whose first accounts are trusted counts as a whole, with any that a thief has added to it.
+That rule went by runs, and left two ways to hide a true loss. A log whose first accounts were trusted counted as a whole, with any that a thief had added. And a cut-off trusts every account, since none has a time.
+A later account can take back an earlier one in three ways: it calls the positions unused, it leaves out what was unread, or 64 empty ones push the true one out of what is read.
+
+| | |
+|---|---|
+| A cut-off trusts no account | It mends half. Its accounts would also count as suspect objects, and fall under the archives' cap. |
+| Ignore `unused` for every machine that is out | It mends one way of three, and retiring an honest gateway could stop reads. |
+| **Read each account that could be a thief's by itself, without its `unused`** | Chosen. No account can then weaken another. The first 64 are read, since a thief's come after the gateway's own, and the last. After a cut-off an admin may have to write off a gap that never held an object. |

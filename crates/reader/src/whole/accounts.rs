@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::{Account, Batch, Dot, Missed};
+use blindmesh_roster::{Roster, Tip};
+use blindmesh_seal::{Account, Batch, Dot, MachineId, Missed};
 use blindmesh_store::Run;
 use rangemap::RangeSet;
 
@@ -10,6 +11,54 @@ use super::holes::Log;
 
 /// How many accounts of one log are read. Each repeats the last losses, and an earlier one shows as a hole anyway.
 const MOST_READ: usize = 64;
+
+/// A producer's logs of losses, by who can have signed them.
+#[derive(Default)]
+pub(super) struct Accounts {
+    /// The last run of each log, as far as it is the machine's own.
+    pub honest: Vec<Run>,
+    /// The accounts that a thief could have signed, less their word that any position was unused.
+    pub unsure: Vec<Account>,
+}
+
+impl Accounts {
+    /// `runs` are those that are trusted at least in part, and `suspect` the other logs of losses.
+    pub fn sort(log: &impl Log, (roster, producer): (&Roster, MachineId), runs: &[Run], suspect: &[Run]) -> Self {
+        let logs = Vec::from_iter(runs.iter().chain(suspect).copied().filter(Run::is_of_losses));
+        let Some(mut tips) = roster.trusted(producer) else {
+            return Self { honest: last_of(&logs), unsure: Vec::new() };
+        };
+        // A cut-off names every account, since an account has no time by which to tell the thief's.
+        if roster.narrowest_cutoff(producer).is_some() {
+            tips.clear();
+        }
+        let (mut honest, mut unsure) = (Vec::<Run>::new(), Vec::new());
+        let mut latest_first = logs;
+        latest_first.sort_unstable_by_key(|run| std::cmp::Reverse(run.start));
+        for run in latest_first {
+            let is_gone_on_from = honest.iter().any(|later| later.base == Some(run.tip));
+            let is_named = |batch: &Batch| tips.iter().any(|tip: &Tip| tip.id == batch.id());
+            let chain = Vec::from_iter(backwards(log, &run).take_while(|batch| batch.first() >= run.start));
+            let beyond = if is_gone_on_from { 0 } else { chain.iter().take_while(|it| !is_named(it)).count() };
+            honest.extend(chain.get(beyond).map(|last| Run { end: last.end(), tip: last.id(), ..run }));
+            // A thief can sign any number, but only after the machine's own.
+            let first_and_last = chain[..beyond].iter().rev().take(MOST_READ).chain(chain[..beyond].first());
+            let accounts = first_and_last.filter_map(Batch::account);
+            unsure.extend(accounts.map(|account| Account { unused: Vec::new(), ..account.clone() }));
+        }
+        Self { honest: last_of(&honest), unsure }
+    }
+}
+
+fn last_of(runs: &[Run]) -> Vec<Run> {
+    runs.iter().copied().filter(|run| run.is_last_among(runs)).collect()
+}
+
+/// A run's batches, and those that lead up to it.
+fn backwards(log: &impl Log, run: &Run) -> impl Iterator<Item = Batch> {
+    let at = |id, end: u64| log.batches_at(end - 1).into_iter().find(|batch| batch.id() == id);
+    std::iter::successors(at(run.tip, run.end), move |it: &Batch| at(it.prev()?, it.first()))
+}
 
 /// The sum of one producer's accounts, less what has come since.
 #[derive(Default)]
@@ -43,16 +92,15 @@ impl Named {
 }
 
 impl Told {
-    /// `unsent` are accounts that no run has.
-    pub fn of(log: &impl Log, runs: &[Run], unsent: &[Account]) -> Self {
-        let (mut told, listed) = (Self::default(), runs.iter().map(Run::positions).collect::<RangeSet<_>>());
-        for run in runs.iter().filter(|run| run.is_of_losses() && run.is_last_among(runs)) {
-            let at = |id, end: u64| log.batches_at(end - 1).into_iter().find(|batch| batch.id() == id);
-            let chain = std::iter::successors(at(run.tip, run.end), |it: &Batch| at(it.prev()?, it.first()));
-            let accounts = Vec::from_iter(chain.take(MOST_READ).filter_map(|batch| batch.account().cloned()));
+    /// The sum of the `logs` that end with these runs, and of `single` accounts.
+    pub fn of(log: &impl Log, of_objects: &[Run], logs: &[Run], single: &[Account]) -> Self {
+        let (mut told, listed) = (Self::default(), RangeSet::from_iter(of_objects.iter().map(Run::positions)));
+        for run in logs {
+            let chain = backwards(log, run).take(MOST_READ);
+            let accounts = Vec::from_iter(chain.filter_map(|batch| batch.account().cloned()));
             told.add(log, &listed, &accounts);
         }
-        for account in unsent {
+        for account in single {
             told.add(log, &listed, std::slice::from_ref(account));
         }
         told.given_up = told.lost.clone();
@@ -96,5 +144,76 @@ impl Told {
         if !self.named.iter().any(is_known) {
             self.named.push(named);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_roster::{Request, Role, Trust};
+    use blindmesh_seal::{BatchId, Capsule, CapsuleId, EraId, MachineKey, MeshId, SealingKey, Signer};
+
+    use super::*;
+    use crate::whole::all_holes;
+
+    struct Signed(Vec<Batch>);
+
+    impl Log for Signed {
+        fn has(&self, batch: BatchId, _: u64) -> bool {
+            self.0.iter().any(|it| it.id() == batch)
+        }
+
+        fn batches_at(&self, position: u64) -> Vec<Batch> {
+            self.0.iter().filter(|it| it.first() == position).cloned().collect()
+        }
+
+        fn last_era(&self, _: &Run) -> Option<EraId> {
+            None
+        }
+
+        fn capsule(&self, _: CapsuleId) -> Option<Capsule> {
+            None
+        }
+    }
+
+    /// The holes of a gateway that signed these accounts, and whose removal names the first few.
+    fn holes(accounts: &[Account], named: usize, is_cutoff: bool) -> Vec<(u64, u64)> {
+        let (key, sealing) = (|it| MachineKey::from_seed([it; 32]), |it| SealingKey::from_seed(&[it; 32]));
+        let signer = |it| Signer::new(key(it), MeshId::of(key(0).id(), &sealing(0)));
+        let admin = Request::new(&key(1), Role::Analyst, "admin", None, None, Some(sealing(1))).unwrap();
+        let gateway = Request::new(&key(2), Role::Gateway, "gauge", None, None, None).unwrap();
+        let mut roster = Roster::found(&signer(0), sealing(0), &admin).unwrap();
+        roster.admit(&signer(1), &[gateway], false).unwrap();
+        let mut log = Vec::<Batch>::new();
+        for account in accounts {
+            log.push(account.sign(&signer(2), 0, log.last()));
+        }
+        let (start, last, named) = (log[0].first(), &log[log.len() - 1], &log[named - 1]);
+        let tips = [Tip { start, end: named.end(), id: named.id() }].into();
+        let remove = if is_cutoff { Roster::cut_off } else { Roster::remove };
+        remove(&mut roster, &signer(1), vec![Trust { machine: key(2).id(), tips }]).unwrap();
+        let run = Run { start, end: last.end(), base: None, tip: last.id() };
+        let holes = all_holes(&Signed(log), (&roster, key(2).id()), &[run], &[], &[]);
+        holes.iter().map(|hole| (hole.positions.start, hole.positions.end)).collect()
+    }
+
+    fn stretch(positions: Range<u64>) -> Vec<Range<u64>> {
+        vec![positions]
+    }
+
+    #[test]
+    fn a_thiefs_accounts_take_back_nothing_that_the_gateway_had_told() {
+        let honest = Account { lost: stretch(3..4), unread: stretch(5..6), ..Account::default() };
+        let denial = Account { unused: stretch(0..9), ..Account::default() };
+        for thiefs in [vec![denial], vec![Account::default(); 3 * MOST_READ]] {
+            let accounts = [std::slice::from_ref(&honest), &thiefs].concat();
+            assert_eq!(holes(&accounts, 1, false), [(3, 4), (5, 6)]);
+            assert_eq!(holes(&accounts, accounts.len(), true), [(3, 4), (5, 6)]);
+        }
+    }
+
+    #[test]
+    fn a_gateway_that_was_not_stolen_keeps_its_last_word() {
+        let unread = Account { unread: stretch(5..6), ..Account::default() };
+        assert_eq!(holes(&[unread, Account { unused: stretch(5..6), ..Account::default() }], 2, false), []);
     }
 }

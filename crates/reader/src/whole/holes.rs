@@ -3,7 +3,7 @@
 //! A gateway sends its newest objects first, in a batch that names the one before it, which is yet to come.
 //! After objects that its disk failed to read there is no such batch to name. So the batch after a hole says
 //! whether the hole is backlog. Its log of losses says what else is missing, and whether that has been given up.
-//! A thief can sign a batch anywhere, so what is suspect explains no hole. But a suspect account may be true, so it adds its own.
+//! A thief can sign a batch anywhere, so what may be a thief's explains no hole. But such an account may be true, so it adds its own.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use blindmesh_store::Run;
 use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
 
-use super::accounts::{Named, Told};
+use super::accounts::{Accounts, Named, Told};
 use super::outboxes::Outboxes;
 use super::write_off::{EarlierWriteOffs, Loss, are_written_off, ids_of};
 use super::{Absence, Absent, Doubt, Doubts};
@@ -124,14 +124,14 @@ pub(crate) fn all_holes(
     suspect: &[Run],
 ) -> Vec<Hole> {
     let of_objects = Vec::from_iter(runs.iter().copied().filter(|run| !run.is_of_losses()));
-    let (told, outboxes) = (Told::of(log, runs, unsent), Outboxes::of(log, &of_objects));
+    let outboxes = Outboxes::of(log, &of_objects);
+    let accounts = Accounts::sort(log, (roster, producer), runs, suspect);
     let mut holes = holes_of_log(log, &of_objects, &outboxes, roster.member(producer).is_none());
     holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
-    let mut holes = with_accounts(holes, &told, &outboxes);
+    let mut holes = with_accounts(holes, &Told::of(log, &of_objects, &accounts.honest, unsent), &outboxes);
     // Each by itself, so that a thief's takes nothing from an honest one.
-    for last in suspect.iter().filter(|run| run.is_last_among(suspect)) {
-        let told = Told::of(log, &[&of_objects[..], &[*last]].concat(), &[]);
-        for hole in with_accounts(Vec::new(), &told, &outboxes) {
+    for account in accounts.unsure {
+        for hole in with_accounts(Vec::new(), &Told::of(log, &of_objects, &[], &[account]), &outboxes) {
             if !holes.contains(&hole) {
                 holes.push(hole);
             }
@@ -385,12 +385,13 @@ pub(crate) fn doubts_about(
     holes: &[Hole],
     why: impl Fn(&Hole) -> Absence,
 ) -> Vec<Doubt> {
-    let mut absent = BTreeMap::new();
+    let (mut absent, mut counted) = (BTreeMap::new(), BTreeSet::new());
     for hole in holes {
         // The batch after a loss shows that at least its last object was never sent.
         let sure = hole.may_be_on_the_dark.then_some(u64::from(hole.fate == Fate::Lost));
         let entry = absent.entry((why(hole), sure == Some(0)));
         let entry = entry.or_insert_with(|| Absent::new(roster, producer, why(hole)));
+        let before = entry.objects;
         entry.is_only_told = !hole.is_shown && (entry.is_only_told || entry.objects == 0);
         entry.add_named(&hole.named);
         entry.perhaps_replicated += sure.map_or(0, |sure| hole.len() - sure);
@@ -398,6 +399,10 @@ pub(crate) fn doubts_about(
             entry.objects += hole.len();
         } else {
             entry.add_hole(hole.positions.clone(), hole.next_outbox);
+        }
+        // Accounts that are read one by one can each tell of the same objects.
+        if !counted.insert((why(hole), sure == Some(0), hole.positions.start, hole.positions.end)) {
+            entry.objects = before;
         }
     }
     absent.into_values().filter_map(|absent| absent.located_in(runs).into_doubt()).collect()
