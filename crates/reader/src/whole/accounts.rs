@@ -23,7 +23,12 @@ pub(super) struct Accounts {
 
 impl Accounts {
     /// `runs` are those that are trusted at least in part, and `suspect` the other logs of losses.
-    pub fn sort(log: &impl Log, (roster, producer): (&Roster, MachineId), runs: &[Run], suspect: &[Run]) -> Self {
+    pub fn sort(
+        log: &impl Log,
+        (roster, producer): (&Roster, MachineId),
+        runs: &[Run],
+        suspect: &[Run],
+    ) -> Self {
         let logs = Vec::from_iter(runs.iter().chain(suspect).copied().filter(Run::is_of_losses));
         let Some(mut tips) = roster.trusted(producer) else {
             return Self { honest: last_of(&logs), unsure: Vec::new() };
@@ -39,7 +44,8 @@ impl Accounts {
             let is_gone_on_from = honest.iter().any(|later| later.base == Some(run.tip));
             let is_named = |batch: &Batch| tips.iter().any(|tip: &Tip| tip.id == batch.id());
             let chain = Vec::from_iter(backwards(log, &run).take_while(|batch| batch.first() >= run.start));
-            let beyond = if is_gone_on_from { 0 } else { chain.iter().take_while(|it| !is_named(it)).count() };
+            let beyond =
+                if is_gone_on_from { 0 } else { chain.iter().take_while(|it| !is_named(it)).count() };
             honest.extend(chain.get(beyond).map(|last| Run { end: last.end(), tip: last.id(), ..run }));
             // A thief can sign any number, but only after the machine's own.
             let first_and_last = chain[..beyond].iter().rev().take(MOST_READ).chain(chain[..beyond].first());
@@ -94,7 +100,8 @@ impl Named {
 impl Told {
     /// The sum of the `logs` that end with these runs, and of `single` accounts.
     pub fn of(log: &impl Log, of_objects: &[Run], logs: &[Run], single: &[Account]) -> Self {
-        let (mut told, listed) = (Self::default(), RangeSet::from_iter(of_objects.iter().map(Run::positions)));
+        let (mut told, listed) =
+            (Self::default(), RangeSet::from_iter(of_objects.iter().map(Run::positions)));
         for run in logs {
             let chain = backwards(log, run).take(MOST_READ);
             let accounts = Vec::from_iter(chain.filter_map(|batch| batch.account().cloned()));

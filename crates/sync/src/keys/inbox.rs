@@ -2,7 +2,7 @@
 //!
 //! They come by the thousand, and each takes a signature check and several look-ups. Nobody is waiting
 //! for one, so they are taken a few at a time, and receipts pass in between. What is dropped from here
-//! is pulled later.
+//! is asked for later.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -54,9 +54,6 @@ struct Queue {
 struct Lot {
     notes: Vec<Bytes>,
     bytes: usize,
-    /// The step of the pull that asked for them, which goes on once they are taken.
-    pull: Option<u64>,
-    has_news: bool,
 }
 
 impl Inbox {
@@ -90,27 +87,18 @@ impl Inbox {
         Some((conn, notes.split_off(notes.len().saturating_sub(STEP_NOTES))))
     }
 
-    /// Ends a step. Returns its lot, if that is finished.
-    fn end_step(&mut self, conn: ConnId, had_news: bool) -> Option<Lot> {
-        let queue = self.queues.get_mut(&conn)?;
-        queue.lots.front_mut()?.has_news |= had_news;
-        let lot = queue.lots.pop_front_if(|lot| lot.notes.is_empty())?;
-        queue.bytes -= lot.bytes;
+    /// Ends a step, and lets go of its lot if that is finished.
+    fn end_step(&mut self, conn: ConnId) {
+        let Some(queue) = self.queues.get_mut(&conn) else { return };
+        queue.bytes -= queue.lots.pop_front_if(|lot| lot.notes.is_empty()).map_or(0, |lot| lot.bytes);
         if queue.lots.is_empty() {
             self.forget(conn);
         }
-        Some(lot)
     }
 }
 
 impl Keys {
-    pub(super) fn queue_notes(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        notes: Vec<Bytes>,
-        pull: Option<u64>,
-    ) -> Handled {
+    pub(super) fn queue_notes(&mut self, cx: &mut Cx, conn: ConnId, notes: Vec<Bytes>) -> Handled {
         if notes.len() > NOTES_PER_MESSAGE {
             return Err(Refusal::TooMuch);
         }
@@ -121,7 +109,7 @@ impl Keys {
             let notes = notes.iter().map(|note| Bytes::copy_from_slice(note)).collect();
             let queue = queues.entry(conn).or_default();
             queue.bytes += bytes;
-            queue.lots.push_back(Lot { notes, bytes, pull, has_news: false });
+            queue.lots.push_back(Lot { notes, bytes });
             if self.inbox.is_due(cx) {
                 cx.wake_by(cx.now);
             }
@@ -152,9 +140,7 @@ impl Keys {
         if had_news {
             self.inbox.progress_at = Some(cx.now);
         }
-        if let Some(Lot { pull: Some(step), has_news, .. }) = self.inbox.end_step(conn, had_news) {
-            self.after_given_notes(cx, conn, step, has_news);
-        }
+        self.inbox.end_step(conn);
         if self.inbox.is_empty() && !self.are_durable() {
             cx.commit_now();
         }

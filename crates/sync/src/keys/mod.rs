@@ -3,13 +3,14 @@
 //! Only *live* notes spread by themselves. What the roster has made stale travels only beside a
 //! capsule that has nothing else to open it, so whatever has been erased stays erased.
 //!
-//! - `take` decides what is stored, and `pull` finds what a peer has and we lack.
+//! - `take` decides what is stored, `pull` finds the envelopes that a peer has and we lack, and `fellows` the rewraps.
 //! - `room` bounds the envelopes.
 //! - `early`, `relay` and `refused` keep a generation's envelopes with its record.
 //! - `inbox` keeps a flood of rewraps from holding up receipts.
 //! - `retire` tracks each capsule from "a removed laptop could open this" to "erased".
 
 mod early;
+mod fellows;
 mod inbox;
 mod pull;
 mod refused;
@@ -28,6 +29,7 @@ use blindmesh_roster::{Role, Roster};
 use blindmesh_seal::{CapsuleId, GenerationId, MachineId, Note, NoteId, RecordId, Subject};
 use blindmesh_store::WriteNumber;
 
+use self::fellows::Rounds;
 use self::inbox::Inbox;
 use self::pull::Pull;
 use self::refused::Refused;
@@ -40,11 +42,11 @@ use self::tree::Tree;
 pub(crate) use take::{NoteSource, has_sure_keys, keyed, take_bare_capsule, unkeyed_capsules, unkeyed_runs};
 
 use crate::cx::Cx;
-use crate::follower::note_damage;
+use crate::follower::{Claims, note_damage};
 use crate::limits::{NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, SUBTREES_PER_MESSAGE};
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{NoteMessage, Topic};
+use crate::wire::NoteMessage;
 use crate::{ConnId, Refusal};
 
 /// This part's right to write to the store.
@@ -53,7 +55,6 @@ const WRITES: Writes = Writes(());
 
 #[derive(Default)]
 pub(crate) struct Keys {
-    is_caught_up: bool,
     envelopes: Tree,
     /// The stored envelopes, for while the index is being rebuilt.
     last_read: Vec<Note>,
@@ -64,8 +65,9 @@ pub(crate) struct Keys {
     spread: Vec<RecordId>,
     /// What an analyst last heard was left to rewrap and to erase, and the generation that was current then.
     heard: Option<(GenerationId, u64, u64)>,
-    /// Empty, except on an archive.
-    rewraps: Tree,
+    /// The generation under which archives that hold all the data between them have had nothing left to rewrap.
+    ended: Option<GenerationId>,
+    rounds: Rounds,
     /// The last write of a note, until it is durable. Meanwhile, nothing is reported or erased.
     written: Option<WriteNumber>,
     /// Envelopes that came ahead of their generation's record.
@@ -77,6 +79,7 @@ pub(crate) struct Keys {
     unreviewed: BTreeSet<CapsuleId>,
     unstored: Vec<Note>,
     unanswered: BTreeMap<ConnId, (u64, Vec<NoteId>)>,
+    rewraps_unanswered: BTreeMap<ConnId, Vec<CapsuleId>>,
     inbox: Inbox,
     retirement: Retirement,
 }
@@ -84,13 +87,6 @@ pub(crate) struct Keys {
 impl Keys {
     fn waits_for_disk(&self) -> bool {
         !self.unreviewed.is_empty() || !self.unstored.is_empty()
-    }
-
-    fn tree(&mut self, topic: Topic) -> &mut Tree {
-        match topic {
-            Topic::Envelopes => &mut self.envelopes,
-            Topic::Rewraps => &mut self.rewraps,
-        }
     }
 }
 
@@ -154,23 +150,19 @@ fn standing<'a>(roster: &Roster, notes: &'a [Note]) -> Vec<&'a Note> {
     sorted
 }
 
-/// Brings a tree up to date with all the stored notes on some subjects.
-fn refile(tree: &mut Tree, roster: &Roster, notes: &[Note]) {
-    let standing = BTreeSet::from_iter(standing(roster, notes).into_iter().map(Note::id));
-    notes.iter().for_each(|note| tree.set(note.id(), standing.contains(&note.id())));
-}
-
 impl Keys {
     pub fn start(&mut self, cx: &mut Cx) {
         self.load_grace(cx);
         self.spread = cx.load_state(report::SPREAD_FILE);
         self.heard = cx.load_state(report::HEARD_FILE);
+        self.ended =
+            self.heard.filter(|&(_, to_rewrap, _)| to_rewrap == 0).map(|(generation, ..)| generation);
         self.recount(cx);
     }
 
     /// Works everything out afresh from the store, as after a start or after damage.
     pub fn recount(&mut self, cx: &mut Cx) {
-        (self.envelopes, self.rewraps) = Default::default();
+        self.envelopes = Tree::default();
         self.forget_pulls();
         self.refile_envelopes(cx);
         self.begin_survey(cx);
@@ -191,6 +183,7 @@ impl Keys {
         self.peers.remove(&conn);
         self.pulls.remove(&conn);
         self.unanswered.remove(&conn);
+        self.rewraps_unanswered.remove(&conn);
         self.inbox.forget(conn);
     }
 
@@ -211,33 +204,34 @@ impl Keys {
         for (conn, (step, ids)) in std::mem::take(&mut self.unanswered) {
             self.give_notes(cx, conn, step, ids);
         }
+        for (conn, capsules) in std::mem::take(&mut self.rewraps_unanswered) {
+            self.give_rewraps(cx, conn, capsules);
+        }
     }
 
-    pub fn on_caught_up(&mut self) {
-        self.is_caught_up = true;
-    }
-
-    pub fn tick(&mut self, cx: &mut Cx) {
+    pub fn tick(&mut self, cx: &mut Cx, claims: &Claims) {
         self.tick_survey(cx);
         self.tick_inbox(cx);
+        self.ask_fellows(cx, claims);
     }
 
     /// Notes' signatures have been checked.
     pub fn on_verified(
         &mut self,
         cx: &mut Cx,
+        claims: &Claims,
         source: NoteSource,
         notes: Result<Vec<Note>, Refusal>,
     ) -> Handled {
         match source {
-            NoteSource::Analyst => return self.take_pushed_notes(cx, notes?),
+            NoteSource::Analyst => return self.take_pushed_notes(cx, claims, notes?),
             NoteSource::PassOn(archive) => self.pass_on_notes(cx, archive, &notes?),
             NoteSource::Inbox(conn) => self.end_inbox_step(cx, conn, notes),
         }
         Ok(())
     }
 
-    pub fn keep_house(&mut self, cx: &mut Cx) {
+    pub fn keep_house(&mut self, cx: &mut Cx, claims: &Claims) {
         // A survey reads the keys, and damage begins it anew. So all that one finds is told together, at its end.
         if !self.is_surveying() {
             let records = cx.store.writable(WRITES).take_rotten_keys();
@@ -246,6 +240,7 @@ impl Keys {
         self.store_refused(cx);
         self.erase_retired(cx);
         self.save_grace(cx);
+        self.note_if_ended(cx, claims);
         self.save_heard(cx);
         self.send_reports(cx);
         self.send_diallers(cx);
@@ -254,16 +249,20 @@ impl Keys {
 
     pub fn on_message(&mut self, cx: &mut Cx, peer: Peer, message: NoteMessage) -> Handled {
         let conn = peer.conn;
-        // Neither end of a connection is a gateway, so at least one is an archive.
-        let may_explore = |topic| topic == Topic::Envelopes || cx.role == Role::Archive;
         match message {
             NoteMessage::Diallers(_) if cx.role != Role::Analyst => return Err(Refusal::Unexpected),
-            NoteMessage::Explore { topic, .. } if !may_explore(topic) => return Err(Refusal::Unexpected),
+            NoteMessage::WantRewraps(_) if !peer.is_archive() || cx.role != Role::Archive => {
+                return Err(Refusal::Unexpected);
+            }
             NoteMessage::Explore { subtrees, .. } if subtrees.len() > SUBTREES_PER_MESSAGE => {
                 return Err(Refusal::TooMuch);
             }
             NoteMessage::Want { ids, .. } if ids.len() > NOTES_PER_MESSAGE => return Err(Refusal::TooMuch),
+            NoteMessage::WantRewraps(capsules) if capsules.len() > NOTES_PER_MESSAGE => {
+                return Err(Refusal::TooMuch);
+            }
 
+            NoteMessage::WantRewraps(capsules) => self.give_rewraps(cx, conn, capsules),
             NoteMessage::Report(report) => self.on_report(cx, conn, report),
             NoteMessage::Diallers(reports) => {
                 self.peers.entry(conn).or_default().diallers = reports;
@@ -271,9 +270,7 @@ impl Keys {
             }
             NoteMessage::PassOn { archive, notes } => check_to_pass_on(cx, peer, archive, notes)?,
             NoteMessage::Push(notes) => self.on_pushed_notes(cx, peer, notes)?,
-            NoteMessage::Explore { step, topic, subtrees } => {
-                self.give_branches(cx, conn, step, topic, &subtrees)
-            }
+            NoteMessage::Explore { step, subtrees } => self.give_branches(cx, conn, step, &subtrees),
             NoteMessage::Branches { step, branches } => self.on_branches(cx, conn, step, branches),
             NoteMessage::Want { step, ids } => self.give_notes(cx, conn, step, ids),
             NoteMessage::Give { step, notes } => self.on_given_notes(cx, conn, step, notes)?,

@@ -1,8 +1,7 @@
-//! Fetching the notes that a peer has and we lack, by walking down its tree where it differs from ours.
+//! Fetching the envelopes that a peer has and we lack, by walking down its tree where it differs from ours.
 //!
 //! We pull from one peer at a time, since after that the others mostly have nothing new.
 
-use blindmesh_roster::Role;
 use blindmesh_seal::{Note, NoteId};
 use bytes::Bytes;
 
@@ -10,12 +9,11 @@ use crate::cx::Cx;
 use crate::keys::Keys;
 use crate::limits::{HEDGE, NOTE_MESSAGE_BYTES, NOTES_PER_MESSAGE, PULL_TIMEOUT, SUBTREES_PER_MESSAGE};
 use crate::refusal::Handled;
-use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree, Topic};
+use crate::wire::{Branch, Digest, Message, NoteMessage, Subtree};
 use crate::{ConnId, Now};
 
 /// A walk down one peer's tree, with one request on its way.
 pub(super) struct Pull {
-    topic: Topic,
     /// The peer's root, as it last reported it before we began.
     root: Digest,
     /// Numbers the request, so that a late answer to an abandoned pull is not taken for this one's.
@@ -43,55 +41,40 @@ impl Keys {
         if is_busy || cx.store.is_full() || cx.store.is_failed() {
             return;
         }
-        let mut pulls = [Topic::Envelopes, Topic::Rewraps].into_iter();
-        if let Some((conn, topic, root)) = pulls.find_map(|topic| self.peer_with_news(cx, topic)) {
+        if let Some((conn, root)) = self.peer_with_news(cx) {
             let (subtrees, progress_at) = (vec![Subtree::ROOT], cx.now);
             let (asked, lacking, wanted) = Default::default();
-            let pull = Pull { topic, root, step: 0, asked, subtrees, lacking, wanted, progress_at };
+            let pull = Pull { root, step: 0, asked, subtrees, lacking, wanted, progress_at };
             self.continue_pull(cx, conn, pull);
         }
     }
 
     /// Picked at random, so that a peer whose root never stops changing cannot keep us from the rest.
-    fn peer_with_news(&mut self, cx: &mut Cx, topic: Topic) -> Option<(ConnId, Topic, Digest)> {
-        // Until we have caught up, most would be for capsules that we lack, and be thrown away.
-        let is_unsure = !self.is_caught_up
-            || cx.store.is_indexing()
-            || self.is_surveying()
-            || self.inbox.is_promising(cx.now);
-        if topic == Topic::Rewraps && (cx.role != Role::Archive || is_unsure) {
-            return None;
-        }
-        let (roster, ours) = (Digest::from(cx.roster.digest()), self.tree(topic).root());
+    fn peer_with_news(&mut self, cx: &mut Cx) -> Option<(ConnId, Digest)> {
+        let (roster, ours) = (Digest::from(cx.roster.digest()), self.envelopes.root());
         let news = self.peers.iter().filter_map(|(&conn, reports)| {
-            let report = reports.received.filter(|report| report.roster == roster)?;
-            let root = match topic {
-                Topic::Envelopes => report.envelopes,
-                Topic::Rewraps if cx.conns.get(conn)?.is_archive() => report.rewraps?.root,
-                Topic::Rewraps => return None,
-            };
+            let root = reports.received.filter(|report| report.roster == roster)?.envelopes;
             let is_free = !self.pulls.contains_key(&conn);
-            (is_free && root != ours && reports.pulled[topic as usize] != Some(root))
-                .then_some((conn, topic, root))
+            (is_free && root != ours && reports.pulled != Some(root)).then_some((conn, root))
         });
         let news: Vec<_> = news.collect();
         if news.is_empty() { None } else { cx.random_choice(&news).copied() }
     }
 
     fn continue_pull(&mut self, cx: &mut Cx, conn: ConnId, mut pull: Pull) {
-        let (step, topic) = (cx.next_number(), pull.topic);
+        let step = cx.next_number();
         pull.lacking.retain(|id| !cx.store.has_note(id));
         let request = if pull.lacking.len() >= NOTES_PER_MESSAGE || pull.subtrees.is_empty() {
             let ids = pull.lacking.split_off(pull.lacking.len().saturating_sub(NOTES_PER_MESSAGE));
             if ids.is_empty() {
-                self.peers.entry(conn).or_default().pulled[topic as usize] = Some(pull.root);
+                self.peers.entry(conn).or_default().pulled = Some(pull.root);
                 return self.start_pull(cx);
             }
             pull.wanted.clone_from(&ids);
             NoteMessage::Want { step, ids }
         } else {
             pull.asked = pull.subtrees.split_off(pull.subtrees.len().saturating_sub(SUBTREES_PER_MESSAGE));
-            NoteMessage::Explore { step, topic, subtrees: pull.asked.clone() }
+            NoteMessage::Explore { step, subtrees: pull.asked.clone() }
         };
         cx.send(conn, &Message::Notes(request));
         self.pulls.insert(conn, Pull { step, ..pull });
@@ -104,7 +87,7 @@ impl Keys {
     pub(super) fn on_branches(&mut self, cx: &mut Cx, conn: ConnId, step: u64, branches: Vec<Branch>) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
             for (subtree, branch) in std::mem::take(&mut pull.asked).into_iter().zip(branches) {
-                self.tree(pull.topic).compare(subtree, branch, &mut pull.subtrees, &mut pull.lacking);
+                self.envelopes.compare(subtree, branch, &mut pull.subtrees, &mut pull.lacking);
             }
             self.continue_pull(cx, conn, pull);
         }
@@ -124,8 +107,8 @@ impl Keys {
         {
             pull.lacking.extend(pull.wanted.drain(..).skip_while(|id| *id != last.id()).skip(1));
         }
-        if self.pulls.get(&conn).is_none_or(|pull| pull.topic == Topic::Rewraps) {
-            return self.queue_notes(cx, conn, notes, Some(step));
+        if !self.pulls.contains_key(&conn) {
+            return self.queue_notes(cx, conn, notes);
         }
         let new = self.take_live_notes(cx, notes)?;
         cx.commit_now();
@@ -133,7 +116,7 @@ impl Keys {
         Ok(())
     }
 
-    pub(super) fn after_given_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, has_news: bool) {
+    fn after_given_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, has_news: bool) {
         if let Some(mut pull) = self.answered_pull(conn, step) {
             if has_news {
                 pull.progress_at = cx.now;
@@ -142,20 +125,14 @@ impl Keys {
         }
     }
 
-    pub(super) fn give_branches(
-        &mut self,
-        cx: &mut Cx,
-        conn: ConnId,
-        step: u64,
-        topic: Topic,
-        of: &[Subtree],
-    ) {
-        let branches = of.iter().map(|&subtree| self.tree(topic).branch(subtree)).collect();
+    pub(super) fn give_branches(&mut self, cx: &mut Cx, conn: ConnId, step: u64, of: &[Subtree]) {
+        let branches = of.iter().map(|&subtree| self.envelopes.branch(subtree)).collect();
         cx.send(conn, &Message::Notes(NoteMessage::Branches { step, branches }));
     }
 
     pub(super) fn give_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {
-        let read: Vec<_> = ids.iter().map(|id| cx.store.note(id)).collect();
+        let read: Vec<_> =
+            ids.iter().filter(|id| self.envelopes.contains(id)).map(|id| cx.store.note(id)).collect();
         if read.iter().any(|note| matches!(note, Err(blindmesh_store::Error::Cold))) {
             self.unanswered.insert(conn, (step, ids));
         } else {

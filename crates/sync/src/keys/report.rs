@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::{MachineId, RecordId};
+use blindmesh_store::Run;
+use rangemap::RangeSet;
 
 use crate::cx::Cx;
+use crate::follower::Claims;
 use crate::keys::Keys;
 use crate::limits::COPIES;
 
@@ -22,8 +25,8 @@ pub(super) struct PeerKeys {
     pub received: Option<KeyReport>,
     /// The reports of archives that only dial, as the archive at one end last passed them on to the analyst at the other.
     pub diallers: BTreeMap<MachineId, KeyReport>,
-    /// For each topic, the peer's root when we last pulled all that it had.
-    pub pulled: [Option<Digest>; 2],
+    /// The root of the peer's envelopes when we last pulled all that it had.
+    pub pulled: Option<Digest>,
 }
 
 impl Keys {
@@ -92,10 +95,11 @@ impl Keys {
 
     /// An archive counts its own capsules. An analyst gives the most that any archive reports, or with none in reach, the
     /// most when it last heard.
-    pub fn access(&mut self, cx: &mut Cx) -> Access {
+    pub fn access(&mut self, cx: &mut Cx, claims: &Claims) -> Access {
         if cx.role == Role::Archive {
             return self.own_access(cx);
         }
+        self.note_if_ended(cx, claims);
         let last = self.heard.filter(|(generation, ..)| {
             cx.conns.archives().next().is_none() && cx.roster.current_generation() == Some(*generation)
         });
@@ -108,7 +112,34 @@ impl Keys {
     fn reported_access(&self, cx: &Cx) -> Option<Access> {
         let reports = self.rewrap_reports(cx);
         let most = |count: fn(&RewrapReport) -> u64| reports.iter().map(|(_, report)| count(report)).max();
-        Some(Access { to_rewrap: most(|it| it.to_rewrap)?, to_erase: most(|it| it.to_erase)? })
+        let may_be_left = self.has_stale_generation(cx) && self.ended != cx.roster.current_generation();
+        Some(Access {
+            to_rewrap: most(|it| it.to_rewrap)?.max(may_be_left.into()),
+            to_erase: most(|it| it.to_erase)?,
+        })
+    }
+
+    /// A capsule whose holders are all dark is on nobody's list. So the rewrap has ended only once the archives that
+    /// have nothing left hold all that any archive is known to.
+    pub(super) fn note_if_ended(&mut self, cx: &mut Cx, claims: &Claims) {
+        let generation = cx.roster.current_generation();
+        if cx.role != Role::Analyst || self.ended == generation || !self.has_stale_generation(cx) {
+            return;
+        }
+        let reports = self.rewrap_reports(cx);
+        let has_lists = reports.iter().any(|&(archive, _)| claims.counts(archive));
+        if !has_lists || reports.iter().any(|(_, report)| report.to_rewrap > 0) {
+            return;
+        }
+        let is_covered = |producer| {
+            let runs = reports.iter().flat_map(|&(archive, _)| claims.runs(archive, producer));
+            let covered = RangeSet::from_iter(runs.map(Run::positions));
+            claims.believed_runs(producer).all(|run| covered.gaps(&run.positions()).next().is_none())
+        };
+        if cx.roster.machines().all(|machine| is_covered(machine.id)) {
+            self.ended = generation;
+            self.note_access(cx);
+        }
     }
 
     /// A count that has only moved waits for [`Self::save_heard`], since reports come thick and fast during a rewrap.
@@ -171,12 +202,16 @@ impl Keys {
     /// What peers have may be wanted now, though it has not changed.
     pub(super) fn forget_pulls(&mut self) {
         for peer in self.peers.values_mut() {
-            peer.pulled = [None; 2];
+            peer.pulled = None;
         }
+        self.rounds.note_news();
     }
 
     pub(super) fn on_report(&mut self, cx: &mut Cx, conn: ConnId, report: KeyReport) {
         self.peers.entry(conn).or_default().received = Some(report);
+        if report.rewraps.is_some() {
+            self.rounds.note_news();
+        }
         self.note_if_spread(cx);
         self.note_access(cx);
         self.start_pull(cx);

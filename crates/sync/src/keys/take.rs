@@ -9,8 +9,10 @@ use bytes::Bytes;
 
 use super::WRITES;
 
+use super::fellows::fellows_of;
 use super::{are_trustworthy, is_envelope, is_live, lots, slot};
 use crate::cx::Cx;
+use crate::follower::Claims;
 use crate::job::Outcome;
 use crate::keys::Keys;
 use crate::limits::{
@@ -80,7 +82,7 @@ impl Keys {
         let conn = peer.conn;
         if peer.is_archive() {
             self.keep_early_envelopes(cx, conn, notes.clone());
-            return self.queue_notes(cx, conn, notes, None);
+            return self.queue_notes(cx, conn, notes);
         }
         // An analyst's are taken before its next frame, so that any later answer shows it that we have them.
         let sifted = self.sift_notes(cx, notes.clone(), None)?;
@@ -90,10 +92,21 @@ impl Keys {
         Ok(())
     }
 
-    pub(super) fn take_pushed_notes(&mut self, cx: &mut Cx, notes: Vec<Note>) -> Handled {
-        let mut new = self.store_live_notes(cx, notes);
-        new.retain(|note| matches!(note.subject(), Subject::Rewrap { .. }));
-        self.push_notes(cx, &cx.conns.archive_ids(), &new);
+    /// An analyst sends each rewrap to one archive, which passes it on to the others that may have its capsule.
+    pub(super) fn take_pushed_notes(&mut self, cx: &mut Cx, claims: &Claims, notes: Vec<Note>) -> Handled {
+        let mut onward = BTreeMap::<_, Vec<_>>::new();
+        for note in self.store_live_notes(cx, notes) {
+            if let Subject::Rewrap { capsule } = note.subject()
+                && let Ok(Some(summary)) = cx.store.capsule_summary(&capsule)
+            {
+                for conn in fellows_of(cx, claims, summary.producer) {
+                    onward.entry(conn).or_default().push(note.clone());
+                }
+            }
+        }
+        for (conn, notes) in onward {
+            self.push_notes(cx, &[conn], &notes);
+        }
         cx.commit_now();
         Ok(())
     }
@@ -144,7 +157,6 @@ impl Keys {
         stored.and_then(|()| self.store_notes(cx, rewraps).map(drop)).unwrap_or_else(warn_unstored);
         if keeps_seal && is_stale {
             self.review(cx, id);
-            self.forget_pulls();
         }
         Ok(())
     }
@@ -175,7 +187,7 @@ impl Keys {
         Ok(kept)
     }
 
-    /// Any analyst can rewrap capsules that never were. A real one's rewraps come with it, or are pulled after it.
+    /// Any analyst can rewrap capsules that never were. A real one's rewraps come with it, or are asked for after it.
     fn has_subject(&self, cx: &Cx, note: &Note, arriving: Option<CapsuleId>) -> bool {
         let Subject::Rewrap { capsule } = note.subject() else { return true };
         arriving == Some(capsule) || matches!(cx.store.capsule_summary(&capsule), Ok(Some(_)))
@@ -245,7 +257,6 @@ impl Keys {
                 {
                     cx.store.writable(WRITES).erase(&[], &[replaced])?;
                     self.envelopes.set(replaced, false);
-                    self.rewraps.set(replaced, false);
                 }
                 ids.insert(note.id());
                 new.push(note);

@@ -27,7 +27,9 @@ fn push_rewrap(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId)
     let analyst = kit.peer(ADMIN);
     keys.on_message(&mut kit.cx(), analyst, NoteMessage::Push(vec![note.bytes().clone()]))?;
     kit.run_jobs().into_iter().try_for_each(|outcome| match outcome {
-        Outcome::VerifiedNotes(source, notes) => keys.on_verified(&mut kit.cx(), source, notes),
+        Outcome::VerifiedNotes(source, notes) => {
+            keys.on_verified(&mut kit.cx(), &Claims::default(), source, notes)
+        }
         _ => unreachable!("keys has no other job"),
     })
 }
@@ -39,41 +41,41 @@ fn has_old_seal(kit: &Kit, capsule: CapsuleId) -> bool {
 #[test]
 fn an_old_seal_is_erased_only_once_its_rewrap_is_durable_and_has_stood_for_the_grace_period() {
     let (mut kit, mut keys, capsule) = after_a_removal();
-    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 1, to_erase: 0 });
+    assert_eq!(keys.access(&mut kit.cx(), &Claims::default()), Access { to_rewrap: 1, to_erase: 0 });
     push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
-    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 0, to_erase: 1 });
+    assert_eq!(keys.access(&mut kit.cx(), &Claims::default()), Access { to_rewrap: 0, to_erase: 1 });
     kit.advance(kit.config.retire_after);
-    keys.keep_house(&mut kit.cx());
+    keys.keep_house(&mut kit.cx(), &Claims::default());
     assert!(has_old_seal(&kit, capsule));
 
     kit.store.commit().unwrap();
     keys.on_committed(&mut kit.cx());
-    keys.keep_house(&mut kit.cx());
+    keys.keep_house(&mut kit.cx(), &Claims::default());
     assert!(!has_old_seal(&kit, capsule));
 }
 
 #[test]
 fn a_rewrap_by_the_removed_laptop_counts_for_nothing() {
     let (mut kit, mut keys, capsule) = after_a_removal();
-    keys.access(&mut kit.cx());
+    keys.access(&mut kit.cx(), &Claims::default());
     push_rewrap(&mut kit, &mut keys, "stolen", capsule).unwrap();
-    assert_eq!(keys.access(&mut kit.cx()), Access { to_rewrap: 1, to_erase: 0 });
+    assert_eq!(keys.access(&mut kit.cx(), &Claims::default()), Access { to_rewrap: 1, to_erase: 0 });
 }
 
 #[test]
 fn notes_that_are_cold_are_given_late_and_not_left_out() {
     let (mut kit, mut keys, capsule) = after_a_removal();
     push_rewrap(&mut kit, &mut keys, ADMIN, capsule).unwrap();
-    let (ids, peer) = (kit.store.note_ids(None, 9).unwrap(), kit.peer(ARCHIVES[1]));
+    let peer = kit.peer(ARCHIVES[1]);
     kit.store.set_blocking(false);
     kit.disk.set_cached(false);
-    keys.on_message(&mut kit.cx(), peer, NoteMessage::Want { step: 1, ids }).unwrap();
+    keys.on_message(&mut kit.cx(), peer, NoteMessage::WantRewraps(vec![capsule])).unwrap();
     assert!(kit.sent(peer.conn).is_empty());
     while kit.store.queued_io().is_some_and(|backlog| backlog.run()) {
         keys.on_warmed(&mut kit.cx());
     }
     let sent = kit.sent(peer.conn);
-    assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Give { notes, .. })] if notes.len() == 1));
+    assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Push(notes))] if notes.len() == 1));
 }
 
 #[test]
@@ -106,8 +108,8 @@ fn an_archive_with_no_room_for_envelopes_passes_them_on_and_stores_them_later() 
     let payload = vec![0; subject.payload_len()];
     let envelope = Note::sign(&signer(ADMIN), kit.roster.heads(), generation, subject, &payload).unwrap();
     kit.disk.set_capacity(Some(0));
-    keys.take_pushed_notes(&mut kit.cx(), vec![envelope.clone()]).unwrap();
-    keys.keep_house(&mut kit.cx());
+    keys.take_pushed_notes(&mut kit.cx(), &Claims::default(), vec![envelope.clone()]).unwrap();
+    keys.keep_house(&mut kit.cx(), &Claims::default());
     assert!(!kit.store.has_note(&envelope.id()));
 
     let (conn, records) = (kit.connect(ARCHIVES[1]), Vec::from_iter(kit.roster.records().cloned()));
@@ -115,7 +117,7 @@ fn an_archive_with_no_room_for_envelopes_passes_them_on_and_stores_them_later() 
     let sent = kit.sent(conn);
     assert!(matches!(&sent[..], [Message::Notes(NoteMessage::Push(it))] if it[..] == [envelope.bytes()]));
     kit.disk.set_capacity(None);
-    keys.keep_house(&mut kit.cx());
+    keys.keep_house(&mut kit.cx(), &Claims::default());
     assert!(kit.store.has_note(&envelope.id()));
 }
 
@@ -124,13 +126,13 @@ fn retire_on(kit: &mut Kit, keys: &mut Keys, author: &str, capsule: CapsuleId) -
     keys.on_roster_changed(&mut kit.cx());
     while keys.is_surveying() {
         kit.advance(std::time::Duration::from_secs(1));
-        keys.tick(&mut kit.cx());
+        keys.tick(&mut kit.cx(), &Claims::default());
     }
     push_rewrap(kit, keys, author, capsule).unwrap();
     kit.store.commit().unwrap();
     keys.on_committed(&mut kit.cx());
     kit.advance(kit.config.retire_after);
-    keys.keep_house(&mut kit.cx());
+    keys.keep_house(&mut kit.cx(), &Claims::default());
     kit.store.rewraps(&capsule).unwrap().into_iter().filter(Note::is_reseal).collect()
 }
 
@@ -335,4 +337,59 @@ fn an_old_flood_erases_no_later_envelope_when_that_ones_author_is_removed() {
     keys.add_notes(&mut kit.cx(), &flood).unwrap();
     keys.add_notes(&mut kit.cx(), std::slice::from_ref(&later)).unwrap();
     assert!(kit.store.has_note(&later.id()) && keys.envelopes.contains(&later.id()));
+}
+
+/// Claims in which these archives, and no others, hold the first gateway's log.
+fn held_by(kit: &mut Kit, holders: &[&str]) -> Claims {
+    let (mut claims, me) = (Claims::default(), kit.cx().me());
+    claims.set_archives(&kit.roster, me, kit.now);
+    let run = blindmesh_store::Run {
+        start: 0,
+        end: 10,
+        base: None,
+        tip: Sample::new(GATEWAYS[0], 0, 10).batch.id(),
+    };
+    for holder in holders {
+        claims.apply(
+            id(holder),
+            vec![crate::wire::ProducerRuns { producer: id(GATEWAYS[0]), runs: vec![run] }],
+            true,
+        );
+    }
+    ARCHIVES.iter().for_each(|it| claims.heartbeat(id(it), kit.now, false));
+    claims.refresh_liveness(kit.now);
+    claims
+}
+
+#[test]
+fn an_archive_asks_only_fellow_holders_for_a_rewrap_and_less_and_less_often() {
+    let (mut kit, mut keys, capsule) = after_a_removal();
+    let claims = held_by(&mut kit, &ARCHIVES[1..2]);
+    keys.access(&mut kit.cx(), &claims);
+    let (fellow, other) = (kit.connect(ARCHIVES[1]), kit.connect(ARCHIVES[2]));
+    for _ in 0..100 {
+        kit.advance(std::time::Duration::from_secs(1));
+        keys.tick(&mut kit.cx(), &claims);
+    }
+    let sent = kit.sent(fellow);
+    assert!(
+        sent.iter()
+            .all(|it| matches!(it, Message::Notes(NoteMessage::WantRewraps(ids)) if ids == &[capsule]))
+    );
+    assert_eq!((sent.len(), kit.sent(other).len()), (7, 0));
+}
+
+#[test]
+fn a_rewrap_has_not_ended_while_the_only_holders_of_some_data_are_unheard() {
+    let (mut kit, mut keys) = (Kit::new(ADMIN), Keys::default());
+    kit.roster = after_a_removal().0.roster;
+    let claims = held_by(&mut kit, &ARCHIVES[2..]);
+    let rewraps = Some(crate::wire::RewrapReport { to_rewrap: 0, to_erase: 0, latest: Default::default() });
+    let report =
+        crate::wire::KeyReport { roster: kit.roster.digest().into(), envelopes: [0; 32].into(), rewraps };
+    for (archive, to_rewrap) in ARCHIVES.into_iter().zip([1, 1, 0]) {
+        let peer = kit.peer(archive);
+        keys.on_message(&mut kit.cx(), peer, NoteMessage::Report(report)).unwrap();
+        assert_eq!(keys.access(&mut kit.cx(), &claims).to_rewrap, to_rewrap, "with {archive}");
+    }
 }

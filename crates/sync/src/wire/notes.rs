@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use blindmesh_seal::{MachineId, NoteId};
+use blindmesh_seal::{CapsuleId, MachineId, NoteId};
 use bytes::Bytes;
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
@@ -23,11 +23,11 @@ pub enum NoteMessage {
     #[n(0)] Report(#[n(0)] KeyReport),
     /// Notes that the sender has just made, or just had from their author.
     #[n(1)] Push(#[cbor(n(0), with = "blob::list")] Vec<Bytes>),
-    /// Asks what lies under these subtrees of the peer's tree.
-    #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] topic: Topic, #[n(2)] subtrees: Vec<Subtree> },
+    /// Asks what lies under these subtrees of the peer's tree of envelopes.
+    #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] subtrees: Vec<Subtree> },
     /// Answers the `Explore` of that step.
     #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, SUBTREES_PER_MESSAGE>")] branches: Vec<Branch> },
-    /// Asks for notes.
+    /// Asks for envelopes.
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.
     #[n(5)] Give { #[n(0)] step: u64, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },
@@ -35,6 +35,8 @@ pub enum NoteMessage {
     #[n(6)] Diallers(#[n(0)] BTreeMap<MachineId, KeyReport>),
     /// From an analyst: rewraps for the receiver to `Push` to one of those.
     #[n(7)] PassOn { #[n(0)] archive: MachineId, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },
+    /// From an archive: asks the receiver to `Push` the live rewraps that it has of these capsules.
+    #[n(8)] WantRewraps(#[n(0)] Vec<CapsuleId>),
 }
 
 /// Where a node stands with its notes. It is sent on connecting, and again whenever it changes.
@@ -52,14 +54,12 @@ pub struct KeyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct RewrapReport {
-    /// The hash of its live rewraps.
-    #[n(0)] pub root: Digest,
     /// Capsules that await a rewrap.
-    #[n(1)] pub to_rewrap: u64,
+    #[n(0)] pub to_rewrap: u64,
     /// Capsules that have one, and still have what it replaces.
-    #[n(2)] pub to_erase: u64,
+    #[n(1)] pub to_erase: u64,
     /// The last change to either list.
-    #[n(3)] pub latest: Serial,
+    #[n(2)] pub latest: Serial,
 }
 
 /// Numbers the changes to an archive's lists. A new `session` numbers them afresh.
@@ -68,15 +68,6 @@ pub struct RewrapReport {
 pub struct Serial {
     #[n(0)] pub session: u64,
     #[n(1)] pub number: u64,
-}
-
-/// The two sets of notes. Analysts keep only the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(index_only)]
-#[rustfmt::skip]
-pub enum Topic {
-    #[n(0)] Envelopes,
-    #[n(1)] Rewraps,
 }
 
 /// What lies under a [`Subtree`].

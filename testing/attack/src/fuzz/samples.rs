@@ -58,7 +58,8 @@ fn rare_messages() -> Vec<Message> {
     let notes = [
         NoteMessage::Push(vec![note().bytes().clone()]),
         NoteMessage::PassOn { archive: producer, notes: vec![note().bytes().clone()] },
-        NoteMessage::Explore { step: 1, topic: Topic::Rewraps, subtrees: vec![Subtree::ROOT] },
+        NoteMessage::Explore { step: 1, subtrees: vec![Subtree::ROOT] },
+        NoteMessage::WantRewraps(vec![blindmesh_seal::CapsuleId::from_bytes([7; 32])]),
         NoteMessage::Branches { step: 1, branches: vec![Branch::Fork(vec![[1; 32].into(); 16])] },
         NoteMessage::Want { step: 1, ids: vec![note().id()] },
         NoteMessage::Give { step: 1, notes: vec![note().bytes().clone()] },

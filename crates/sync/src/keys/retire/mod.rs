@@ -17,7 +17,7 @@ use blindmesh_store::Error;
 
 use self::grace::Grace;
 use self::survey::Survey;
-use super::{is_live, refile};
+use super::{is_live, standing};
 use crate::cx::Cx;
 use crate::keys::Keys;
 use crate::limits::{ERASED_AT_ONCE, QUERY_DUE_CAPSULES, REPLY_BYTES};
@@ -28,7 +28,9 @@ use crate::{Access, Now, Reply};
 pub(super) struct Retirement {
     /// Exposed, with no live rewrap.
     due: BTreeSet<CapsuleId>,
-    /// Exposed, with one.
+    /// Not exposed, but with nothing better than a reseal to open it, as after rot.
+    bare: BTreeSet<CapsuleId>,
+    /// Exposed, with a live rewrap.
     rewrapped: BTreeMap<CapsuleId, Rewrapped>,
     by_number: BTreeMap<u64, CapsuleId>,
     by_deadline: BTreeSet<(Now, CapsuleId)>,
@@ -70,6 +72,7 @@ impl Retirement {
 /// What the store has for one capsule, sorted by the roster.
 struct Openers {
     is_here: bool,
+    has_seal: bool,
     has_stale_seal: bool,
     live: Vec<Note>,
     /// Rewraps, and reseals that a machine which is out could open.
@@ -100,20 +103,20 @@ impl Keys {
             // Any other failure is an alert of its own, and erases nothing.
             rewraps => rewraps.unwrap_or_default(),
         };
-        refile(&mut self.rewraps, cx.roster, &rewraps);
         let (live, rest): (_, Vec<_>) = rewraps.into_iter().partition(|note| is_live(cx.roster, note));
         let is_closed = |note: &Note| note.is_reseal() && cx.roster.is_closed_to_those_out(note.generation());
         let (closed, stale) = rest.into_iter().partition(is_closed);
         // A broken index is rebuilt, and then every capsule is surveyed again.
         let summary = cx.store.capsule_summary(&capsule).ok().flatten();
         let has_stale_seal = summary.is_some_and(|it| it.has_reader_seal && self.is_stale(cx, it.generation));
-        Some(Openers { is_here: summary.is_some(), has_stale_seal, live, stale, closed })
+        let has_seal = summary.is_some_and(|it| it.has_reader_seal);
+        Some(Openers { is_here: summary.is_some(), has_seal, has_stale_seal, live, stale, closed })
     }
 
     /// Puts a capsule on the list where it now belongs, if on any.
     pub(super) fn review(&mut self, cx: &mut Cx, capsule: CapsuleId) {
         let Some(openers) = self.openers(cx, capsule) else { return };
-        let (is_exposed, Openers { is_here, live, .. }) = (openers.is_exposed(), openers);
+        let (is_exposed, Openers { is_here, has_seal, live, .. }) = (openers.is_exposed(), openers);
         let lists = &mut self.retirement;
         let before = lists.take_rewrapped(capsule);
         if !(is_exposed && is_here && live.is_empty()) {
@@ -121,6 +124,13 @@ impl Keys {
         } else if !lists.due.contains(&capsule) {
             lists.due.insert(capsule);
             lists.next_number();
+            self.rounds.note_news();
+        }
+        let is_bare = is_here && !has_seal && !is_exposed && live.is_empty();
+        if !is_bare {
+            lists.bare.remove(&capsule);
+        } else if lists.bare.insert(capsule) {
+            self.rounds.note_news();
         }
         if !is_exposed || live.is_empty() {
             return;
@@ -171,7 +181,7 @@ impl Keys {
             return None;
         }
         let Access { to_rewrap, to_erase } = self.own_access(cx);
-        Some(RewrapReport { root: self.rewraps.root(), to_rewrap, to_erase, latest: self.retirement.latest })
+        Some(RewrapReport { to_rewrap, to_erase, latest: self.retirement.latest })
     }
 
     /// Neither count falls to zero before all of its work is known and on the disk.
@@ -184,6 +194,17 @@ impl Keys {
             to_rewrap: lists.due.len().max(is_unsure.into()) as u64,
             to_erase: lists.rewrapped.len().max(is_erasing.into()) as u64,
         }
+    }
+
+    pub(super) fn lacks_rewraps(&self) -> bool {
+        !self.retirement.due.is_empty() || !self.retirement.bare.is_empty()
+    }
+
+    /// The first few capsules after this one that need a live rewrap and have none.
+    pub(super) fn capsules_without_rewraps(&self, after: Option<CapsuleId>, count: usize) -> Vec<CapsuleId> {
+        let lists = [&self.retirement.due, &self.retirement.bare];
+        let next = lists.map(|it| it.range((after.map_or(Unbounded, Excluded), Unbounded)).take(count));
+        BTreeSet::from_iter(next.into_iter().flatten().copied()).into_iter().take(count).collect()
     }
 
     /// Answers [`Query::Due`](crate::Query::Due).
@@ -219,7 +240,7 @@ impl Keys {
                 // One that has rotted needs no check.
                 rewraps => rewraps.unwrap_or_default(),
             };
-            for note in rewraps.iter().filter(|note| self.rewraps.contains(&note.id())) {
+            for note in standing(cx.roster, &rewraps) {
                 bytes += note.bytes().len();
                 notes.push(note.bytes().clone());
             }
