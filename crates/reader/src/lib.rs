@@ -88,7 +88,7 @@ pub use mirrored::Mirrored;
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;
-pub use salvage::{Including, Salvage, Salvaged, SalvagedFile};
+pub use salvage::{ArchiveFolder, Including, Salvage, Salvaged, SalvagedFile};
 pub use survey::{Labels, LeftOut, SuspectFile, SuspectFiles};
 pub use trace::Whereabouts;
 pub use version_pages::VersionPages;

@@ -12,6 +12,7 @@ mod order;
 mod pins;
 mod proof;
 mod reported;
+mod rescues;
 mod slow_links;
 mod superseded;
 mod times;

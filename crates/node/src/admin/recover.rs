@@ -34,20 +34,29 @@ pub fn roster_in(folder: &Folder, recovery: &RecoveryKey) -> Result<Roster> {
     Ok(roster)
 }
 
-/// Lists an archive's folder for reading, with no node. Its catalog is kept under `scratch`.
+/// Lists what archives' folders have under `prefix`, with no node. The catalog is kept under `scratch`.
 ///
 /// The function says why some of what had moved to a bucket has been left out so far, if any has.
 pub fn salvage(
-    archive: &Folder,
+    (first, others): (&Folder, &[Folder]),
+    prefix: &str,
     recovery: RecoveryKey,
     scratch: &Path,
     including: super::Including,
 ) -> Result<(Salvage, impl Fn() -> Option<String> + use<>)> {
-    let roster = roster_in(archive, &recovery)?;
+    let mut roster = roster_in(first, &recovery)?;
+    for other in others {
+        roster.absorb(&roster_in(other, &recovery)?)?;
+    }
     fs::create_dir_all(scratch).map_err(Error::at(scratch))?;
-    let (disk, bucket) = archive.data()?;
-    let salvage = Salvage::open(disk, &archive.index_path(), roster, recovery, scratch, including)?;
-    Ok((salvage, move || bucket.why_skipped()))
+    let (mut folders, mut buckets) = (Vec::new(), Vec::new());
+    for archive in std::iter::once(first).chain(others) {
+        let (disk, bucket) = archive.data()?;
+        folders.push(blindmesh_reader::ArchiveFolder { disk, index: archive.index_path() });
+        buckets.push(bucket);
+    }
+    let salvage = Salvage::open(&folders, prefix, roster, recovery, scratch, including)?;
+    Ok((salvage, move || buckets.iter().find_map(|bucket| bucket.why_skipped())))
 }
 
 /// Makes an empty folder an admin analyst, on the recovery key's authority. Any roster of the mesh

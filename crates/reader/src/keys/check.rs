@@ -18,7 +18,7 @@ use super::rewrap::Backoff;
 use crate::seeds::{Effort, parse_keyed};
 
 /// Each analyst checks its own choice of archives, so that no liar can show them all a good rewrap
-/// that it keeps from the rest.
+/// that it keeps from the rest. Where each archive has only a share, it checks them all.
 const ARCHIVES_CHECKED: usize = 2;
 
 /// The longest that a sync spends on checking.
@@ -88,7 +88,9 @@ impl KeyDuties {
         reports.sort_by_cached_key(|(archive, _)| {
             *blake3::keyed_hash(me.as_bytes(), archive.as_bytes()).as_bytes()
         });
-        reports.truncate(ARCHIVES_CHECKED);
+        if self.store.roster().copies().is_none() {
+            reports.truncate(ARCHIVES_CHECKED);
+        }
         reports
     }
 

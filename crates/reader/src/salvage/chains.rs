@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_roster::Roster;
 use blindmesh_seal::{Account, Batch, BatchId, BatchRef, Capsule, CapsuleId, EraId, MachineId};
 use blindmesh_store::{Band, Layers, Run};
+use rangemap::RangeSet;
 
 use super::shelf::Shelf;
-use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
+use crate::whole::{Fate, Hole, Log, all_holes, are_written_off, doubts_about};
 use crate::{Absence, Absent, Doubt, Doubts, Result};
 
 /// What has been seen of each producer's log. It grows with the runs, and not with the batches.
@@ -18,6 +19,8 @@ pub(super) struct Chains {
     suspect_losses: BTreeMap<MachineId, Vec<Run>>,
     /// The positions of the objects whose batch is here, and whose names cannot be read.
     nameless: BTreeMap<BatchRef, Vec<u64>>,
+    /// The announced runs whose last batch no folder has.
+    missed: BTreeMap<MachineId, BTreeSet<Run>>,
     /// How many places of the folder's files cannot be read.
     pub damaged: u64,
     /// The losses in an earlier release's file of reports.
@@ -75,8 +78,8 @@ impl Chains {
         layers
     }
 
-    pub fn has_any(&self) -> bool {
-        !self.runs.is_empty()
+    pub fn add_missed(&mut self, producer: MachineId, announced: Run) {
+        self.missed.entry(producer).or_default().insert(announced);
     }
 
     pub fn runs_of(&self, producer: MachineId) -> &[Run] {
@@ -130,12 +133,38 @@ impl Chains {
             let log = Shelved(shelf, &[&runs[..], &suspect].concat());
             let holes = all_holes(&log, (roster, producer), &runs, &earlier, &suspect);
             doubts.extend(doubts_about(roster, producer, &runs, &holes, why));
+            // Of a machine that is out, the roster says what must be there.
+            let missed = self.missed.remove(&producer).filter(|_| roster.member(producer).is_some());
+            doubts.extend(missed.and_then(|it| doubt_of_missed(roster, producer, it, &runs, &holes)));
             let nameless = self.nameless.iter().filter(|(batch, _)| batch.producer == producer);
             let positions = nameless.flat_map(|(_, positions)| positions).map(|&at| at..at + 1);
             doubts.extend(Absent::doubt(roster, producer, Absence::NotInFolder, positions, &runs));
         }
         doubts
     }
+}
+
+/// What is missing of announced runs, beyond the holes that the log itself shows.
+fn doubt_of_missed(
+    roster: &Roster,
+    producer: MachineId,
+    mut missed: BTreeSet<Run>,
+    runs: &[Run],
+    holes: &[Hole],
+) -> Option<Doubt> {
+    missed.retain(|run| !are_written_off(roster, &[run.write_off_id(producer)]));
+    let listed = RangeSet::from_iter(runs.iter().map(Run::positions));
+    let known = &listed | &RangeSet::from_iter(holes.iter().map(|hole| hole.positions.clone()));
+    let (mut missing, mut is_forked) = (RangeSet::new(), false);
+    for run in missed {
+        missing.extend(known.gaps(&run.positions()));
+        if listed.contains(&(run.end - 1)) {
+            missing.insert(run.end - 1..run.end);
+            is_forked = true;
+        }
+    }
+    // The other side of a fork may be later than all that is listed.
+    Absent::doubt(roster, producer, Absence::NotInFolder, missing, if is_forked { &[] } else { runs })
 }
 
 /// A producer's runs in the folder. What cannot be read of them only leaves more files in doubt.

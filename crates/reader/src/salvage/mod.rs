@@ -1,30 +1,31 @@
-//! Reading the dataset from one archive's folder with the recovery key: no node and no network, and its index only
-//! as evidence of what is gone. The folder is only read, and nothing in it is believed without its signature or hash.
+//! Reading the dataset from archives' folders with the recovery key: no node and no network, and an index only
+//! as evidence of what is gone. A folder is only read, and nothing in it is believed without its signature or hash.
 //!
 //! Names go through a catalog of their own, so that a name reads here as it does on any laptop.
 
 mod chains;
 mod shelf;
+mod source;
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::Write;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use blindmesh_roster::{Roster, Tip};
 use blindmesh_seal::{Batch, BatchId, BatchRef, MachineId, ObjectId};
 use blindmesh_store::scan::FoundBodies;
-use blindmesh_store::{CutBodies, Disk, Run, scan};
-use blindmesh_sync::{EARLIER_REPORTS_FILE, HAD_LOSSES_FILE, ROSTER_FILE};
+use blindmesh_store::{CutBodies, Run, scan};
 use blindmesh_unseal::RecoveryKey;
 use bytes::Bytes;
 use tempfile::TempDir;
 
 use self::chains::Chains;
 use self::shelf::Shelf;
+pub use self::source::ArchiveFolder;
+use self::source::{Expected, lost_small_files};
 use crate::catalog::{Catalog, Snapshot};
 use crate::evidence::Evidence;
 use crate::indexer::describe;
@@ -46,7 +47,7 @@ const PAGE_OBJECTS: usize = 1 << 16;
 /// Opening a capsule takes 0.1 ms, and neighbouring objects mostly share one.
 const CACHED_SEEDS: usize = 4096;
 
-/// An archive's folder, listed and ready to read.
+/// Archives' folders, listed as one and ready to read.
 pub struct Salvage {
     roster: Arc<Roster>,
     recovery: RecoveryKey,
@@ -89,25 +90,37 @@ pub struct SalvagedFile<'a> {
     layout: Box<Layout>,
 }
 
+/// What a walk through the folders has found.
+#[derive(Default)]
+struct Listing {
+    chains: Chains,
+    /// The same, of the batches whose bodies are in some folder.
+    with_bodies: Chains,
+    /// For each folder, how many places of its files cannot be read.
+    unreadable: Vec<u64>,
+    has_batches: bool,
+}
+
 impl Salvage {
-    /// Lists the store on `disk`, whose index is at `index` if it has one. Its catalog lies under `scratch` until this
-    /// is dropped.
+    /// Lists what the folders have of the stations whose names can start with `prefix`. Its catalog lies under `scratch`
+    /// until this is dropped.
     pub fn open(
-        disk: Arc<dyn Disk>,
-        index: &Path,
+        folders: &[ArchiveFolder],
+        prefix: &str,
         roster: Roster,
         recovery: RecoveryKey,
         scratch: &Path,
         including: Including,
     ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix(".blindmesh-").tempdir_in(scratch)?;
-        let index = copy_of_index(index, scratch.path());
-        // Like the index, this is read ahead of the data, since a running archive adds to both.
-        let ever_held = scan::EverHeld::load(&*disk);
-        let lost_segments = scan::lost_segments(&*disk, &index)?;
+        let expected = folders.iter().map(|folder| folder.expected(roster.mesh(), scratch.path()));
+        let expected = expected.collect::<Result<Vec<_>>>()?;
+        let wanted = (!prefix.is_empty()).then(|| crate::whole::producers_under(&roster, prefix));
+        let is_wanted = |producer| wanted.as_ref().is_none_or(|wanted| wanted.contains(&producer));
+        let disks = folders.iter().map(|folder| folder.disk.clone()).collect();
         let mut salvage = Self {
             seeds: RefCell::default(),
-            shelf: Shelf::create(scratch.path(), disk.clone(), roster.mesh())?,
+            shelf: Shelf::create(scratch.path(), disks, roster.mesh())?,
             catalog: Catalog::new(scratch.path()),
             trusted: None,
             past_cutoffs: BTreeSet::new(),
@@ -118,16 +131,14 @@ impl Salvage {
             recovery,
             _scratch: scratch,
         };
-        scan::capsules(&*disk, salvage.roster.mesh(), |capsule| salvage.shelf.put_capsule(&capsule))?;
-        let (mut chains, with_bodies) = salvage.list(&*disk)?;
-        salvage.is_empty = salvage.roster.machines().all(|machine| chains.runs_of(machine.id).is_empty());
-        let lacks_lost_batch = scan::lost_batches(&index).iter().any(|batch| !chains.covers(batch));
-        chains.damaged += lost_segments.max(lacks_lost_batch.into());
-        let unexplained = ever_held.lacking(|producer| with_bodies.layers(producer, &salvage.shelf));
-        chains.damaged = chains.damaged.max((!unexplained.is_empty()).into());
-        chains.damaged += lost_small_files(&*disk, &chains);
-        let reports = scan::file(&*disk, EARLIER_REPORTS_FILE).ok().flatten().unwrap_or_default();
-        chains.earlier_losses = blindmesh_sync::earlier_losses(salvage.roster.mesh(), &reports);
+        for folder in folders {
+            scan::capsules(&*folder.disk, salvage.roster.mesh(), |capsule| {
+                if is_wanted(capsule.producer()) { salvage.shelf.put_capsule(&capsule) } else { Ok(()) }
+            })?;
+        }
+        let listing = salvage.list(folders, is_wanted)?;
+        salvage.is_empty = !listing.has_batches;
+        let chains = salvage.hold_against(listing, expected, is_wanted)?;
         salvage.trusted = (!including.suspect).then(|| salvage.trusted_batches()).transpose()?;
         if !including.suspect {
             salvage.past_cutoffs = salvage.batches_past_cutoffs()?;
@@ -136,7 +147,37 @@ impl Salvage {
         Ok(salvage)
     }
 
-    /// Whether the folder has no batch at all.
+    /// Adds to the chains what each folder shows to be missing from them all.
+    fn hold_against(
+        &self,
+        listing: Listing,
+        expected: Vec<Expected>,
+        is_wanted: impl Fn(MachineId) -> bool,
+    ) -> Result<Chains> {
+        let Listing { mut chains, with_bodies, unreadable, .. } = listing;
+        let damage =
+            Vec::from_iter(expected.iter().zip(unreadable).map(|(it, places)| it.lost_segments + places));
+        for (expected, &places) in expected.into_iter().zip(&damage) {
+            let mut is_accounted_for = !expected.announced.is_empty();
+            for (producer, run) in expected.announced {
+                if is_wanted(producer) && self.shelf.batch(run.tip)?.is_none() {
+                    chains.add_missed(producer, run);
+                    is_accounted_for = false;
+                }
+            }
+            // Nothing says what lay in a damaged place. It counts unless a sound folder fills in all that this one knew of.
+            let places = if is_accounted_for && damage.contains(&0) { 0 } else { places };
+            let lacks_lost_batch =
+                expected.lost_batches.iter().any(|it| is_wanted(it.producer) && !chains.covers(it));
+            let once_held = expected.ever_held.lacking(|producer| with_bodies.layers(producer, &self.shelf));
+            let lacks_once_held = once_held.iter().any(|&(producer, _)| is_wanted(producer));
+            chains.damaged += places.max((lacks_lost_batch || lacks_once_held).into());
+            chains.earlier_losses.extend(expected.earlier_losses);
+        }
+        Ok(chains)
+    }
+
+    /// Whether the folders have no batch at all.
     pub fn is_empty(&self) -> bool {
         self.is_empty
     }
@@ -230,44 +271,52 @@ impl Salvage {
         if self.including.retracted { visibility.with_retracted() } else { visibility }
     }
 
-    /// Fills the catalog. Gives the chains of all batches, and of those whose bodies are here.
-    fn list(&self, disk: &dyn Disk) -> Result<(Chains, Chains)> {
-        let mut with_bodies = Chains::default();
-        let mut writer = self.catalog.writer()?;
-        let (mut page, mut page_objects, mut chains, mut forged) = (Vec::new(), 0, Chains::default(), 0);
-        let damaged = scan::batches(disk, self.roster.mesh(), |found| {
-            let Ok(batch) = Batch::verify(self.roster.mesh(), found.batch.bytes().clone()) else {
-                forged += 1;
-                return Ok(());
-            };
-            // A batch that is here twice adds a run, and no object.
-            if matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_)) {
-                with_bodies.add(&batch);
-            }
-            if self.shelf.put(&found)? {
-                chains.add(&batch);
-                if batch.account().is_some() {
+    /// Fills the catalog with the batches of the producers that are wanted.
+    fn list(&self, folders: &[ArchiveFolder], is_wanted: impl Fn(MachineId) -> bool) -> Result<Listing> {
+        let (mut listing, mut writer) = (Listing::default(), self.catalog.writer()?);
+        let Listing { chains, with_bodies, unreadable, has_batches } = &mut listing;
+        let (mut page, mut page_objects) = (Vec::new(), 0);
+        for (number, ArchiveFolder { disk, .. }) in (0..).zip(folders) {
+            let (mut forged, mut has_any) = (0, false);
+            let damaged = scan::batches(&**disk, self.roster.mesh(), |found| {
+                has_any = true;
+                if !is_wanted(found.batch.producer()) {
                     return Ok(());
                 }
-                let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
-                for (position, _) in
-                    (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
-                {
-                    chains.add_nameless(batch.reference(), position);
+                let Ok(batch) = Batch::verify(self.roster.mesh(), found.batch.bytes().clone()) else {
+                    forged += 1;
+                    return Ok(());
+                };
+                // A batch that is here twice adds a run, and no object.
+                if matches!(found.bodies, FoundBodies::Small(_) | FoundBodies::Large(_)) {
+                    with_bodies.add(&batch);
                 }
-                page_objects += arrival.objects.len();
-                page.push(arrival);
-            }
-            if page_objects >= PAGE_OBJECTS {
-                page_objects = 0;
-                writer.add(std::mem::take(&mut page), None)?;
-            }
-            Ok::<_, Error>(())
-        })?;
+                if self.shelf.put(number, &found)? {
+                    chains.add(&batch);
+                    if batch.account().is_some() {
+                        return Ok(());
+                    }
+                    let arrival = describe(&self.roster, &batch, self.seeds_for(&batch)?.of(&batch));
+                    for (position, _) in
+                        (batch.first()..).zip(&arrival.objects).filter(|(_, it)| it.label.is_none())
+                    {
+                        chains.add_nameless(batch.reference(), position);
+                    }
+                    page_objects += arrival.objects.len();
+                    page.push(arrival);
+                }
+                if page_objects >= PAGE_OBJECTS {
+                    page_objects = 0;
+                    writer.add(std::mem::take(&mut page), None)?;
+                }
+                Ok::<_, Error>(())
+            })?;
+            unreadable.push(damaged + forged + lost_small_files(&**disk, has_any));
+            *has_batches |= has_any;
+        }
         writer.add(page, None)?;
         self.catalog.admit_readers();
-        chains.damaged = damaged + forged;
-        Ok((chains, with_bodies))
+        Ok(listing)
     }
 
     /// What the folder lacks. What is suspect proves no loss.
@@ -376,29 +425,6 @@ impl Salvage {
         let seeds = seeds.of(batch).ok_or(Error::NotIntact(id))?;
         Opened::new(self.roster.mesh(), id, (batch, index), seeds, Body::Local(ciphertext))
     }
-}
-
-/// Without all of the roster, honest data passes for suspect and what was retracted is read. Without an earlier
-/// release's reports, no loss of that time shows at the end of a log. The roster's copy in `identity/` has no checksum, so nothing says that it is all there.
-fn lost_small_files(disk: &dyn Disk, chains: &Chains) -> u64 {
-    let lacks_roster = scan::file(disk, ROSTER_FILE).map_or(true, |it| it.is_none() && chains.has_any());
-    let had_losses = || !matches!(scan::file(disk, HAD_LOSSES_FILE), Ok(None));
-    let lacks_reports =
-        scan::file(disk, EARLIER_REPORTS_FILE).map_or(true, |it| it.is_none() && had_losses());
-    u64::from(lacks_roster) + u64::from(lacks_reports)
-}
-
-/// SQLite changes a database when it opens it. The folder is read all the same if its index cannot be.
-fn copy_of_index(index: &Path, scratch: &Path) -> PathBuf {
-    let copy = scratch.join("index.db");
-    for extension in ["db", "db-wal"] {
-        let write =
-            |mut from| std::io::copy(&mut from, &mut fs::File::create(copy.with_extension(extension))?);
-        if let Err(error) = fs::File::open(index.with_extension(extension)).and_then(write) {
-            tracing::debug!(%error, extension, "part of the archive's index was not copied");
-        }
-    }
-    copy
 }
 
 impl Lookup for Salvage {

@@ -44,6 +44,7 @@ use self::missed::MissedRuns;
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
 pub use self::write_off::Loss;
+pub(crate) use self::write_off::are_written_off;
 use crate::catalog::Snapshot;
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;

@@ -34,7 +34,7 @@ pub(super) fn ids_of(producer: MachineId, positions: &Range<u64>, named: &[(u64,
         .collect()
 }
 
-pub(super) fn are_written_off(roster: &Roster, ids: &[ObjectId]) -> bool {
+pub(crate) fn are_written_off(roster: &Roster, ids: &[ObjectId]) -> bool {
     ids.iter().all(|id| roster.is_retracted(id))
 }
 

@@ -89,6 +89,8 @@ impl Keys {
 
 /// The connected archives that hold, or are to hold, any of a producer's data.
 pub(super) fn fellows_of(cx: &Cx, claims: &Claims, producer: MachineId) -> Vec<ConnId> {
-    let fellows = cx.conns.archives().filter(|(_, open)| !claims.runs(open.peer, producer).is_empty());
+    let is_fellow =
+        |archive| cx.shares.is_keeper(producer, archive) || !claims.runs(archive, producer).is_empty();
+    let fellows = cx.conns.archives().filter(|(_, open)| is_fellow(open.peer));
     fellows.map(|(conn, _)| conn).collect()
 }

@@ -131,8 +131,7 @@ impl Keys {
     }
 
     pub(super) fn give_notes(&mut self, cx: &mut Cx, conn: ConnId, step: u64, ids: Vec<NoteId>) {
-        let read: Vec<_> =
-            ids.iter().filter(|id| self.envelopes.contains(id)).map(|id| cx.store.note(id)).collect();
+        let read: Vec<_> = ids.iter().map(|id| cx.store.note(id)).collect();
         if read.iter().any(|note| matches!(note, Err(blindmesh_store::Error::Cold))) {
             self.unanswered.insert(conn, (step, ids));
         } else {

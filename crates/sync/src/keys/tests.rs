@@ -364,9 +364,14 @@ fn held_by(kit: &mut Kit, holders: &[&str]) -> Claims {
 #[test]
 fn an_archive_asks_only_fellow_holders_for_a_rewrap_and_less_and_less_often() {
     let (mut kit, mut keys, capsule) = after_a_removal();
-    let claims = held_by(&mut kit, &ARCHIVES[1..2]);
+    kit.set_copies(3);
+    let [fellow, other] = [true, false].map(|keeps| {
+        let is_so = |name: &&&str| kit.shares.is_keeper(id(GATEWAYS[0]), id(name)) == keeps;
+        let name = *ARCHIVES[1..].iter().find(is_so).unwrap();
+        kit.connect(name)
+    });
+    let claims = held_by(&mut kit, &[]);
     keys.access(&mut kit.cx(), &claims);
-    let (fellow, other) = (kit.connect(ARCHIVES[1]), kit.connect(ARCHIVES[2]));
     for _ in 0..100 {
         kit.advance(std::time::Duration::from_secs(1));
         keys.tick(&mut kit.cx(), &claims);

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use blindmesh_seal::{MachineId, MeshId};
 use blindmesh_store::log::{Log, LogName};
-use blindmesh_store::{Disk, Result};
+use blindmesh_store::{Disk, Result, Run};
 
 use super::announcement::{Announcement, Verified};
 use super::{Book, Finished};
@@ -55,16 +56,19 @@ pub(crate) struct Saved {
 impl BookFile {
     /// All that can still be read. The archive is unsure after a start, so what cannot costs nothing more than an empty disk.
     pub fn load(cx: &Cx) -> Vec<Verified> {
-        let (disk, mut announcements) = (&**cx.store.disk(), Vec::new());
+        Self::read(&**cx.store.disk(), cx.roster.mesh())
+    }
+
+    fn read(disk: &dyn Disk, mesh: MeshId) -> Vec<Verified> {
+        let mut announcements = Vec::new();
         for name in LogName::list(disk, FOLDER).unwrap_or_default() {
             let Ok(log) = Log::open(disk, FOLDER, name) else { continue };
             let records = log.reader(0, log.file().size().unwrap_or(0)).map_while(Result::ok);
             let sent = records
                 .filter(|it| it.kind == ANNOUNCEMENT)
                 .filter_map(|it| minicbor::decode(&it.payload).ok());
-            announcements.extend(
-                sent.filter_map(|it| Announcement::parse(cx.roster.mesh(), it)).map(Announcement::trust),
-            );
+            announcements
+                .extend(sent.filter_map(|it| Announcement::parse(mesh, it)).map(Announcement::trust));
         }
         announcements
     }
@@ -181,4 +185,12 @@ fn write_afresh(disk: &dyn Disk, records: &[(u8, &[u8])]) -> Result<OpenLog> {
         disk.remove(&spent.path(FOLDER)).ok();
     }
     written
+}
+
+/// The runs that an archive's folder shows to have been announced, but for those that a later announcement passes.
+pub fn announced_in(disk: &dyn Disk, mesh: MeshId) -> Vec<(MachineId, Run)> {
+    let all = BookFile::read(disk, mesh);
+    let passed = std::collections::BTreeSet::from_iter(all.iter().flat_map(|it| it.to_wire().passes.0));
+    let last = all.iter().filter(|it| !passed.contains(&(it.run().end, it.run().tip)));
+    last.filter_map(|it| Announcement::clone(it).verify(mesh)).map(|it| (it.producer(), it.run())).collect()
 }

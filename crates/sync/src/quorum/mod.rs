@@ -39,6 +39,7 @@ pub(crate) use self::absence::Absences;
 use self::announcement::{Announcement, Verified};
 pub(crate) use self::book::Book;
 use self::book_file::Saved;
+pub use self::book_file::announced_in;
 use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub use self::confirm::Awaited;

@@ -27,7 +27,7 @@ pub enum NoteMessage {
     #[n(2)] Explore { #[n(0)] step: u64, #[n(1)] subtrees: Vec<Subtree> },
     /// Answers the `Explore` of that step.
     #[n(3)] Branches { #[n(0)] step: u64, #[cbor(n(1), decode_with = "bounded::list::<_, _, SUBTREES_PER_MESSAGE>")] branches: Vec<Branch> },
-    /// Asks for envelopes.
+    /// Asks for notes.
     #[n(4)] Want { #[n(0)] step: u64, #[n(1)] ids: Vec<NoteId> },
     /// Answers the `Want` of that step.
     #[n(5)] Give { #[n(0)] step: u64, #[cbor(n(1), with = "blob::list")] notes: Vec<Bytes> },

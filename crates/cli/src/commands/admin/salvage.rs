@@ -1,4 +1,4 @@
-//! `recover read`: the dataset from one archive's folder, with no node and no network.
+//! `recover read`: the dataset from archives' folders, with no node and no network.
 
 use std::path::PathBuf;
 
@@ -18,9 +18,9 @@ pub struct Read {
     /// Only names that start with this
     #[arg(default_value = "")]
     prefix: String,
-    /// The archive's --dir, or a copy of it. It is not changed
-    #[arg(long, value_name = "DIR")]
-    from: PathBuf,
+    /// An archive's --dir, or a copy of it. It is not changed. Give this several times to read several as one
+    #[arg(long, value_name = "DIR", required = true)]
+    from: Vec<PathBuf>,
     /// The folder to write the files into
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
@@ -58,8 +58,10 @@ impl Read {
     pub fn run(&self, recovery: RecoveryKey, json: bool) -> Result<()> {
         let spinner = output::spinner("Listing the archive");
         let including = Including { suspect: self.suspect, retracted: self.retracted };
+        let folders = Vec::from_iter(self.from.iter().map(Folder::new));
+        let archives = folders.split_first().expect("--from is required");
         let (salvage, why_skipped) =
-            admin::salvage(&Folder::new(&self.from), recovery, &self.output, including)?;
+            admin::salvage(archives, &self.prefix, recovery, &self.output, including)?;
         drop(spinner);
 
         let (destination, bar) = (Destination::new(&self.output), output::byte_bar("Reading", None));
@@ -86,9 +88,14 @@ impl Read {
         let Rescue { files, bytes, hidden, failed, is_damaged, .. } = rescue;
         if !json {
             say!("Wrote {} ({}) under {}", count(files, "file"), size(bytes), self.output.display())?;
-            say!(
-                "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more."
-            )?;
+            match folders.len() {
+                1 => say!(
+                    "That is all that this one archive has. If it was behind, or has lost its newest data, another may have more."
+                )?,
+                several => say!(
+                    "That is all that these {several} archives have. If they were all behind, another may have more."
+                )?,
+            }
         }
         if earlier > 0 {
             remark(format!("Left out {}: see --versions.", count(earlier, "earlier version")))?;
@@ -110,7 +117,7 @@ impl Read {
         doubts.iter().try_for_each(remark)?;
         let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot;
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
-        let is_others = Folder::new(&self.from).role().is_ok_and(|role| role != Role::Archive);
+        let is_others = folders.iter().all(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {
             let what = if is_others {
                 "is not an archive's, so files may be missing:"
@@ -124,7 +131,7 @@ impl Read {
             .into());
         }
         let message = match failed {
-            0 => "this archive's folder is damaged or incomplete, so files may be missing, short or out of date: try another archive's".to_owned(),
+            0 => "this archive's folder is damaged or incomplete, so files may be missing, short or out of date: try another archive's too, with one more --from".to_owned(),
             _ => format!(
                 "{} could not be read or written: try another archive's folder",
                 count(failed, "file")

@@ -1,0 +1,62 @@
+//! `recover read` of several folders, none of which has everything.
+
+use std::fs;
+
+use crate::field::*;
+use crate::whole::rescue;
+
+fn rescue_with_second(fleet: &Fleet) -> Result<(i32, std::collections::BTreeMap<String, String>, String)> {
+    rescue(fleet, &["--from", fleet["archive-1"].dir().to_str().unwrap()])
+}
+
+fn stop_archives(fleet: &Fleet) {
+    fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
+}
+
+#[test]
+fn two_folders_make_up_for_each_others_rot() -> Result<()> {
+    let fleet = mesh()?;
+    let text =
+        |seed| String::from_iter(noise_bytes(seed, 3 << 20).iter().map(|byte| char::from(32 + byte % 64)));
+    for (name, seed) in [("a", 1), ("b", 2)] {
+        fleet["gateway-0"].put_replicated(name, text(seed).as_bytes())?;
+    }
+    stop_archives(&fleet);
+    for (archive, which) in [("archive-0", 0), ("archive-1", 1)] {
+        let mut large = files_under(&fleet[archive].data_dir().join("large"));
+        large.retain(|path| fs::metadata(path).unwrap().len() > 1 << 20);
+        large.sort();
+        spoil(&large[which], 1 << 20, 16)?;
+    }
+    let (code, files, said) = rescue(&fleet, &[])?;
+    assert!(code == UNHEALTHY && files.len() == 1, "{code}: {said}");
+    let (code, files, said) = rescue_with_second(&fleet)?;
+    assert!(code == 0 && files["a"] == text(1) && files["b"] == text(2), "{code}: {said}");
+    Ok(())
+}
+
+#[test]
+fn an_announced_write_that_no_folder_has_is_named() -> Result<()> {
+    let fleet = mesh()?;
+    let (archive, image) = (&fleet["archive-0"], fleet.root().join("image"));
+    fleet["gateway-0"].put_replicated("level", b"older")?;
+    archive.stop();
+    assert!(
+        std::process::Command::new("cp").arg("-a").arg(archive.data_dir()).arg(&image).status()?.success()
+    );
+    archive.start()?;
+    fleet["gateway-0"].put_replicated("level", b"newer")?;
+    stop_archives(&fleet);
+    // It has heard of the write and has never held it, as an archive that keeps another share.
+    fs::remove_dir_all(image.join("announced"))?;
+    fs::rename(archive.data_dir().join("announced"), image.join("announced"))?;
+    fs::remove_dir_all(archive.data_dir())?;
+    fs::rename(image, archive.data_dir())?;
+
+    let (code, files, said) = rescue(&fleet, &[])?;
+    assert!(code == UNHEALTHY && files["level"] == "older" && said.contains("gateway-0"), "{code}: {said}");
+    assert_eq!(rescue(&fleet, &["analyst-0/"])?.0, 0);
+    let (code, files, said) = rescue_with_second(&fleet)?;
+    assert!(code == 0 && files["level"] == "newer", "{code}: {said}");
+    Ok(())
+}
