@@ -4,7 +4,7 @@
 //! cargo run --release -p blindmesh-pack --example measure -- 29000 FILE...
 //! ```
 //!
-//! Up to 24 objects of about that many bytes are cut from all over each file, at the ends of lines.
+//! Up to 24 objects of about that many bytes are cut from all over each file, at the ends of lines. A binary file is cut from its start.
 
 use std::time::Instant;
 
@@ -44,6 +44,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 fn cut(file: &[u8], size: usize) -> Vec<&[u8]> {
+    if file.contains(&0) {
+        return file.chunks(size).take(OBJECTS).collect();
+    }
     let line_end = |at: usize| {
         file[at..].iter().take(2000).position(|&byte| byte == b'\n').map_or(at, |len| at + len + 1)
     };

@@ -13,6 +13,8 @@ const QUICK_LEVEL: i32 = 3;
 
 const ZSTD: u8 = 1;
 const COLUMNS: u8 = 2;
+const RECORDS: u8 = 3;
+const STEIM: u8 = 4;
 
 /// How hard to try. Reading back costs about the same either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub enum Effort {
     Thorough,
 }
 
-/// Whether [`pack_block`] is worth calling. This looks at a few hundred bytes, so that photographs and
+/// Whether [`pack_block`] is worth calling. This looks at a few kilobytes, so that photographs and
 /// other bytes that are dense already cost next to nothing.
 pub fn looks_packable(block: &[u8]) -> bool {
     if block.len() < MIN_BYTES {
@@ -39,25 +41,56 @@ pub fn looks_packable(block: &[u8]) -> bool {
     }
     // Of random bytes, one pair in 256 is equal.
     let random_pairs = samples * samples / 2 / 256;
-    pairs > random_pairs + samples / 4
+    pairs > random_pairs + samples / 4 || columns::steim::has_records(block)
 }
 
 /// Packs a block, unless that would not shrink it. What this returns has been unpacked and compared.
 pub fn pack_block(block: &[u8], effort: Effort) -> Option<Vec<u8>> {
-    // Columns come first, and have freed their memory by the time that zstd takes its own.
-    let (columns, level) = match effort {
-        Effort::Quick => (None, QUICK_LEVEL),
-        Effort::Thorough => (columns::pack(block), zstd::BEST_LEVEL),
-    };
-    let mut candidates = [(ZSTD, zstd::compress(block, level)), (COLUMNS, columns)]
-        .map(|(method, body)| Some([&[method], &body?[..]].concat()));
-    candidates.sort_by_key(|packed| packed.as_ref().map(Vec::len));
-    let saves_enough = |packed: &Vec<u8>| packed.len() + MIN_SAVING_BYTES <= block.len();
-    let best = candidates.into_iter().flatten().filter(saves_enough).find(|packed| gives_back(packed, block));
-    if effort == Effort::Thorough {
-        zstd::forget();
+    if effort == Effort::Quick {
+        return smallest(block, [by(ZSTD, zstd::compress(block, QUICK_LEVEL))]);
     }
+    let as_records = || by(RECORDS, is_binary(block).then(|| columns::records::pack(block)).flatten());
+    let best = match by(STEIM, columns::steim::pack(block)) {
+        Some(samples) => smallest(block, [Some(samples), by(ZSTD, zstd::compress(block, QUICK_LEVEL))]),
+        None => beside_zstd(block, [as_records(), by(COLUMNS, columns::pack(block))]),
+    };
+    zstd::forget();
     best
+}
+
+/// Packs what is left of a block once its samples have been taken out.
+pub(crate) fn pack_remainder(bytes: Vec<u8>) -> Vec<u8> {
+    beside_zstd(&bytes, [by(RECORDS, columns::records::pack(&bytes))]).unwrap_or(bytes)
+}
+
+pub(crate) fn unpack_remainder(packed: &[u8], len: usize) -> Result<Vec<u8>> {
+    require(packed.len() == len || packed.first() != Some(&STEIM))?;
+    unpack_block(packed, len)
+}
+
+/// Text has hardly any of the bytes before the tab.
+fn is_binary(block: &[u8]) -> bool {
+    block.iter().filter(|&&byte| byte < b'\t').count() > block.len() / 100
+}
+
+fn by(method: u8, body: Option<Vec<u8>>) -> Option<Vec<u8>> {
+    body.map(|body| [vec![method], body].concat())
+}
+
+/// The others have freed their memory by the time that zstd takes its own.
+fn beside_zstd<const N: usize>(block: &[u8], others: [Option<Vec<u8>>; N]) -> Option<Vec<u8>> {
+    let quick = zstd::compress(block, QUICK_LEVEL).map_or(block.len(), |bytes| bytes.len());
+    // The best level takes a hundred times as long as the quick one, and seldom saves a third of it.
+    let is_out_of_reach = others.iter().flatten().any(|packed| 3 * packed.len() < 2 * quick);
+    let best = if is_out_of_reach { None } else { by(ZSTD, zstd::compress(block, zstd::BEST_LEVEL)) };
+    smallest(block, [best].into_iter().chain(others))
+}
+
+fn smallest(block: &[u8], candidates: impl IntoIterator<Item = Option<Vec<u8>>>) -> Option<Vec<u8>> {
+    let mut candidates = Vec::from_iter(candidates.into_iter().flatten());
+    candidates.sort_by_key(Vec::len);
+    candidates.retain(|packed| packed.len() + MIN_SAVING_BYTES <= block.len());
+    candidates.into_iter().find(|packed| gives_back(packed, block))
 }
 
 fn gives_back(packed: &[u8], block: &[u8]) -> bool {
@@ -74,6 +107,8 @@ pub fn unpack_block(packed: &[u8], len: usize) -> Result<Vec<u8>> {
         _ if packed.len() == len => packed.to_vec(),
         [ZSTD, body @ ..] => zstd::decompress(body, len)?,
         [COLUMNS, body @ ..] => columns::unpack(body, len)?,
+        [RECORDS, body @ ..] => columns::records::unpack(body, len)?,
+        [STEIM, body @ ..] => columns::steim::unpack(body, len)?,
         _ => return Err(BadPacking),
     };
     require(block.len() == len)?;

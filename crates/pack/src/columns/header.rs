@@ -3,7 +3,7 @@
 //! It is all small numbers. Most columns are much like their neighbours, so zstd shrinks a long one.
 
 use super::form::{Form, MAX_DIGITS, MAX_PLACES, Rounding};
-use super::series::{Ladder, Predictor, Term, VALUE_BOUND};
+use super::series::{Inputs, Ladder, Predictor, Term, VALUE_BOUND};
 use super::style::{MAX_WIDTH, Style};
 use crate::{BLOCK_BYTES, BadPacking, Result, require, zstd};
 
@@ -52,23 +52,13 @@ impl Table {
         let numbered = || self.columns.iter().zip(0..);
         numbered().for_each(|(column, number)| out.put_appearance(column, number));
         numbered().for_each(|(column, number)| out.put_behaviour(column, number));
-        let plain = Some(out.0).filter(|plain| plain.len() <= BLOCK_BYTES)?;
-        let compressed = zstd::compress(&plain, zstd::BEST_LEVEL).filter(|bytes| bytes.len() < plain.len());
-
-        let (mut out, body) = (Output::default(), compressed.as_ref().unwrap_or(&plain));
-        out.put(2 * body.len() as u64 + u64::from(compressed.is_some()));
-        out.0.extend_from_slice(body);
-        Some(out.0)
+        framed(out.0)
     }
 
     /// Reads a table from the front of `bytes`, and returns the rest too.
     pub fn parse(bytes: &[u8]) -> Result<(Self, &[u8])> {
-        let mut outer = Input(bytes);
-        let prefix = outer.take(0..=2 * BLOCK_BYTES as u64)?;
-        let body = outer.take_bytes(prefix / 2)?;
-        let decompressed = (prefix % 2 == 1).then(|| zstd::decompress(body, BLOCK_BYTES)).transpose()?;
-
-        let mut input = Input(decompressed.as_deref().unwrap_or(body));
+        let (description, rest) = unframed(bytes)?;
+        let mut input = Input(&description);
         let count = input.take(1..=MAX_COLUMNS as u64)? as usize;
         let mut columns = vec![Column::default(); count];
         for (number, column) in columns.iter_mut().enumerate() {
@@ -78,12 +68,40 @@ impl Table {
             input.take_behaviour(column, number, count)?;
         }
         require(input.0.is_empty())?;
-        Ok((Self { columns }, outer.0))
+        Ok((Self { columns }, rest))
+    }
+
+    /// One column, whose every value is expected to be zero.
+    pub fn of_errors() -> Self {
+        let predictor = Predictor {
+            terms: vec![Term { input: Inputs::drift_of(0), weight: -1 }],
+            ..Predictor::default()
+        };
+        Self { columns: vec![Column { predictor, error_bits: 8, ..Column::default() }] }
     }
 }
 
+/// A description behind its length, and compressed if that helps. `None` if it is too long to be read back.
+pub(super) fn framed(plain: Vec<u8>) -> Option<Vec<u8>> {
+    require(plain.len() <= BLOCK_BYTES).ok()?;
+    let compressed = zstd::compress(&plain, zstd::BEST_LEVEL).filter(|bytes| bytes.len() < plain.len());
+    let (mut out, is_compressed) = (Output::default(), compressed.is_some());
+    let body = compressed.unwrap_or(plain);
+    out.put(2 * body.len() as u64 + u64::from(is_compressed));
+    out.0.extend(body);
+    Some(out.0)
+}
+
+/// The description at the front of `bytes`, and the rest.
+pub(super) fn unframed(bytes: &[u8]) -> Result<(Vec<u8>, &[u8])> {
+    let mut input = Input(bytes);
+    let prefix = input.take(0..=2 * BLOCK_BYTES as u64)?;
+    let body = input.take_bytes(prefix / 2)?;
+    Ok((if prefix % 2 == 1 { zstd::decompress(body, BLOCK_BYTES)? } else { body.to_vec() }, input.0))
+}
+
 #[derive(Default)]
-struct Output(Vec<u8>);
+pub(super) struct Output(pub Vec<u8>);
 
 impl Output {
     fn put_appearance(&mut self, column: &Column, number: i64) {
@@ -118,7 +136,7 @@ impl Output {
         }
     }
 
-    fn put_behaviour(&mut self, Column { predictor, error_bits, .. }: &Column, number: i64) {
+    pub fn put_behaviour(&mut self, Column { predictor, error_bits, .. }: &Column, number: i64) {
         self.0.extend([*error_bits, predictor.shift]);
         self.put_signed(predictor.start);
         self.put_signed(predictor.bias);
@@ -129,11 +147,11 @@ impl Output {
         }
     }
 
-    fn put_signed(&mut self, value: i64) {
+    pub fn put_signed(&mut self, value: i64) {
         self.put((value << 1 ^ value >> 63) as u64);
     }
 
-    fn put(&mut self, mut value: u64) {
+    pub fn put(&mut self, mut value: u64) {
         while value >= 0x80 {
             self.0.push(value as u8 | 0x80);
             value >>= 7;
@@ -142,7 +160,7 @@ impl Output {
     }
 }
 
-struct Input<'a>(&'a [u8]);
+pub(super) struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
     fn take_appearance(&mut self, column: &mut Column, number: usize, count: usize) -> Result<()> {
@@ -176,7 +194,7 @@ impl<'a> Input<'a> {
         Ok(Form { rounding, slack_bits, nudge: nudge.map(|nudge| nudge as i8), style })
     }
 
-    fn take_behaviour(&mut self, column: &mut Column, number: usize, count: usize) -> Result<()> {
+    pub fn take_behaviour(&mut self, column: &mut Column, number: usize, count: usize) -> Result<()> {
         let predictor = &mut column.predictor;
         column.error_bits = self.take_small(63)?;
         predictor.shift = self.take_small(MAX_SHIFT)?;
@@ -195,17 +213,17 @@ impl<'a> Input<'a> {
         number.ok().filter(|&number| number < count).ok_or(BadPacking)
     }
 
-    fn take_small(&mut self, max: u8) -> Result<u8> {
+    pub fn take_small(&mut self, max: u8) -> Result<u8> {
         self.take(0..=max.into()).map(|value| value as u8)
     }
 
     /// A number that is nearer to zero than `bound`.
-    fn take_signed(&mut self, bound: u64) -> Result<i64> {
+    pub fn take_signed(&mut self, bound: u64) -> Result<i64> {
         self.take(0..=2 * bound - 2).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
     /// Unsigned LEB128, in its shortest form and at most nine bytes.
-    fn take(&mut self, allowed: std::ops::RangeInclusive<u64>) -> Result<u64> {
+    pub fn take(&mut self, allowed: std::ops::RangeInclusive<u64>) -> Result<u64> {
         let mut value = 0;
         for shift in (0..63).step_by(7) {
             let byte = *self.0.split_off_first().ok_or(BadPacking)?;
@@ -217,7 +235,7 @@ impl<'a> Input<'a> {
         Err(BadPacking)
     }
 
-    fn take_bytes(&mut self, len: u64) -> Result<&'a [u8]> {
+    pub fn take_bytes(&mut self, len: u64) -> Result<&'a [u8]> {
         usize::try_from(len).ok().and_then(|len| self.0.split_off(..len)).ok_or(BadPacking)
     }
 }

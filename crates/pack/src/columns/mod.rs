@@ -19,7 +19,9 @@ pub(crate) mod fuzz;
 mod header;
 mod model;
 mod odds;
+pub(crate) mod records;
 mod series;
+pub(crate) mod steim;
 mod style;
 #[cfg(test)]
 mod tests;

@@ -204,3 +204,12 @@ impl Choice {
 pub(super) fn bit_length(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }
+
+/// About how many bits these errors would take.
+pub(super) fn bits_of_errors(errors: impl Iterator<Item = u64>) -> f64 {
+    let mut counts = [0u32; 65];
+    errors.for_each(|error| counts[bit_length(error) as usize] += 1);
+    let all = f64::from(counts.iter().sum::<u32>());
+    let seen = (0u32..).zip(counts).filter(|&(_, count)| count > 0);
+    seen.map(|(length, count)| f64::from(count) * (f64::from(length) + (all / f64::from(count)).log2())).sum()
+}

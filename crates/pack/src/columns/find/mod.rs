@@ -13,6 +13,7 @@ use std::hash::Hash;
 
 use super::Cell;
 use super::header::{Link, Table};
+pub(super) use regress::fit as fit_predictors;
 use scan::Number;
 
 /// Which cells are a column's.

@@ -5,7 +5,7 @@
 use super::{Members, mode};
 use crate::columns::Cell;
 use crate::columns::header::{MAX_SHIFT, MAX_TERMS, Table};
-use crate::columns::model::bit_length;
+use crate::columns::model::{bit_length, bits_of_errors};
 use crate::columns::series::{Inputs, Predictor, Term, VALUE_BOUND};
 
 /// Inputs are sought among this many columns before, and this many after.
@@ -17,7 +17,7 @@ const MAX_ROWS: usize = 2048;
 const TERM_BITS: f64 = 24.0;
 
 /// Sets each column's predictor. `members` lists each column's cells.
-pub(super) fn fit(table: &mut Table, members: &[Members], cells: &[Cell]) {
+pub(in crate::columns) fn fit(table: &mut Table, members: &[Members], cells: &[Cell]) {
     for (number, column) in table.columns.iter_mut().enumerate() {
         let rows = Rows::of(number, members, cells);
         let plain = Predictor { start: cells[usize::from(members[number][0])].value, ..Predictor::default() };
@@ -73,15 +73,7 @@ impl Rows {
 
     /// About how many bits the errors and the predictor take.
     fn cost(&self, predictor: &Predictor) -> f64 {
-        let (mut counts, mut bits) = ([0.0; 65], 0.0);
-        for length in self.errors(predictor).map(bit_length) {
-            counts[length as usize] += 1.0;
-            bits += f64::from(length);
-        }
-        let rows = self.values.len() as f64;
-        let entropy: f64 =
-            counts.iter().filter(|&&count| count > 0.0).map(|count| count * (rows / count).log2()).sum();
-        bits + entropy
+        bits_of_errors(self.errors(predictor))
             + TERM_BITS * predictor.terms.len() as f64
             + f64::from(bit_length(predictor.bias.unsigned_abs()))
     }
