@@ -15,6 +15,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
 | [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
 | [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |

@@ -78,3 +78,44 @@ fn any_range_is_read_from_the_blocks_that_hold_it_and_no_others() {
         prop_assert!(read == plaintext[at(&range)]);
     });
 }
+
+const BINARY: [(&str, u8); 4] = [("mast.tob1", 3), ("mast.tob3", 3), ("anmo.mseed", 4), ("bgld.mseed", 4)];
+
+fn binary(file: &str) -> Vec<u8> {
+    std::fs::read(format!("{}/../../testing/workloads/sensor/binary/{file}", env!("CARGO_MANIFEST_DIR")))
+        .unwrap()
+}
+
+#[test]
+fn binary_records_are_packed_as_numbers_and_beat_zstd() {
+    for (file, method) in BINARY {
+        let bytes = binary(file);
+        let payload = pack(&bytes, Effort::Thorough).unwrap();
+        assert!(unpack(&payload, bytes.len() as u64).unwrap() == bytes);
+        assert!(payload[0] == method && payload.len() < zstd_19(&bytes), "{file}: {}", payload.len());
+    }
+}
+
+proptest! {
+    /// The packer itself asserts that each way of packing gives the bytes back.
+    #[test]
+    fn spoilt_records_come_back_and_their_spoilt_payloads_do_no_harm(
+        (file, _) in prop::sample::select(&BINARY),
+        cut in (0..8usize, 0..3000usize),
+        flips in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 0..8),
+    ) {
+        let whole = binary(file);
+        let mut bytes = whole[32 * cut.0..whole.len() - cut.1].to_vec();
+        flips.iter().for_each(|(at, bits)| *at.get_mut(&mut bytes) ^= bits);
+        if let Some(payload) = pack(&bytes, Effort::Thorough) {
+            prop_assert!(unpack(&payload, bytes.len() as u64).unwrap() == bytes);
+            for (at, bits) in flips {
+                for within in [16, 200, payload.len()] {
+                    let mut spoilt = payload.clone();
+                    spoilt[at.index(within.min(payload.len()))] ^= bits;
+                    prop_assert!(unpack(&spoilt, bytes.len() as u64).ok().is_none_or(|it| it.len() == bytes.len()));
+                }
+            }
+        }
+    }
+}

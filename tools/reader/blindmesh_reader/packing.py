@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from fractions import Fraction
+from itertools import accumulate, cycle, islice
 from types import SimpleNamespace
 
 import zstandard
@@ -13,6 +14,11 @@ BLOCK_BYTES = 131072
 _BOUND = 2**60
 _ERROR_WEIGHTS = [1, 2, 4, 8, 16, 30, 54, 80, 72, 28, 6, 2, 1, 1, 2]
 _ZERO_WEIGHTS = [4, 60, 200, 400, 1500, 12000]
+# Each has its code, its top bits, and the count and the bits of its differences.
+_SHAPES = [
+    [(1, 0, 4, 8), (2, 0, 2, 16), (3, 0, 1, 32), (0, 0, 0, 1)],
+    [(3, 2, 7, 4), (3, 1, 6, 5), (3, 0, 5, 6), (1, 0, 4, 8), (2, 3, 3, 10), (2, 2, 2, 15), (2, 1, 1, 30), (0, 0, 0, 1)],
+]
 
 
 def _require(condition):
@@ -36,8 +42,11 @@ def unpack(read, length, size):
 def _block(packed, length):
     if len(packed) == length:
         return packed
-    _require(packed[0] in (1, 2))
-    block = (_bare_frame if packed[0] == 1 else _columns)(packed[1:], length)
+    _require(1 <= packed[0] <= 4)
+    try:
+        block = (_bare_frame, _columns, _records, _steim)[packed[0] - 1](packed[1:], length)
+    except Refused:
+        raise Refused("bad-packing") from None
     _require(len(block) == length)
     return block
 
@@ -55,14 +64,71 @@ def _bare_frame(frame, most):
     return data
 
 
+def _description(fields):
+    size, is_framed = divmod(fields.varint(), 2)
+    table = fields.take(size)
+    return _Table(_bare_frame(table, BLOCK_BYTES) if is_framed else table)
+
+
+def _records(packed, length):
+    fields = Fields(packed)
+    lead, tail, groups, columns = _description(fields).records(length)
+    stream, values, block = _Stream(fields.rest()), _Values(len(columns)), bytearray(lead)
+    steps = _errors(stream)
+    lists = [list(accumulate(islice(steps, column.listed))) for column in columns]
+    order = (c for times, members in cycle(groups) for _ in range(times) for c in members)
+    while len(block) + len(tail) < length:
+        c = next(order)
+        code = columns[c].code
+        kind, bits = code >> 3, 8 * (code % 4 + 1)
+        number = values.take(stream, c, columns[c]) if kind else stream.bits(bits)
+        if kind and lists[c]:
+            _require(0 <= number < len(lists[c]))
+            number = lists[c][number]
+        number, sign = number % 2**bits, 2**bits // 2
+        if kind >= 2 and number >= sign:
+            number ^= sign - 1
+        if kind == 3:
+            number ^= sign // 4 * 3
+        block += number.to_bytes(bits // 8, "big" if code & 4 else "little")
+    return bytes(block + tail)
+
+
+def _errors(stream):
+    column = SimpleNamespace(knee=0, period=0, shift=0, start=0, bias=0, terms=[(1, -1)], length=128, exact=0, zeros=0)
+    values = _Values(1)
+    while True:
+        yield values.take(stream, 0, column)
+
+
+def _steim(packed, length):
+    fields = _Table(packed)
+    lead, header, frames, shapes, records, count, remainder, weights = fields.steim(length)
+    stream, differences = _Stream(fields.rest()), []
+    for error in islice(_errors(stream), count):
+        total = sum(w * d for w, d in zip(weights, differences[-24:])) if len(differences) >= 24 else 0
+        differences.append(_wrapped((total + 2048 >> 12) + error, 32))
+    block, odds, at = bytearray(remainder.take(lead)), _Odds([1000] + [1] * 15, 24), 0
+    for _ in range(records):
+        block += remainder.take(header)
+        for frame in range(frames):
+            words, codes = bytearray(remainder.take(0 if frame else 8)), 0
+            while len(words) < 60:
+                coming, symbol = differences[at : at + 7], stream.symbol(odds)
+                _require(symbol <= len(shapes))
+                fitting = (s for s in shapes if s[2] <= len(coming) and all(d == _wrapped(d, s[3]) for d in coming[: s[2]]))
+                code, top, held, bits = shapes[symbol - 1] if symbol else next(fitting)
+                _require(held <= len(coming))
+                word = sum(d % 2**bits << bits * i for i, d in enumerate(reversed(coming[:held])))
+                words += (top << 30 | word).to_bytes(4, "big")
+                codes, at = codes << 2 | code, at + held
+            block += codes.to_bytes(4, "big") + words
+    return bytes(block + remainder.rest())
+
+
 def _columns(packed, length):
-    try:
-        fields = Fields(packed)
-        size, is_framed = divmod(fields.varint(), 2)
-        table = fields.take(size)
-        columns = _Table(_bare_frame(table, BLOCK_BYTES) if is_framed else table).columns()
-    except Refused:
-        raise Refused("bad-packing") from None
+    fields = Fields(packed)
+    columns = _description(fields).columns()
     stream, text, at = _Stream(fields.rest()), bytearray(), 0
     values = _Values(len(columns))
     while len(text) < length:
@@ -82,6 +148,31 @@ class _Table(Fields):
             self._behaviour(column, c, count)
         self.end()
         return columns
+
+    def records(self, length):
+        lead, tail = (self.take(self._number(0, length)) for _ in range(2))
+        groups, columns = [], []
+        for _ in range(self._number(1, 2)):
+            times, count = self._number(1, BLOCK_BYTES), self._number(1, 1024)
+            groups.append((times, range(len(columns), len(columns) + count)))
+            columns += [SimpleNamespace(code=self._number(0, 31), knee=0) for _ in range(count)]
+        for column in columns:
+            column.listed = self._number(0, length)
+        for c, column in enumerate(columns):
+            column.period = self._number()
+            self._behaviour(column, c, len(columns))
+        self.end()
+        _require(sum(column.listed for column in columns) <= length)
+        return lead, tail, groups, columns
+
+    def steim(self, length):
+        lead, header, frames = self._number(0, length), self._number(0, length), self._number(1, length)
+        shapes, records = _SHAPES[self._number(0, 1)], self._number(1, (length - lead) // (header + 64 * frames))
+        count, packed = self._number(0, 2 * length), self.take(self._number(1, length))
+        left = length - records * (64 * frames - 8)
+        _require(len(packed) == left or len(packed) < left and packed[0] != 4)
+        weights = [self._signed(2**31) for _ in range(24)]
+        return lead, header, frames, shapes, records, count, Fields(_block(packed, left)), weights
 
     def _appearance(self, c, count):
         links = [(self._relative(c, count), self.take(self._number())) for _ in range(self._number(1))]

@@ -42,7 +42,17 @@ pub fn payload_seeds() -> Vec<Vec<u8>> {
         [&(plaintext.len() as u64).to_le_bytes()[..], &pack(plaintext, effort).unwrap()].concat()
     };
     let rows = rows.as_bytes();
-    [(rows, Effort::Thorough), (rows, Effort::Quick), (&[0; BLOCK_BYTES + 9], Effort::Quick)].map(seed).into()
+    let samples = &include_bytes!("../../../workloads/sensor/binary/anmo.mseed")[..1100];
+    let records = &include_bytes!("../../../workloads/sensor/binary/mast.tob3")[16..950];
+    [
+        (samples, Effort::Thorough),
+        (records, Effort::Thorough),
+        (rows, Effort::Thorough),
+        (rows, Effort::Quick),
+        (&[0; BLOCK_BYTES + 9], Effort::Quick),
+    ]
+    .map(seed)
+    .into()
 }
 
 /// A table of columns that is always valid, and any stream.

@@ -47,7 +47,24 @@ pub(super) fn payloads() -> Cases {
     add_wild_tables(&mut cases);
     add_bad_tables(&mut cases);
     add_blocks(&mut cases);
+    add_binary(&mut cases);
     cases
+}
+
+fn add_binary(cases: &mut Cases) {
+    for file in ["mast.tob1", "mast.tob3", "anmo.mseed", "bgld.mseed"] {
+        let make = || {
+            let bytes = std::fs::read(crate::folder().join("../../workloads/sensor/binary").join(file))
+                .expect("it is there");
+            given(&pack(&bytes, Effort::Thorough).expect("it shrinks"), bytes.len() as u64)
+        };
+        cases.accept(file, frozen_or(file, make));
+    }
+    // One big-endian field of two bytes, which counts up from 8.
+    let records = |code| [3, 26, 0, 0, 1, 1, 1, code, 0, 0, 0, 0, 14, 2, 0];
+    cases.accept("records that count", given(&records(13), 100));
+    cases.refuse("bad-packing", "a block that ends inside a field", given(&records(13), 101));
+    cases.refuse("bad-packing", "a field of an unknown kind", given(&records(32), 100));
 }
 
 fn add_wild_tables(cases: &mut Cases) {
@@ -80,7 +97,7 @@ fn add_bad_tables(cases: &mut Cases) {
         ("a table that is cut short", columns(&shortened(&COUNTING))),
         ("a table with a byte too many", columns(&lengthened(&COUNTING))),
         ("a stream that ends inside a word", lengthened(&columns(&COUNTING))),
-        ("an unknown method", patched(&columns(&COUNTING), 0, &[3])),
+        ("an unknown method", patched(&columns(&COUNTING), 0, &[0])),
     ] {
         cases.refuse("bad-packing", name, given(&payload, COUNTING_SIZE));
     }

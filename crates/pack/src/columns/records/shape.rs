@@ -40,9 +40,16 @@ pub(super) fn find(block: &[u8]) -> Option<(Range<usize>, Vec<Group>)> {
         let gain = |&(times, gap): &(usize, usize)| {
             likeness[times * record + gap].saturating_sub(likeness[times * record])
         };
-        // Three frames are as alike as one, so the shortest that is nearly the best is taken.
-        let enough = frames.clone().map(|frame| gain(&frame) / 2).fold((most - least) / 8, usize::max);
-        let frame = frames.filter(|frame| gain(frame) > enough).min();
+        let enough = frames.clone().map(|frame| gain(&frame) * 2 / 3).fold((most - least) / 8, usize::max);
+        let likely = frames.filter(|frame| gain(frame) > enough);
+        let scored = Vec::from_iter(
+            likely.map(|(times, gap)| (regularity(body, record, times * record + gap), (times, gap))),
+        );
+        // Three frames are as regular as one, so the best is taken among those that are not much longer than the first good one.
+        let best = scored.iter().map(|it| it.0).fold(0.0, f64::max);
+        let shortest = scored.iter().filter(|it| it.0 > 0.9 * best).map(|it| it.1.0).min().unwrap_or(0);
+        let near = scored.into_iter().filter(|(_, (times, _))| 2 * times < 3 * shortest);
+        let frame = near.max_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1);
         guesses.extend(frame.map(|(times, gap)| in_frames(body, record, times, gap)));
     }
     let (_, start, groups) = guesses.into_iter().min_by(|a, b| a.0.total_cmp(&b.0))?;
@@ -60,6 +67,19 @@ fn likeness(body: &[u8]) -> Vec<usize> {
         from[..len].chunks(128).zip(from[distance..].chunks(128)).map(equal).map(usize::from).sum()
     };
     (0..=longest).map(|distance| if distance < 2 { 0 } else { at(distance) }).collect()
+}
+
+/// How often two frames of this length both have, at the same place, a byte that comes again a record on.
+fn regularity(body: &[u8], record: usize, frame: usize) -> f64 {
+    let (mut counts, mut frames) = (vec![0u8; frame], 0.0);
+    for (own, next) in body.chunks_exact(frame).zip(body[record..].chunks_exact(frame)).take(48) {
+        for (count, (a, b)) in counts.iter_mut().zip(own.iter().zip(next)) {
+            *count = count.wrapping_add(u8::from(a == b));
+        }
+        frames += 1.0;
+    }
+    let pairs: u32 = counts.iter().map(|&count| u32::from(count) * u32::from(count.saturating_sub(1))).sum();
+    f64::from(pairs) / (frames * (frames - 1.0) * frame as f64)
 }
 
 /// The block may begin inside a field.
