@@ -2,7 +2,7 @@
 
 use blindmesh_lab::harness::{Node, Result, Role, wait_until};
 use blindmesh_lab::measure::{Usage, disk_bytes};
-use blindmesh_roster::limits::{MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
+use blindmesh_roster::limits::{MAX_MEMBERS, MAX_RETRACTED, MAX_ROSTER_BYTES, MAX_TIPS};
 use blindmesh_roster::{Deed, Profile, Trust};
 use blindmesh_seal::{Heads, MAX_HEADS, MachineId, Note, SealingKey, Subject};
 use blindmesh_sync::limits::ENVELOPE_BYTES;
@@ -98,9 +98,12 @@ fn nothing_is_published_under_more_concurrent_removals_than_heads_can_name() -> 
 fn peak_bytes(node: &Node) -> u64 {
     let pid = node.pid().unwrap();
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let code = status.split("RssFile:").nth(1).and_then(|rest| rest.split_whitespace().next());
+    let kib = |field| {
+        status.split(field).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    // Code that was built on a file system in memory counts as shared memory.
     let (peak, code) =
-        (Usage::of(pid).unwrap().peak_rss_kib << 10, code.unwrap().parse::<u64>().unwrap() << 10);
+        (Usage::of(pid).unwrap().peak_rss_kib << 10, (kib("RssFile:") + kib("RssShmem:")) << 10);
     if cfg!(debug_assertions) { peak.saturating_sub(code) + RELEASE_CODE_BYTES } else { peak }
 }
 
@@ -134,6 +137,35 @@ fn a_flood_of_envelopes_takes_an_archive_little_more_memory_than_their_bytes() -
     wait_until("the flood", || Ok(disk_bytes(&archive.dir().join("data/keys")) >= flood_bytes))?;
     let grown = peak_bytes(archive).saturating_sub(before);
     assert!(grown < 3 * flood_bytes, "{grown} bytes");
+    Ok(())
+}
+
+#[test]
+fn the_largest_honest_roster_and_a_removal_fit_a_gateway() -> Result<()> {
+    let mesh = flooded(|forger, mut past| {
+        for role in Role::ALL {
+            let numbers = forger.roster.members().filter(|it| it.role == role).count()..role.most_members();
+            let mut machines =
+                Vec::from_iter(numbers.map(|number| made_up(role, &format!("river-{role}-{number}"))));
+            machines.sort_by_key(|machine| machine.id);
+            for machines in machines.chunks(750) {
+                past = forger.sign(&past, Deed::Admit { admin: false, machines: machines.to_vec() });
+            }
+        }
+    })?;
+    let gateway = &mesh["gateway-0"];
+    mesh["analyst-1"].remove("gateway-1", &[OFFLINE])?;
+    mesh["analyst-1"].start()?;
+    wait_until("the removal", || Ok(gateway.status()?.roster.members == MAX_MEMBERS as u64 - 1))?;
+    for life in 0..2 {
+        write(gateway, &format!("level-{life}"), 100)?;
+        wait_until("it to be replicated", || Ok(gateway.status()?.objects.unreplicated == 0))?;
+        let peak = peak_bytes(gateway);
+        println!("the gateway has taken {} KiB", peak >> 10);
+        assert!(peak < 32 * MIB as u64, "the gateway took {} KiB", peak >> 10);
+        gateway.stop();
+        gateway.start()?;
+    }
     Ok(())
 }
 
@@ -175,9 +207,9 @@ fn so_does_a_roster_full_of_made_up_machines() -> Result<()> {
     let numbered = |number: usize| {
         let id =
             MachineId::from_bytes(std::array::from_fn(|at| number.to_be_bytes()[at % size_of::<usize>()]));
-        Profile { id, name: format!("gauge-{number}"), ..gateway.clone() }
+        Profile { id, name: format!("gauge-{number}").into(), ..gateway.clone() }
     };
-    fill_and_restate(20, |lot| Deed::Admit {
+    fill_and_restate(30, |lot| Deed::Admit {
         admin: false,
         machines: (lot * 1000..(lot + 1) * 1000).map(numbered).collect(),
     })
