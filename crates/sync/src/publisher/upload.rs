@@ -2,6 +2,9 @@
 //!
 //! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
 //! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
+//!
+//! While a check of the roster holds pages back, bodies go on. A flight that lacks only its page is then *parked* at the
+//! archive (`transfer/parking.rs`), and the next takes its lane. Once pages may leave, those go before any further bodies.
 
 use super::cutter::Cutter;
 use super::flight::{Flight, Stage};
@@ -37,12 +40,20 @@ impl Upload<'_> {
         if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
             self.advance(cx, index, Lane::Urgent);
         }
+        if let Some(index) = self.next_held_page() {
+            let lane = self.flights.get_mut(index).lane;
+            return self.advance(cx, index, lane);
+        }
         self.cutter.look_ahead(cx, self.flights);
         for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
             if self.is_held_for_newest(range) {
                 return;
             }
-            let next = self.flights.next_of(range);
+            let next = if self.session.is_held() {
+                self.flights.next_with_bodies_of(range)
+            } else {
+                self.flights.next_of(range)
+            };
             if next.is_none() || self.flights.may_overtake(range) {
                 self.cutter.cut(cx, self.flights, range);
                 // The disk is quick, and what went meanwhile would keep the lane until its end.
@@ -63,6 +74,18 @@ impl Upload<'_> {
         }
     }
 
+    /// A flight whose page had to wait, and may now leave.
+    fn next_held_page(&self) -> Option<usize> {
+        let can_leave = |&index: &usize| {
+            let is_whole = self.flights.iter().nth(index).is_some_and(Flight::lacks_only_its_page);
+            is_whole && self.session.is_cleared() && self.flights.may_sign(index)
+        };
+        (0..self.flights.ranges().all().len())
+            .rev()
+            .filter_map(|range| self.flights.next_of(range))
+            .find(can_leave)
+    }
+
     /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
     /// are ever half sent; or else the oldest, if it is behind its share.
     fn urgent_range(&self) -> Option<usize> {
@@ -77,14 +100,14 @@ impl Upload<'_> {
         resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
     }
 
-    /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
+    /// Until the roster is checked, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
         let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
         let (ranges, newest) = (self.flights.ranges().all().len(), self.flights.ranges().newest());
         let has_newest =
             self.flights.of(newest).next().is_some() || newest.uncut(self.flights.saved_end()) > 0;
-        range + 1 < ranges && has_newest && !self.session.is_cleared() && self.session.sent() >= room
+        range + 1 < ranges && has_newest && !self.session.has_fresh_roster() && self.session.sent() >= room
     }
 
     fn small_lane(&self, range: usize) -> Lane {
@@ -92,11 +115,19 @@ impl Upload<'_> {
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
-        if self.flights.get_mut(index).stage == Stage::Queued && !self.offer(cx, index, small_lane) {
+        let has_lane = match self.flights.get_mut(index).stage {
+            Stage::Queued => self.offer(cx, index, small_lane),
+            Stage::Parked(offset) => self.unpark(index, offset),
+            _ => true,
+        };
+        if !has_lane {
             return;
         }
-        let step_bytes =
-            if self.session.is_cleared() { self.flights.pace().step_bytes() } else { RADIO_FRAME_BYTES / 2 };
+        let step_bytes = if self.session.has_fresh_roster() {
+            self.flights.pace().step_bytes()
+        } else {
+            RADIO_FRAME_BYTES / 2
+        };
         let flight = self.flights.get_mut(index);
         let bytes = flight.take_bytes(step_bytes);
         if let Some(bytes) = &bytes {
@@ -109,23 +140,49 @@ impl Upload<'_> {
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);
+        } else {
+            // A grant takes a round trip, which the other lanes can fill.
+            self.parking_bytes(cx);
         }
     }
 
-    /// Whether the archive has the start of another upload in this lane, and has yet to say that it lacks the rest.
-    /// It keeps only one for each lane, so this flight would wipe that out if it were cut too.
-    fn is_kept_for_resume(&self, index: usize, lane: Lane) -> bool {
-        let has_start = |it: &Flight| self.session.has_start_of(it.contents());
-        let is_awaited =
-            |it: &Flight| it.stage == Stage::Asked && !it.is_large() && it.lane == lane && has_start(it);
-        self.flights.iter().any(is_awaited) && !self.flights.iter().nth(index).is_some_and(has_start)
+    fn parking_bytes(&mut self, cx: &mut Cx) -> u64 {
+        self.session.parking_bytes(cx, self.flights.outbox().unshifted().pending_bytes())
+    }
+
+    fn occupant_of(&self, lane: Lane) -> Option<usize> {
+        self.flights.iter().position(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane)
+    }
+
+    /// Whether another flight may take this one's lane.
+    fn may_displace(&mut self, cx: &mut Cx, occupant: usize) -> bool {
+        if !self.session.is_held() || !self.flights.get_mut(occupant).lacks_only_its_page() {
+            return false;
+        }
+        let whole = self.flights.iter().filter(|it| !it.is_large() && it.lacks_only_its_page());
+        whole.map(Flight::bytes).sum::<u64>() <= self.parking_bytes(cx)
+    }
+
+    /// Gives a parked flight its lane back. Only a page is worth taking that from another.
+    fn unpark(&mut self, index: usize, offset: u64) -> bool {
+        let flight = self.flights.get_mut(index);
+        let (lane, is_page) = (flight.lane, flight.lacks_only_its_page());
+        match self.occupant_of(lane) {
+            _ if !self.session.is_cleared() || !self.flights.may_sign(index) => return false,
+            Some(occupant) if is_page => self.flights.get_mut(occupant).park(),
+            Some(_) => return false,
+            None => {}
+        }
+        put_offer(self.out, self.flights.get_mut(index), lane, offset);
+        self.flights.get_mut(index).stage = Stage::Sending(offset);
+        true
     }
 
     /// False if the flight has to wait, for its lane or for the archive.
     fn offer(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) -> bool {
         let lane = if self.flights.get_mut(index).is_large() { Lane::UrgentLarge } else { small_lane };
-        let is_taken = self.flights.iter().any(|it| matches!(it.stage, Stage::Sending(_)) && it.lane == lane);
-        let is_taken = is_taken || self.is_kept_for_resume(index, lane);
+        let occupant = self.occupant_of(lane);
+        let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, occupant));
         let flight = self.flights.get_mut(index);
         // Bodies give nothing away, so new ones fill the round trip that the roster check takes.
         if is_taken || flight.rests_until.is_some() || !flight.is_new && !self.session.is_welcomed() {
@@ -134,14 +191,16 @@ impl Upload<'_> {
         let contents = flight.contents();
         let offset = flight.choose_start(self.session.resume_at(contents));
         tracing::debug!(first = flight.positions().start, size = contents.size(), offset, "offering a batch");
-        let priority = flight.cut.draft.priority;
-        wire::put_message(self.out, &Message::Offer { lane, contents, offset, producer: None, priority });
+        put_offer(self.out, flight, lane, offset);
         (flight.lane, flight.departure) = (lane, (offset == 0).then_some(cx.now));
         if flight.begin_attempt(offset) {
             self.route.on_success();
         }
         if flight.is_large() {
             self.route.save_home(cx);
+        }
+        if let Some(occupant) = occupant {
+            self.flights.get_mut(occupant).park();
         }
         true
     }
@@ -166,4 +225,10 @@ impl Upload<'_> {
         tracing::debug!(first = flight.positions().start, "a batch has left");
         flight.stage = Stage::Sent(self.session.on_sent(sent));
     }
+}
+
+fn put_offer(out: &mut Vec<u8>, flight: &Flight, lane: Lane, offset: u64) {
+    let contents = flight.contents();
+    let priority = flight.cut.draft.priority;
+    wire::put_message(out, &Message::Offer { lane, contents, offset, producer: None, priority });
 }
