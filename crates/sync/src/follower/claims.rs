@@ -192,6 +192,11 @@ impl Claims {
         self.version += 1;
     }
 
+    #[cfg(test)]
+    pub fn make_all_live(&mut self) {
+        self.holders.values_mut().for_each(|holder| holder.is_live = true);
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }

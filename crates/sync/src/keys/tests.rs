@@ -356,8 +356,7 @@ fn held_by(kit: &mut Kit, holders: &[&str]) -> Claims {
             true,
         );
     }
-    ARCHIVES.iter().for_each(|it| claims.heartbeat(id(it), kit.now, false));
-    claims.refresh_liveness(kit.now);
+    claims.make_all_live();
     claims
 }
 
