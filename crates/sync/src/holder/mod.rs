@@ -6,6 +6,7 @@
 //! - `placement` chooses those, by the `bookings` of their lines. One may be asked to `collect` the batch from the other.
 //! - `crowding` slows or moves gateways that bring more than our line passes on.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
+//! - `lookout` tells a gateway when the other of its two archives falls silent.
 //! - `stamps` remembers when.
 
 mod bookings;
@@ -14,6 +15,7 @@ mod crowding;
 mod frontier;
 mod gathering;
 mod late;
+mod lookout;
 mod partners;
 mod placement;
 mod receipts;
@@ -69,6 +71,7 @@ pub(crate) struct Holder {
     unsigned: Unsigned,
     rereads: Rereads,
     stamps: Stamps,
+    lookout: lookout::Lookout,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,
     /// What our receipts give as their [life](crate::Receipt::life).

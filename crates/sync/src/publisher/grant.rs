@@ -39,9 +39,7 @@ impl Grant {
             Self::Unlimited => true,
             Self::Window(window_bytes) => unreceipted_bytes(flights) < window_bytes,
             // A batch whose bodies have gone may not be signed before this one.
-            Self::Moving { .. } => {
-                backlog(flights).any(|it| it.stage == Stage::Sending(it.contents().size()))
-            }
+            Self::Moving { .. } => backlog(flights).any(Flight::lacks_only_its_page),
         }
     }
 }
@@ -89,7 +87,7 @@ impl Publisher {
         cx.wake_by(cx.now + LOOK_EVERY);
         let is_underway = |flight: &Flight| match flight.stage {
             Stage::Sent(_) => flight.bytes() > PROMPTLY_STORED_BYTES,
-            stage => matches!(stage, Stage::Sending(_)),
+            stage => matches!(stage, Stage::Sending(_) | Stage::Parked(_)),
         };
         if backlog(&self.flights).any(is_underway) {
             return;
@@ -110,6 +108,7 @@ impl Publisher {
         session.grant = Grant::Unlimited;
         if self.flights.has_unsent() || self.flights.uncut() > 0 || self.route.is_sent_on() {
             tracing::debug!(archive = cx.name_of(archive), "moving to an archive whose line has room");
+            self.standbys.reset(cx);
             self.route.move_to(cx, archive);
             cx.close(session.conn(), false);
         }

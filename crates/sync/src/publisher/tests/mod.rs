@@ -3,10 +3,12 @@
 mod crawls;
 mod grants;
 mod newest;
+mod parking;
 mod receipts;
 mod referrals;
 mod sessions;
 mod shifts;
+mod standbys;
 mod strays;
 mod witnesses;
 
