@@ -149,9 +149,15 @@ pub struct Watch {
     // Saves a logger's files with no script; that was not measured against `put`. Off, since only the
     // operator knows the folder. Set it on a gateway whose logger writes files. See
     // journal/watched-folder.md.
-    /// Save whatever a logger writes in this folder, even to a file that grows all year
+    /// Save whatever a logger writes in this folder, even to a file that grows all year. It can be given more than once:
+    /// the files of each further folder are saved under that folder's own name
     #[arg(long, value_name = "DIR")]
-    watch: Option<PathBuf>,
+    watch: Vec<PathBuf>,
+    // Spares the radio what nobody will read; there is no figure for that. Empty, since only the operator knows what
+    // that is. Set it for a logger's own caches and debugging logs. See journal/several-folders.md.
+    /// Files or folders that are neither saved nor deleted, such as '*.bak'. It can be given more than once
+    #[arg(long, value_name = "PATTERN")]
+    watch_ignore: Vec<watch::Pattern>,
     /// The pause between scans
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
     watch_interval: Duration,
@@ -183,8 +189,8 @@ pub struct Watch {
 
 impl Watch {
     pub fn options(&self) -> Option<watch::Options> {
-        Some(watch::Options {
-            folder: self.watch.clone()?,
+        (!self.watch.is_empty()).then(|| watch::Options {
+            folders: self.watch.clone(),
             interval: self.watch_interval,
             gather_for: self.watch_gather_for,
             finished_after: self.watch_finished_after,
@@ -192,6 +198,7 @@ impl Watch {
             policy: watch::Policy {
                 logs: self.watch_logs.clone(),
                 overwritten: self.watch_overwritten.clone(),
+                ignored: self.watch_ignore.clone(),
             },
         })
     }

@@ -288,3 +288,54 @@ fn a_laptop_reads_its_own_rows_while_they_wait_and_after_they_have_left() -> Res
     laptop.sync()?;
     append_and_read("six")
 }
+
+#[test]
+fn the_settings_file_gives_several_folders_and_what_to_ignore() -> Result<()> {
+    let mut fleet = Fleet::found(env!("CARGO_BIN_EXE_blindmesh"))?;
+    fleet.enrol(Role::Archive, 3)?;
+    fleet.enrol(Role::Gateway, 1)?;
+    let site = Site { folder: fleet.root().join("data"), fleet };
+    for folder in ["logger", "camera", "other/camera"] {
+        fs::create_dir_all(site.folder.join(folder))?;
+        site.append(&format!("{folder}/a.bak"), "ignored\n")?;
+        site.append(&format!("{folder}/a.csv"), &rows(folder, 1))?;
+    }
+    let configure = |folders: &[&str]| {
+        let folders = Vec::from_iter(folders.iter().map(|it| site.folder.join(it)));
+        fs::write(
+            site.gateway().dir().join("config.toml"),
+            format!("watch = {folders:?}\nwatch-ignore = ['*.bak']"),
+        )
+    };
+    for (last, complaint) in [("other/camera", "has another name"), ("camera/inner", "overlaps another")] {
+        configure(&["logger", "camera", last])?;
+        let run = site.gateway().command(["run"]).output()?;
+        assert!(String::from_utf8_lossy(&run.stderr).contains(complaint), "{run:?}");
+    }
+    configure(&["logger", "camera"])?;
+    site.fleet.start_all()?;
+    site.wait_to_read("a.csv", rows("logger", 1))?;
+    site.wait_to_read("camera/a.csv", rows("camera", 1))?;
+    assert_eq!(site.bytes_saved()?, rows("logger", 2).len());
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_added_to_another_and_deleted_leaves_a_mirror() -> Result<()> {
+    let site = Site::new(&[])?;
+    let mirror = site.fleet.root().join("mirror");
+    let wait_for_copies = |count| {
+        wait_until("the mirror to have each row once", || {
+            site.gateway().sync()?;
+            let mut get = site.fleet["analyst-0"].command(["get", "-r", "gateway-0/", "-o"]);
+            Ok(get.arg(&mirror).output()?.status.success() && files_under(&mirror)?.len() == count)
+        })
+    };
+    site.append("day.csv", &rows("1", 5))?;
+    site.append("hour.csv", &rows("2", 5))?;
+    wait_for_copies(2)?;
+    site.append("day.csv", &rows("2", 5))?;
+    fs::remove_file(site.folder.join("hour.csv"))?;
+    wait_for_copies(1)?;
+    site.wait_to_read("day.csv", rows("1", 5) + &rows("2", 5))
+}

@@ -2,20 +2,37 @@
 //!
 //! Each answer is kept as a hash of its question and its answer. So it says nothing of the bytes, and one that rots is only asked again.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::OnceCell;
 
 use crate::labels::Digest;
 use crate::layout::{Layout, Lookup};
 
 /// They are all forgotten when there are this many, which take 16 MiB.
 const MAX_VERDICTS: usize = 1 << 20;
+
+/// The same for openings, which take about 8 MiB.
+const MAX_OPENINGS: usize = 1 << 16;
+
+/// How a file begins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Opening {
+    /// With the row that has this hash.
+    Row(blake3::Hash),
+    /// It is not text. There is a hash if it is long enough to have more than a header.
+    Binary(Option<blake3::Hash>),
+    /// With a row that any day may begin with.
+    Undated,
+    NoRow,
+}
 
 type Verdict = [u8; 16];
 
@@ -37,6 +54,8 @@ pub(crate) struct Verdicts {
     file: PathBuf,
     /// They are read when the first is needed.
     known: Mutex<Option<HashSet<Verdict>>>,
+    /// These would confirm a guess at a row, so they are only in memory.
+    openings: Mutex<HashMap<Verdict, Arc<OnceCell<Opening>>>>,
 }
 
 /// The answer to a question, for which bytes are compared only if there is none yet.
@@ -71,7 +90,16 @@ impl Question {
 
 impl Verdicts {
     pub fn new(file: PathBuf) -> Self {
-        Self { file, known: Mutex::new(None) }
+        Self { file, known: Mutex::new(None), openings: Mutex::default() }
+    }
+
+    /// Where a file's opening is kept, so that it is fetched once however many files it is compared with.
+    pub fn opening(&self, file: &Question) -> Arc<OnceCell<Opening>> {
+        let mut openings = self.openings.lock();
+        if openings.len() >= MAX_OPENINGS {
+            openings.clear();
+        }
+        openings.entry(file.answered(true)).or_default().clone()
     }
 
     pub fn answer(&self, question: &Question) -> Option<bool> {

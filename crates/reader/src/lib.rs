@@ -85,6 +85,7 @@ pub use labels::Attributes;
 pub use layout::Fingerprint;
 pub use list::{Browse, Entry, Listed, Listing, Page, Version};
 pub use mirrored::Mirrored;
+pub use overlap::RowTime;
 pub use pins::Pinned;
 pub use pipeline::Step;
 pub use reader::Reader;

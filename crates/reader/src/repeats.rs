@@ -70,8 +70,9 @@ impl Layout {
         Some(evidence.digest_of(conflict.version).await? == evidence.digest_of(self.stat.id).await?)
     }
 
-    /// Whether another disk's file is no rival for the name, whichever was saved last: it has moved on, or is only the start
-    /// of another. A card that is wiped saves its logger's files again before it has heard of any archive.
+    /// Whether another disk's file is no rival for the name, whichever was saved last: it has moved on, is only the start
+    /// of another, or is listed aside and its disk was outlived.
+    /// A card that is wiped saves its logger's files again before it has heard of any archive.
     async fn has_no_claim(&self, conflict: &Conflict, evidence: &impl Evidence) -> Option<bool> {
         let (name, ours, theirs) = (conflict.name.clone(), self.stat.id, conflict.version);
         let found = evidence.query(move |snapshot, visibility| {
@@ -94,7 +95,10 @@ impl Layout {
             }
         });
         let Some(overlap) = found.await.ok()?? else { return Some(true) };
-        Some(matches!(overlap.judge(evidence).await, Finding::Repeated(_)))
+        if matches!(overlap.judge(evidence).await, Finding::Repeated(_)) {
+            return Some(true);
+        }
+        overlap.was_outlived(self.stat.name.clone(), ours, evidence).await
     }
 
     /// Whether this file has the bytes of that one part, where its own file had them.

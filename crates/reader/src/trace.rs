@@ -19,7 +19,7 @@ const MAX_HEIRS: usize = 64;
 pub enum Whereabouts {
     /// It is listed under this name, or the file that has all its rows is.
     Listed(String),
-    /// It was the start of another file, which is now an earlier version of its name.
+    /// It was merged into another file, or was the start of one that is now an earlier version of its name.
     Repeated,
     /// It is not known, or is only an earlier version of a name.
     Unknown,
@@ -46,7 +46,9 @@ impl Reader {
                 if matches!(place, Place::Overwritten) {
                     (end, place) = files.last_version(end)?;
                 }
-                Ok(place.name(&end).map_or(Whereabouts::Unknown, Whereabouts::Listed))
+                let unlisted =
+                    if matches!(place, Place::Merged) { Whereabouts::Repeated } else { Whereabouts::Unknown };
+                Ok(place.name(&end).map_or(unlisted, Whereabouts::Listed))
             })
             .await?;
         for _ in 0..MAX_HEIRS {

@@ -33,6 +33,29 @@ fn all_that_is_listed_has_each_of_the_loggers_rows_once() {
     assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
 }
 
+/// Each of these once failed.
+fn assert_each_row_once(seeds: &[u32]) {
+    for seed in seeds {
+        let played = play_with(&["--rows", &format!("--from={seed}")], 1, "");
+        assert!(played.status.success(), "{}", String::from_utf8_lossy(&played.stdout));
+    }
+}
+
+#[test]
+fn an_old_copy_that_a_card_brings_back_is_compared_with_its_later_self() {
+    assert_each_row_once(&[485, 1014, 1451, 1698, 1843, 1897, 2125, 2251, 2333]);
+}
+
+#[test]
+fn a_rotated_log_is_not_overwritten_by_another_cards() {
+    assert_each_row_once(&[1036]);
+}
+
+#[test]
+fn bytes_that_were_lost_with_a_card_raise_no_alarm_of_shared_rows() {
+    assert_each_row_once(&[2132, 2306, 2994]);
+}
+
 #[test]
 fn a_chain_of_files_that_no_gateway_saw_replaced_raises_no_false_alarm() {
     let played = play_with(&["--live", "--from=10155"], 1, "");

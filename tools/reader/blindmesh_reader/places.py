@@ -46,6 +46,10 @@ def file_of(it: Part) -> tuple[bytes, int] | None:
     return (it.producer, it.label.part.file) if it.label.part else None
 
 
+def _is_merged(end: Part) -> bool:
+    return bool(end.label.part and end.label.name == f".merged/{end.label.part.file:016x}")
+
+
 class Places:
     """`trusted` are the objects that are not suspect, the earliest first."""
 
@@ -63,6 +67,8 @@ class Places:
         self._by_id: dict[object, Part] = {}
 
     def has_left_name(self, last: Part) -> bool:
+        if _is_merged(last):
+            return True
         later = self._later_ends(last)
         elsewhere = [it for it in later if it.label.name != last.label.name]
         if not elsewhere or later[-1].label.name == last.label.name:
@@ -160,7 +166,7 @@ class Places:
         """The name of the file that ends with this part. It has none if it goes on, or was overwritten."""
         later, name = self._later_ends(end), str(end.label.name)
         after, word = self._successor(end)
-        if word == "version" or any(self._goes_on(end, it) for it in later):
+        if word == "version" or _is_merged(end) or any(self._goes_on(end, it) for it in later):
             return None
         if not after and all(it.label.name != name for it in later):
             return name
@@ -205,7 +211,8 @@ class Places:
         else:
             is_of_rows = part.takeover == "of rows" or _is_unvouched(part) and not part.file >> 39 & 1
             may_be_state = not part.displaces and not is_of_rows
-        return "version" if may_be_state and not self._had_grown(end) else "unknown"
+        was_moved = end.label.part.displaces and self._parts[file_of(end)][0].label.name != end.label.name
+        return "version" if may_be_state and not was_moved and not self._had_grown(end) else "unknown"
 
     def _had_grown(self, end: Part) -> bool:
         return any(0 < it.label.part.offset < it.end() <= end.end() for it in self._parts[file_of(end)])

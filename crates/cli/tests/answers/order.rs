@@ -196,6 +196,26 @@ fn versions_after_a_restore(end: fn(&Node)) -> Result<Vec<String>> {
 }
 
 #[test]
+fn a_rotation_while_a_gateway_is_wiped_causes_no_conflict() -> Result<()> {
+    let station = Station::new()?;
+    let [oldest, first, second, newest] = [1, 2, 3, 4].map(|day| format!("2027-01-0{day},1.5\n"));
+    station.watch(&[])?;
+    station.log("level.1.csv", &oldest)?;
+    [&first, &second].iter().try_for_each(|row| station.log("level.csv", row))?;
+    station.sync_and_kill()?;
+    station.gateway().wipe()?;
+    let rotated = first + &second + "2027-01-03,1.6\n";
+    std::fs::write(station.logger.join("level.1.csv"), &rotated)?;
+    std::fs::remove_file(station.logger.join("level.csv"))?;
+    station.watch(&OFFLINE)?;
+    station.log("level.csv", &newest)?;
+    station.gateway().stop();
+    station.watch(&[])?;
+    assert_eq!(station.wait_to_read("level.1.csv", &rotated)?, Read::plainly(&rotated));
+    Ok(())
+}
+
+#[test]
 fn a_wiped_gateway_that_saves_the_same_files_again_causes_no_conflict() -> Result<()> {
     let station = Station::new()?;
     station.watch(&[])?;

@@ -12,24 +12,28 @@ use std::{fs, io, thread};
 use blindmesh_platform::files::path_from_bytes;
 use parking_lot::Mutex;
 
-use super::{LEAST_SILENCE, files};
+use super::roots::Root;
+use super::{LEAST_SILENCE, Options, Policy, files};
 
 /// How long a call is waited for. That doubles each time that it runs out, or a slow card would never be read.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_PATIENCE: Duration = Duration::from_secs(8);
 
-/// The watched folder, and the cards in it.
+/// The watched folders, as one tree of names, and the cards in them.
 #[derive(Clone)]
 pub struct Folder {
-    pub root: PathBuf,
-    /// By their paths.
+    pub roots: Vec<Root>,
+    pub policy: Policy,
+    /// By their paths. Each of several roots has one too.
     cards: BTreeMap<PathBuf, Card>,
+    /// The paths on which something is mounted.
+    mounted: Vec<PathBuf>,
 }
 
 /// A path, and the way to reach it.
 #[derive(Clone)]
 pub struct Place {
-    path: PathBuf,
+    pub path: PathBuf,
     pub card: Option<Card>,
 }
 
@@ -55,28 +59,55 @@ pub fn is_silence(error: &io::Error) -> bool {
 }
 
 impl Folder {
-    pub fn new(root: PathBuf) -> Self {
-        Self { root, cards: BTreeMap::new() }
+    pub fn new(options: &Options) -> Self {
+        let several = options.folders.iter().filter(|_| options.folders.len() > 1);
+        let cards = several.filter_map(|path| Some((path.clone(), Card::start().ok()?))).collect();
+        Self {
+            roots: Root::all(&options.folders),
+            policy: options.policy.clone(),
+            cards,
+            mounted: Vec::new(),
+        }
     }
 
-    /// Learns which cards are in it now.
-    pub fn find_cards(&mut self) {
-        let mut before = std::mem::take(&mut self.cards);
-        for path in mounted_in(&self.root) {
-            let card = before.remove(&path).or_else(|| Card::start().ok());
-            self.cards.extend(card.map(|card| (path, card)));
+    /// Learns which cards are now in the roots that are `present`.
+    pub fn find_cards(&mut self, present: &[Root]) {
+        let mut inside = Vec::new();
+        self.mounted.clear();
+        for root in present {
+            let place = self.place(&root.prefix);
+            let points = place.run(|path| Ok(mounted_in(path))).unwrap_or_default();
+            let is_watched = |it: &PathBuf| self.lists(&format!("{}{}", root.prefix, it.display()));
+            inside.extend(points.into_iter().filter(is_watched).map(|it| root.path.join(it)));
+            self.mounted.extend(place.run(files::is_mount_point).unwrap_or(false).then(|| root.path.clone()));
         }
+        self.cards.retain(|path, _| inside.contains(path) || self.roots.iter().any(|it| it.path == *path));
+        for path in inside {
+            if !self.cards.contains_key(&path) {
+                self.cards.extend(Card::start().map(|card| (path.clone(), card)));
+            }
+            self.mounted.push(path);
+        }
+    }
+
+    /// Whether a listing would show this name.
+    pub fn lists(&self, name: &str) -> bool {
+        !name.split('/').any(files::is_left_alone) && !self.policy.ignores(name)
     }
 
     /// Where the file or folder with this listed name is.
     pub fn place(&self, name: &str) -> Place {
-        let path = files::path_of(&self.root, name);
+        let path = self.roots.iter().rev().find_map(|root| root.path_of(name)).unwrap_or_default();
         let card =
             self.cards.iter().rfind(|(point, _)| path.starts_with(point)).map(|(_, card)| card.clone());
         Place { path, card }
     }
 
-    /// The folder itself, and each card.
+    pub fn may_be_unmounted(&self, name: &str) -> bool {
+        self.mounted.iter().any(|point| self.place(name).path.starts_with(point))
+    }
+
+    /// The first folder, and each card.
     pub fn mount_points(&self) -> impl Iterator<Item = Place> {
         let cards =
             self.cards.iter().map(|(path, card)| Place { path: path.clone(), card: Some(card.clone()) });
@@ -150,8 +181,7 @@ fn mounted_in(folder: &Path) -> BTreeSet<PathBuf> {
     let points =
         table.split(|&byte| byte == b'\n').filter_map(|line| line.split(|&byte| byte == b' ').nth(1));
     let inside = points.filter_map(|point| Some(unescaped(point).strip_prefix(&real).ok()?.to_owned()));
-    let is_watched = |path: &PathBuf| !path.iter().any(|name| files::is_left_alone(&name.to_string_lossy()));
-    inside.filter(|path| path.iter().count() > 0).filter(is_watched).map(|path| folder.join(path)).collect()
+    inside.filter(|path| path.iter().count() > 0).collect()
 }
 
 /// That list has a backslash and three octal digits for each space or backslash.

@@ -10,6 +10,7 @@ use blindmesh_seal::{Label, escape_name, unescape_name};
 use minicbor::{Decode, Encode};
 
 use super::cards::{Folder, Place};
+use super::roots::Root;
 use super::source::Source;
 use super::trouble::Trouble;
 use super::{database, doomed};
@@ -127,9 +128,19 @@ pub struct Listed {
 }
 
 /// Shows each file to save to `visit`, by name.
-pub fn list(folder: &Folder, trouble: &mut Trouble, visit: &mut dyn FnMut(&str, Stamp)) -> Listed {
-    let mut listing =
-        Listing { folder, trouble, visit, listed: Listed::default(), folders: vec![String::new()] };
+pub fn list(
+    folder: &Folder,
+    roots: &[Root],
+    trouble: &mut Trouble,
+    visit: &mut dyn FnMut(&str, Stamp),
+) -> Listed {
+    let mut listing = Listing {
+        folder,
+        trouble,
+        visit,
+        listed: Listed::default(),
+        folders: roots.iter().map(|it| it.prefix.clone()).collect(),
+    };
     while let Some(name) = listing.folders.pop() {
         let read = listing.read_folder(&name);
         listing.note(&name, read);
@@ -162,7 +173,8 @@ impl Listing<'_> {
         let place = self.folder.place(folder);
         let (mut rest, is_mounted) =
             place.run(|path| Ok((Some(fs::read_dir(path)?), is_mount_point(path)?)))?;
-        if let Some(name) = folder.strip_suffix('/').filter(|_| is_mounted) {
+        let is_a_root = self.folder.roots.iter().any(|root| root.prefix == folder);
+        if let Some(name) = folder.strip_suffix('/').filter(|_| is_mounted && !is_a_root) {
             self.listed.mounts.push(name.to_owned());
         }
         while let Some(reader) = rest {
@@ -195,6 +207,15 @@ impl Listing<'_> {
             return Ok(());
         }
         let name = format!("{folder}{own_name}");
+        if self.folder.policy.ignores(&name) {
+            return Ok(());
+        }
+        if let Some(root) = self.folder.roots.iter().find(|root| root.is_named(&name)) {
+            let other = root.path.display();
+            return Err(io::Error::other(format!(
+                "the watched folder {other} has that name too. Rename one of them"
+            )));
+        }
         Label::check_name(&name).map_err(io::Error::other)?;
         match entry? {
             Entry::Folder => self.folders.push(name + "/"),
@@ -204,10 +225,10 @@ impl Listing<'_> {
                 Some(_) => {}
             },
             // Whoever can write to the folder could otherwise have any file saved, the node's keys too.
-            Entry::Link(target) if !is_listed_itself(&self.folder.root, folder, &target) => {
+            Entry::Link(target) if !is_listed_itself(self.folder, parent, &target) => {
                 return Err(io::Error::other(
                     "it is a link, and links are not followed. Move what it leads to into the folder, or put that \
-                     there with `mount --bind`. To leave it out, begin its name with a dot",
+                     there with `mount --bind`. To leave it out, use `watch-ignore`",
                 ));
             }
             Entry::Link(_) | Entry::Other => {}
@@ -247,18 +268,19 @@ fn describe(kind: FileType, path: &Path) -> io::Result<Entry> {
     })
 }
 
-/// Whether a link in `folder` leads to something that is saved under its own name. It does not touch that.
-fn is_listed_itself(root: &Path, folder: &str, target: &Path) -> bool {
+/// Whether a link in `parent` leads to something that is saved under its own name. It does not touch that.
+fn is_listed_itself(folder: &Folder, parent: &Place, target: &Path) -> bool {
     let mut path = PathBuf::new();
-    for part in path_of(root, folder).join(target).components() {
+    for part in parent.path.join(target).components() {
         if part == Component::ParentDir {
             path.pop();
         } else {
             path.push(part);
         }
     }
-    let is_listed = |inside: &Path| !inside.iter().any(|name| is_left_alone(&name.to_string_lossy()));
-    path.strip_prefix(root).is_ok_and(is_listed)
+    let name_in =
+        |root: &Root| Some(format!("{}{}", root.prefix, path.strip_prefix(&root.path).ok()?.display()));
+    folder.roots.iter().filter_map(name_in).any(|name| folder.lists(&name))
 }
 
 pub fn is_mount_point(folder: &Path) -> io::Result<bool> {

@@ -1,6 +1,6 @@
 //! Recognising a file by how it begins, without reading a year of it again at every append.
 
-use std::io;
+use std::io::{self, Read};
 
 use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
 use minicbor::{Decode, Encode};
@@ -43,6 +43,19 @@ impl Fingerprint {
         let mut walk = Walk::new(*self, len);
         while !walk.is_done() {
             if walk.next(file)?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(walk.reached))
+    }
+
+    /// That of the first `len` bytes of a stream, if it has so many.
+    pub fn of_stream(mut stream: impl Read, len: u64) -> io::Result<Option<Self>> {
+        let mut walk = Walk::new(Self::EMPTY, len);
+        while !walk.is_done() {
+            let mut block = Vec::new();
+            stream.by_ref().take(walk.next_size()).read_to_end(&mut block)?;
+            if walk.take_in(block).is_none() {
                 return Ok(None);
             }
         }
@@ -96,10 +109,16 @@ impl Walk {
 
     /// What the next block has that is new, or `None` if the file is too short or has been rewritten.
     pub fn next(&mut self, file: &Source) -> io::Result<Option<Vec<u8>>> {
-        let size = BLOCK_BYTES.min(self.reached.len - self.offset);
-        let mut block = file.read(self.offset, size)?;
-        if block.len() as u64 != size {
-            return Ok(None);
+        Ok(self.take_in(file.read(self.offset, self.next_size())?))
+    }
+
+    fn next_size(&self) -> u64 {
+        BLOCK_BYTES.min(self.reached.len - self.offset)
+    }
+
+    fn take_in(&mut self, mut block: Vec<u8>) -> Option<Vec<u8>> {
+        if block.len() as u64 != self.next_size() {
+            return None;
         }
         let chain = self.reached.at_end;
         let link = |bytes: &[u8]| leaving_no_plaintext(|| *blake3::keyed_hash(&chain, bytes).as_bytes());
@@ -107,7 +126,7 @@ impl Walk {
         if (1..=block.len() as u64).contains(&known)
             && link(&block[..saturating_usize(known)]) != self.from.at_end
         {
-            return Ok(None);
+            return None;
         }
         if self.offset == self.reached.anchor() {
             self.reached.at_anchor = chain;
@@ -115,6 +134,6 @@ impl Walk {
         self.reached.at_end = link(&block);
         self.offset += block.len() as u64;
         block.drain(..block.len().min(saturating_usize(known)));
-        Ok(Some(block))
+        Some(block)
     }
 }

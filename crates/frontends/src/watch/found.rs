@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use super::database::Snapshot;
 use super::files::Stamp;
+use super::fingerprint::Fingerprint;
 use super::piece::Piece;
 use super::source::Source;
 
@@ -53,6 +54,8 @@ pub struct Found {
     pub awaits_ending: bool,
     /// If the last part under its name had no bytes: that part's file, and when it was saved.
     announced: Option<(u64, Instant)>,
+    /// Where the last part began that had any.
+    pub last_part_from: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -63,6 +66,8 @@ pub enum ToSave {
     Snapshot(Snapshot),
     /// Its cursor is that of what it was before it changed. That must have its present name first.
     OnlyItsName,
+    /// Its file has gone, and these are the bytes that it had after what is saved.
+    Remnant(Source, Fingerprint),
     /// No bytes: it is a database's side file, which an earlier build saved.
     Emptiness,
     Nothing,
@@ -148,6 +153,7 @@ impl Found {
             overdue_scans,
             awaits_ending: false,
             announced: before.and_then(|before| before.announced),
+            last_part_from: before.and_then(|before| before.last_part_from),
         }
     }
 
@@ -173,6 +179,7 @@ impl Found {
     pub fn note_saved(&mut self, piece: &Piece) {
         self.note_progress();
         self.announced = (piece.size() == 0).then_some((piece.number, self.now));
+        self.last_part_from = (piece.size() > 0).then_some(piece.from.len).or(self.last_part_from);
     }
 
     /// Whether a part with no bytes may be saved now. A file that is rewritten with the same bytes at every scan

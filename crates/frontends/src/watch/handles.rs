@@ -6,7 +6,7 @@ use std::time::Duration;
 use blindmesh_platform::files::open_files_hinder_none;
 
 use super::cards::Folder;
-use super::files::{Stamp, is_mount_point};
+use super::files::Stamp;
 use super::found::{Found, ToSave};
 use super::source::Source;
 
@@ -42,13 +42,11 @@ impl Handles {
 
     /// Opens the files that a look has found, as far as there is room.
     pub fn keep_open(&mut self, folder: &Folder, found: &BTreeMap<String, Found>) {
-        let is_all_a_card = is_mount_point(&folder.root).unwrap_or(false);
         let mut latest_first =
             Vec::from_iter(found.iter().filter_map(|(name, it)| Some((name, it.number?, it))));
         latest_first.sort_by_key(|(.., it)| std::cmp::Reverse(it.stamp.changed()));
         for (name, number, found) in latest_first {
-            let is_on_a_card = || is_all_a_card || folder.place(name).card.is_some();
-            if found.departed.is_none() && found.still_for() >= ON_A_CARD && is_on_a_card() {
+            if found.departed.is_none() && found.still_for() >= ON_A_CARD && folder.may_be_unmounted(name) {
                 self.close(number);
             } else {
                 self.keep(folder, name, number, found);

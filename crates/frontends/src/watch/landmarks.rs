@@ -3,20 +3,22 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 
-use blindmesh_seal::{leaving_no_plaintext, saturating_usize};
+use blindmesh_node::RowTime;
+use blindmesh_seal::leaving_no_plaintext;
 use minicbor::{Decode, Encode};
 
 use super::database;
-use super::records::{SAMPLE_BYTES, is_line_end, is_row, lines};
+use super::records::{SAMPLE_BYTES, is_line_end, is_row, is_separator, lines, words};
 use super::source::Source;
 
 /// The last rows are looked for in so much of the file's end.
 const TAIL_BYTES: u64 = 32 << 10;
 /// So much of a binary file stands for its last record.
 const RECORD_BYTES: u64 = 1024;
-/// Two rows that have this much between them have a time, or many readings.
-const TELLING_BYTES: usize = 24;
+/// A row that is longer than this has a time, or several readings.
+const TELLING_BYTES: usize = 12;
 const BLOCK_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -50,15 +52,20 @@ pub struct Rows {
     /// The first field of the last row, if the one before has another. It is then a time, or the like.
     #[n(3)]
     lead: Option<u32>,
-    /// Whether the last two are so short that any long file of readings might have them.
-    #[n(4)]
-    are_short: bool,
     /// Whether the last is among those before it, as a sentence of NMEA with no time is.
     #[n(5)]
     is_repeated: bool,
     /// A row from well before the last, if that is long. A table may have a count at its top and totals at its foot.
     #[n(6)]
     middle: Option<u32>,
+    /// How many words the last row has. Only so many of any line are hashed, so another column changes no hash.
+    #[cbor(n(7), default)]
+    pub words: u16,
+    #[cbor(n(8), default)]
+    pub time: RowTime,
+    /// Whether it ends with two rows of one kind, and is not all of one moment, as a table of state is.
+    #[cbor(n(9), default)]
+    pub is_a_series: bool,
 }
 
 /// Some of a file's bytes, which end at `end`.
@@ -116,21 +123,29 @@ impl Landmarks {
         // A log may end with a header, or with what its logger says each time that it stops.
         let has_rows = lines(&tail).any(is_row);
         let mut backwards = whole_lines.rev().skip_while(|line| has_rows && !is_row(line));
-        let middle = lines(&tail)
-            .nth(lines(&tail).count() / 2)
-            .filter(|it| is_row(it) && it.len() * 2 > TELLING_BYTES);
+        let middle =
+            lines(&tail).nth(lines(&tail).count() / 2).filter(|it| is_row(it) && it.len() > TELLING_BYTES);
         let last: [_; 3] = std::array::from_fn(|_| backwards.next());
-        let [lead, lead_before, _] = leaving_no_plaintext(|| last.map(|line| line.map(lead_of)));
+        let [lead, lead_before, _] = last.map(|line| line.map(lead_of));
+        let [row, row_before, _] = last.map(Option::unwrap_or_default);
+        let count = words(row).count().max(1).try_into().unwrap_or(u16::MAX);
+        let are_of_a_kind =
+            is_row(row) && is_row(row_before) || count > 1 && words(row).next() == words(row_before).next();
+        let first_lead = lines(&start).find(|line| is_row(line)).map(lead_of);
+        let is_of_one_moment = first_lead == lead
+            && RowTime::of(lead_of(row)) != RowTime::None
+            && RowTime::of(&row[lead_of(row).len()..]) == RowTime::None;
+        let hash = |line| leaving_no_plaintext(|| hash_words(line, count));
         Ok(Self::Rows(Rows {
             opening: Stretch::of(file, len as u64, len as u64)?,
             has_a_row: first_row.is_some(),
-            last: leaving_no_plaintext(|| last.map(|line| line.map_or(0, hash_line))),
-            is_repeated: backwards
-                .chain(last[1..].iter().flatten().copied())
-                .any(|line| Some(line) == last[0]),
-            middle: leaving_no_plaintext(|| middle.map(hash_line)),
-            lead: lead.filter(|_| lead != lead_before),
-            are_short: last[..2].iter().flatten().map(|line| line.len()).sum::<usize>() < TELLING_BYTES,
+            last: last.map(|line| line.map_or(0, hash)),
+            is_repeated: backwards.chain(last[1..].iter().flatten().copied()).any(|line| line == row),
+            middle: middle.map(hash),
+            lead: lead.filter(|_| lead != lead_before).map(hash),
+            words: count,
+            time: RowTime::of(middle.unwrap_or(row)),
+            is_a_series: are_of_a_kind && !is_of_one_moment,
         }))
     }
 
@@ -167,11 +182,11 @@ impl Landmarks {
         }
     }
 
-    /// `is_in_sight` says that the new file has had no time to gain many rows of its own.
-    pub fn compare(self, new: &Source, len: u64, is_in_sight: bool) -> io::Result<Likeness> {
+    /// `is_expected` says that the new file has had no time to gain many rows of its own, or that its name is overwritten.
+    pub fn compare(self, new: &Source, len: u64, is_expected: bool) -> io::Result<Likeness> {
         let at_the_end = match self {
             Self::Rows(rows) => match rows.find_last_in(new, len)? {
-                Likeness::HasItsEnd if rows.may_recur(is_in_sight) => Likeness::HasSome,
+                Likeness::HasItsEnd if rows.may_recur(is_expected) => Likeness::HasSome,
                 likeness => likeness,
             },
             Self::Bytes { last, .. } if last.is_in(new)? => Likeness::HasItsEnd,
@@ -187,51 +202,76 @@ impl Rows {
         self.last[2] != 0
     }
 
+    /// The hash of its last row, by [`hash_words`].
+    pub fn last_row(self) -> u32 {
+        self.last[0]
+    }
+
     /// Whether its last two could be in another log by chance.
-    fn may_recur(self, is_in_sight: bool) -> bool {
-        self.is_repeated || self.are_short && !is_in_sight
+    fn may_recur(self, is_expected: bool) -> bool {
+        self.is_repeated || self.time != RowTime::Date && !is_expected
     }
 
     /// They may be anywhere, since a rolling window has dropped rows before them, and a correction may be of any length.
     fn find_last_in(self, new: &Source, len: u64) -> io::Result<Likeness> {
         let [last, second, third] = self.last;
-        let (mut likeness, mut before, mut unended) = (Likeness::Nothing, [0; 2], Vec::new());
-        for offset in (0..len).step_by(saturating_usize(BLOCK_BYTES)) {
-            let mut block = std::mem::take(&mut unended);
-            block.extend(new.read(offset, BLOCK_BYTES.min(len - offset))?);
-            if offset + BLOCK_BYTES < len {
-                let ended = block.iter().rposition(is_line_end).map_or(0, |at| at + 1);
-                unended = block.split_off(ended);
-                unended.truncate(saturating_usize(TAIL_BYTES));
+        let (mut has_some, mut has_its_end, mut has_a_row, mut before) = (false, false, false, [0; 2]);
+        let is_found = any_line(new, 0..len, |line, _| {
+            // Another day may end with the same times and readings. A window goes on after them.
+            if has_its_end {
+                return true;
             }
-            let has_its_end = |line: &[u8]| {
-                let hash = hash_line(line);
-                let is_repeated = hash == last && before[0] == second;
-                let is_corrected =
-                    third != 0 && before == [second, third] && self.lead == Some(lead_of(line));
-                if hash == last || Some(hash) == self.middle {
-                    likeness = Likeness::HasSome;
-                }
-                before = [hash, before[0]];
-                is_repeated || is_corrected
-            };
-            if leaving_no_plaintext(|| lines(&block).any(has_its_end)) {
-                return Ok(Likeness::HasItsEnd);
-            }
-        }
-        Ok(likeness)
+            let hash = hash_words(line, self.words);
+            let begins_with_it = !has_a_row && self.has_a_row && self.time == RowTime::Date;
+            let is_corrected = third != 0
+                && before == [second, third]
+                && self.lead == Some(hash_words(lead_of(line), self.words));
+            has_its_end = hash == last && (before[0] == second || begins_with_it) || is_corrected;
+            has_some |= has_its_end || hash == last || Some(hash) == self.middle;
+            (before, has_a_row) = ([hash, before[0]], has_a_row || is_row(line));
+            has_its_end && self.time != RowTime::OfDay
+        })?;
+        Ok(match (is_found, has_some) {
+            (true, _) => Likeness::HasItsEnd,
+            (_, true) => Likeness::HasSome,
+            _ => Likeness::Nothing,
+        })
     }
 }
 
-fn lead_of(line: &[u8]) -> u32 {
-    hash_line(line.split(|byte| b",;\t".contains(byte)).next().unwrap_or_default())
+/// Whether a line in this range is wanted. Each is shown with the offset of its ending.
+pub fn any_line(
+    file: &Source,
+    range: Range<u64>,
+    mut is_wanted: impl FnMut(&[u8], u64) -> bool,
+) -> io::Result<bool> {
+    let mut offset = range.start;
+    while offset < range.end {
+        let mut block = file.read(offset, BLOCK_BYTES.min(range.end - offset))?;
+        if let Some(last) = block.iter().rposition(is_line_end).filter(|_| offset + BLOCK_BYTES < range.end) {
+            block.truncate(last + 1);
+        }
+        let is_found = leaving_no_plaintext(|| {
+            block.split_inclusive(is_line_end).any(|ended| {
+                let start = offset;
+                offset += ended.len() as u64;
+                lines(ended).any(|line| is_wanted(line, start + line.len() as u64))
+            })
+        });
+        if is_found || block.is_empty() {
+            return Ok(is_found);
+        }
+    }
+    Ok(false)
 }
 
-/// Lines are split at single bytes, so those of a wide encoding have zeros at either end.
-fn hash_line(line: &[u8]) -> u32 {
-    let is_filled = |&byte: &u8| byte != 0;
-    let start = line.iter().position(is_filled).unwrap_or(0);
-    hash(&line[start..line.iter().rposition(is_filled).map_or(0, |last| last + 1)])
+fn lead_of(line: &[u8]) -> &[u8] {
+    line.split(is_separator).next().unwrap_or_default()
+}
+
+/// That of a line's first few words, which other separators, quotes and endings leave as it is.
+pub fn hash_words(line: &[u8], count: u16) -> u32 {
+    hash(&Vec::from_iter(words(line).take(count.into())).join(&b' '))
 }
 
 fn hash(bytes: &[u8]) -> u32 {

@@ -31,6 +31,7 @@ mod policy;
 mod presence;
 mod pulse;
 mod records;
+mod roots;
 mod round;
 mod source;
 mod succession;
@@ -66,7 +67,7 @@ use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};
 use self::trouble::Trouble;
 
-/// Beside the cursors: the path of the folder that they are of.
+/// Beside the cursors: the paths of the folders that they are of, with a zero between each two.
 const FOLDER_FILE: &str = "folder";
 /// Between attempts to open the cursors.
 const LEAST_RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -80,8 +81,8 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 /// What to watch, and how.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The folder, with all folders under it. A file's path in it is its name.
-    pub folder: PathBuf,
+    /// The folders, with all folders under them. A file's name is its path in the first, or from the parent of any other.
+    pub folders: Vec<PathBuf>,
     /// The pause between scans.
     pub interval: Duration,
     /// The longest that a row waits for others to join it, while the link is up.
@@ -96,11 +97,11 @@ pub struct Options {
 }
 
 impl Options {
-    /// For a folder that is looked at only when asked, and in which no file is ever finished.
-    pub fn new(folder: PathBuf) -> Self {
+    /// For folders that are looked at only when asked, and in which no file is ever finished.
+    pub fn new(folders: Vec<PathBuf>) -> Self {
         let (never, policy) = (Duration::MAX, Policy::default());
         Self {
-            folder,
+            folders,
             interval: never,
             gather_for: Duration::ZERO,
             finished_after: never,
@@ -118,6 +119,13 @@ pub enum Error {
     Folder(PathBuf, io::Error),
     #[error("cannot watch {0}, which overlaps this node's own keys or data: choose a folder of its own")]
     Overlaps(PathBuf),
+    #[error("cannot watch {0}, which overlaps another watched folder: its files would be saved twice")]
+    Nested(PathBuf),
+    #[error(
+        "cannot watch {0}: a further folder's files are saved under its own name, and that is hidden or another's. \
+         Watch a link to it that has another name"
+    )]
+    Unnamed(PathBuf),
     #[error("cannot read it: {0}")]
     File(#[from] io::Error),
     #[error(transparent)]
@@ -130,10 +138,17 @@ pub enum Error {
 pub fn start(node: &Node, mut options: Options) -> Result<(), Error> {
     // An archive is told now that it cannot save, and not at every scan.
     drop(node.upload()?);
-    options.folder = path::absolute(&options.folder).map_err(|error| Error::Folder(options.folder, error))?;
-    if is_known_to_overlap(options.folder.clone(), own_folders(node)) {
-        return Err(Error::Overlaps(options.folder));
+    let absolute = |folder: PathBuf| path::absolute(&folder).map_err(|error| Error::Folder(folder, error));
+    options.folders = options.folders.into_iter().map(absolute).collect::<Result<_, _>>()?;
+    for (index, folder) in options.folders.iter().enumerate() {
+        if is_known_to_overlap(folder.clone(), own_folders(node)) {
+            return Err(Error::Overlaps(folder.clone()));
+        }
+        if index > 0 && is_known_to_overlap(folder.clone(), options.folders[..index].to_vec()) {
+            return Err(Error::Nested(folder.clone()));
+        }
     }
+    roots::check_names(&options.folders)?;
     let at_start = node.outbox_marks();
     match take_up(node, &options, at_start) {
         Some(tracker) => node.spawn(watch(node.clone(), tracker, node.gatherer())),
@@ -161,10 +176,10 @@ fn take_up(node: &Node, options: &Options, at_start: OutboxMarks) -> Option<Trac
             return None;
         }
     };
-    if last_folder(node).as_ref() != Some(&options.folder) {
+    if last_folders(node).as_ref() != Some(&options.folders) {
+        let paths = Vec::from_iter(options.folders.iter().map(|it| it.as_os_str().as_encoded_bytes()));
         // Without this, only a node that is watching can gather.
-        let _ =
-            replace_file(&state_dir(node).join(FOLDER_FILE), options.folder.as_os_str().as_encoded_bytes());
+        let _ = replace_file(&state_dir(node).join(FOLDER_FILE), &paths.join(&0));
     }
     Some(tracker)
 }
@@ -183,8 +198,8 @@ async fn watch_once_possible(node: Node, options: Options, at_start: OutboxMarks
 ///
 /// It checks the cursors against the outbox while it still can, and gathers any rows that were left held.
 pub fn stand_in(node: &Node) {
-    let Some(folder) = last_folder(node) else { return };
-    let options = Options::new(folder);
+    let Some(folders) = last_folders(node) else { return };
+    let options = Options::new(folders);
     let at_start = node.outbox_marks();
     // Cursors that cannot be written must not stop a command. The next watcher raises the alert.
     let Ok(mut tracker) = open_tracker(node, options, at_start) else { return };
@@ -200,7 +215,7 @@ pub fn stand_in(node: &Node) {
 
 /// For a node that is run with no folder to watch. Other files may then be saved under the names of the last one's.
 pub fn stand_down(node: &Node) {
-    if last_folder(node).is_some() {
+    if last_folders(node).is_some() {
         // Without this those names are only refused still, and the refusal says what to do.
         let _ = claimed::release(&state_dir(node));
     }
@@ -212,8 +227,9 @@ fn open_tracker(node: &Node, options: Options, at_start: OutboxMarks) -> io::Res
     Tracker::open(&state_dir(node), options, at_start, surroundings)
 }
 
-fn last_folder(node: &Node) -> Option<PathBuf> {
-    fs::read(state_dir(node).join(FOLDER_FILE)).ok().map(path_from_bytes)
+fn last_folders(node: &Node) -> Option<Vec<PathBuf>> {
+    let paths = fs::read(state_dir(node).join(FOLDER_FILE)).ok()?;
+    Some(paths.split(|&byte| byte == 0).map(|path| path_from_bytes(path.to_vec())).collect())
 }
 
 fn state_dir(node: &Node) -> PathBuf {
@@ -240,7 +256,9 @@ async fn watch(node: Node, tracker: Tracker, gatherer: Gatherer) {
 }
 
 /// The end of the round ends the alert.
-async fn raise_if_hung(node: Node, Options { folder, interval, .. }: Options) {
+async fn raise_if_hung(node: Node, Options { folders, interval, .. }: Options) {
+    // Each of several folders has a thread of its own, for which the watcher does not wait.
+    let [folder] = &folders[..] else { return };
     let mut pulse = Pulse::default();
     loop {
         sleep(interval.saturating_mul(SILENT_INTERVALS).clamp(LEAST_SILENCE, MOST_SILENCE)).await;

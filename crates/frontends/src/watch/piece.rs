@@ -39,6 +39,8 @@ pub struct Piece {
 pub enum Bytes {
     At(Place),
     In(Source),
+    /// A private copy of just the piece.
+    Only(Source),
 }
 
 /// Reads a piece a block at a time, and only if its bytes are still the ones that the scan saw.
@@ -53,7 +55,7 @@ impl Bytes {
     pub fn open(&self) -> io::Result<Source> {
         match self {
             Self::At(place) => Source::open(place),
-            Self::In(source) => Ok(source.clone()),
+            Self::In(source) | Self::Only(source) => Ok(source.clone()),
         }
     }
 }
@@ -95,6 +97,10 @@ impl PieceReader {
     }
 
     fn read(&mut self) -> io::Result<Option<Vec<u8>>> {
+        if let Bytes::Only(copy) = &self.bytes {
+            self.walk = None;
+            return copy.read(0, copy.stat()?.len).map(Some);
+        }
         let Some(walk) = &mut self.walk else { return Ok(None) };
         let file = self.bytes.open()?;
         self.bytes = Bytes::In(file.clone());

@@ -15,6 +15,8 @@ pub struct Policy {
     pub logs: Vec<Pattern>,
     /// Files that become earlier versions. A name that is among the `logs` too is a log.
     pub overwritten: Vec<Pattern>,
+    /// Files, and whole folders, that are neither saved nor deleted.
+    pub ignored: Vec<Pattern>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,12 @@ impl Pattern {
 }
 
 impl Policy {
+    /// Whether this name is ignored, or that of a folder which it is in.
+    pub(super) fn ignores(&self, name: &str) -> bool {
+        let names = || name.match_indices('/').map(|(at, _)| &name[..at]).chain([name]);
+        self.ignored.iter().any(|pattern| names().any(|name| pattern.matches(name)))
+    }
+
     pub(super) fn kind_of(&self, name: &str) -> Option<Kind> {
         let kinds = [(&self.logs, Kind::Log), (&self.overwritten, Kind::Overwritten)];
         kinds

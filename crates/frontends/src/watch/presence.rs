@@ -11,9 +11,11 @@ use blindmesh_platform::files::mount_of;
 use super::cards::Folder;
 use super::cursors::hash_name;
 use super::files::is_mount_point;
+use super::roots::Root;
 use super::trouble::Trouble;
 
-/// Beside the cursors: the path of the folder, once something has been seen mounted on it.
+/// Beside the cursors: the path of the folder, once something has been seen mounted on it. Each further folder has a file
+/// of its own.
 const MOUNTED_FILE: &str = "mounted";
 /// The same for the folders inside it: a hash of its path, and then one of each of their names.
 const MOUNTED_BELOW_FILE: &str = "mounted-below";
@@ -44,23 +46,34 @@ impl Presence {
     /// Says why the folder is not to be read, if it is not.
     ///
     /// A card that drops out leaves its mount point behind, and that is not just an empty folder.
-    pub fn check(&self, folder: &Path, trouble: &mut Trouble) -> io::Result<()> {
-        fs::read_dir(folder)?;
-        if overlaps(folder, &self.own) {
-            return Err(io::Error::other("it overlaps this node's own keys or data"));
-        }
-        let path = folder.as_os_str().as_encoded_bytes();
-        let was_mounted = fs::read(&self.mounted_file).is_ok_and(|noted| noted == path);
-        let is_mounted = is_mount_point(folder)?;
+    pub fn check(&self, folder: &Folder, root: &Root, trouble: &mut Trouble) -> io::Result<()> {
+        let earlier = folder.roots.iter().take_while(|it| it.prefix != root.prefix).map(|it| it.path.clone());
+        let (own, earlier) = (self.own.clone(), Vec::from_iter(earlier));
+        let is_mounted = folder.place(&root.prefix).run(move |path| {
+            fs::read_dir(path)?;
+            if overlaps(path, &own) {
+                return Err(io::Error::other("it overlaps this node's own keys or data"));
+            }
+            if overlaps(path, &earlier) {
+                return Err(io::Error::other("it overlaps another watched folder"));
+            }
+            is_mount_point(path)
+        })?;
+        let record = match root.prefix.as_str() {
+            "" => self.mounted_file.clone(),
+            prefix => self.mounted_file.with_extension(hex::encode(&hash_name(prefix)[..8])),
+        };
+        let path = root.path.as_os_str().as_encoded_bytes();
+        let was_mounted = fs::read(&record).is_ok_and(|noted| noted == path);
         if was_mounted && !is_mounted {
             return Err(io::Error::other(format!(
                 "it is no longer mounted. If it is to be a plain folder from now on, delete {}",
-                self.mounted_file.display()
+                record.display()
             )));
         }
         if is_mounted
             && !was_mounted
-            && let Err(error) = replace_file(&self.mounted_file, path)
+            && let Err(error) = replace_file(&record, path)
         {
             trouble.note(RECORD, error);
         }

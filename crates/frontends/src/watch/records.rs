@@ -5,6 +5,7 @@
 
 use std::io;
 
+use blindmesh_node::RowTime;
 use blindmesh_seal::saturating_usize;
 
 use super::source::Source;
@@ -78,6 +79,18 @@ impl Shape {
         self.has_a_line() && !is_document && rows * 2 >= lines(&self.start).count()
     }
 
+    /// Whether it is one line with no ending, which has a time and then more.
+    pub fn begins_a_row(&self) -> bool {
+        let has_fields = self.start.iter().any(is_separator) && !opens_a_document(&self.start);
+        !self.has_a_line() && has_fields && is_row(&self.start) && RowTime::of(&self.start) != RowTime::None
+    }
+
+    /// Whether it is one line that closes what it has opened, as a document does.
+    pub fn is_one_closed_line(&self) -> bool {
+        let closes = self.start.last().is_some_and(|last| b"}]>".contains(last));
+        !self.has_a_line() && opens_a_document(&self.start) && closes
+    }
+
     /// The end of the last whole line between `start` and `end`, if there is one. Some loggers end lines with CR alone.
     pub fn end_of_lines(&self, file: &Source, start: u64, end: u64) -> io::Result<Option<u64>> {
         let encoding = self.encoding.unwrap_or(BYTES);
@@ -148,9 +161,23 @@ fn search_back(
 
 /// Whether the name is that of a file of rows, such as `level.csv` or, once rotated, `level.csv.1`.
 pub fn is_named_for_rows(name: &str) -> bool {
-    let unrotated = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_".contains(c));
-    let ending = unrotated.rsplit_once('.').map_or("", |(_, ending)| ending);
+    let ending = unrotated(name).rsplit_once('.').map_or("", |(_, ending)| ending);
     ROW_ENDINGS.iter().any(|known| ending.eq_ignore_ascii_case(known))
+}
+
+/// A name without the number or date that a rotation has put at its end.
+pub fn unrotated(name: &str) -> &str {
+    let trimmed = name.trim_end_matches(|c: char| c.is_ascii_digit() || ".-_".contains(c));
+    if trimmed.is_empty() || trimmed.ends_with('/') { name } else { trimmed }
+}
+
+pub fn is_separator(byte: &u8) -> bool {
+    b",;\t".contains(byte)
+}
+
+/// A line's numbers and words, without what parts or quotes them.
+pub fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
 }
 
 pub fn is_line_end(byte: &u8) -> bool {

@@ -102,6 +102,12 @@ impl Copy {
         Ok(Self { file: tempfile::tempfile_in(folder)?, key, len: 0 })
     }
 
+    pub fn of(bytes: Vec<u8>, folder: &Path) -> io::Result<Source> {
+        let mut copy = Self::begin(folder)?;
+        copy.add(bytes)?;
+        Ok(copy.finish())
+    }
+
     pub fn add(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
         apply_key(&self.key, self.len, &mut bytes)?;
         self.len += bytes.len() as u64;

@@ -127,19 +127,21 @@ impl Snapshot<'_> {
         Ok(self.db.prepare_cached(select)?.exists([name])?)
     }
 
-    /// The key of the first file after this place that began under a name with no knowledge of what that had.
-    pub fn next_unknown(
+    /// The keys of the first few files after this place that began under a name with no knowledge of what that had.
+    pub fn next_unknowns(
         &self,
         name: &str,
         Rank { tier, major, minor }: Rank,
         position: u64,
-    ) -> Result<Option<u64>> {
-        let select =
+        limit: usize,
+    ) -> Result<Vec<u64>> {
+        let mut select = self.db.prepare_cached(
             "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, position) > (?, ?, ?, ?)
-            ORDER BY tier, major, minor, position";
-        let (mut select, place) =
-            (self.db.prepare_cached(select)?, params![name, tier, major, minor, position]);
-        Ok(select.query_row(place, |row| row.get(0).map(i64::cast_unsigned)).optional()?)
+            ORDER BY tier, major, minor, position LIMIT ?",
+        )?;
+        let place = params![name, tier, major, minor, position, limit];
+        let files = select.query_map(place, |row| row.get(0).map(i64::cast_unsigned))?;
+        Ok(files.collect::<Result<_, _>>()?)
     }
 
     /// The first start of aside names, such as `gauge/level~`, that is not below `from`.

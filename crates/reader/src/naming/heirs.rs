@@ -9,6 +9,8 @@ use crate::versions::{Follow, Past};
 
 /// Of each later disk, no more files than this are compared with one that they may have been moved from.
 const MAX_HEIRS_ELSEWHERE: usize = 64;
+/// Under each of its names, no more files than this are asked whether they begin as it does.
+const MAX_STRANGERS: usize = 256;
 /// A file may have grown unseen if it was among the last objects of its disk: so many if it had been growing, and so many if not.
 const LAST_OBJECTS_IF_GROWN: u64 = 4096;
 const LAST_OBJECTS: u64 = 64;
@@ -72,6 +74,11 @@ impl Files<'_> {
             let elsewhere = elsewhere.into_iter().flatten().filter(|it| is_aside || !is_old(it));
             found.extend(elsewhere.map(|it| (it, Kinship::Elsewhere)));
         }
+        self.heirs_among(end, found)
+    }
+
+    /// The heirs that the files of these parts are.
+    pub fn heirs_among(&self, end: &Object, found: Vec<(Object, Kinship)>) -> Result<Vec<Heir>> {
         let overwrote = end.details.part.is_some_and(|it| displacement(it) == Displaces::Version);
         let is_log = !found.is_empty() && !overwrote && !is_old(end) && self.had_grown(end)?;
         let mut heirs = Vec::<Heir>::new();
@@ -123,8 +130,47 @@ impl Files<'_> {
         }))
     }
 
-    /// Parts of the files that have since come under this file's names from an unknown past. A card that is put back can
-    /// bring an old copy of a file that has long been rotated away.
+    /// The keys of the files that have since come under this file's names from an unknown past. A card that is put back can
+    /// bring an old copy of a file that has long been rotated away, so any of them is an heir if it begins alike.
+    pub fn strangers(&self, end: &Object, is_aside: bool) -> Result<Vec<u64>> {
+        let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
+        spans.dedup_by(|one, other| one.name == other.name);
+        for span in &spans {
+            let files = self.snapshot.next_unknowns(&span.name, span.rank, span.first, MAX_STRANGERS)?;
+            let (mut recent, mut too_late) = (0, files.len());
+            while recent < too_late {
+                let middle = recent.midpoint(too_late);
+                let spans = self.spans_beside(Some(files[middle]), end)?;
+                let first = spans.iter().find(|it| it.name == span.name).map(|it| self.first_in(it));
+                match first.transpose()?.flatten() {
+                    Some(first) if !self.came_soon_after(&first, end)? => too_late = middle,
+                    _ => recent = middle + 1,
+                }
+            }
+            found.extend(&files[..recent]);
+        }
+        // One that was moved unseen has kept its time and size.
+        let (station, mut next) = (station_of(&end.key.name), is_aside.then(|| end.key.rank.of_span()));
+        let written = Written::Just(end.details.time_ns, end.part_end().unwrap_or_default());
+        while let Some(rank) = next {
+            found.extend(self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?);
+            next = self.snapshot.next_rank_with_files(station, rank)?;
+        }
+        found.retain(|&file| Some(file) != end.key_of_file());
+        Ok(found)
+    }
+
+    /// The last part under each name, and in each era, of the file with this key at the station of some object.
+    pub fn ends_beside(&self, file: u64, object: &Object) -> Result<Vec<Object>> {
+        self.spans_beside(Some(file), object)?.iter().filter_map(|it| self.last_in(it).transpose()).collect()
+    }
+
+    fn came_soon_after(&self, first: &Object, end: &Object) -> Result<bool> {
+        let last = self.before(first, |_| true)?;
+        Ok(last.is_none_or(|it| it.details.time_ns.saturating_sub(end.details.time_ns) <= OLDEST_COPY_NS))
+    }
+
+    /// The first part that each later disk saved under this file's names.
     fn found_under_its_names(&self, end: &Object) -> Result<Vec<Object>> {
         let (mut found, mut spans) = (Vec::new(), self.spans_beside(end.key_of_file(), end)?);
         spans.dedup_by(|one, other| one.name == other.name);
@@ -132,10 +178,6 @@ impl Files<'_> {
         let has_later_era =
             self.snapshot.next_rank_with_files(station_of(&end.key.name), first_rank)?.is_some();
         for span in &spans {
-            let unknown = self.snapshot.next_unknown(&span.name, span.rank, span.last)?;
-            for span in self.spans_beside(unknown, end)?.iter().filter(|it| it.name == span.name).take(1) {
-                found.extend(self.first_in(span)?);
-            }
             // A disk that is put back does not know that it was, so its first word under the name is doubted whatever it is.
             let (mut above, mut rank) = (Vec::new(), span.rank.top_of_span());
             while has_later_era
@@ -146,7 +188,10 @@ impl Files<'_> {
                 above.push(first);
             }
             for first in above {
-                if !self.is_on_disk_of(end, &first)? {
+                let last = self.before(&first, |_| true)?;
+                if !self.is_on_disk_of(end, &first)?
+                    || !self.is_on_disk_of(last.as_ref().unwrap_or(end), &first)?
+                {
                     found.push(first);
                 }
             }
@@ -154,9 +199,7 @@ impl Files<'_> {
         let mut recent = Vec::new();
         for other in found.into_iter().filter(|it| it.details.part.is_some() && it.file_id() != end.file_id())
         {
-            let last = self.before(&other, |_| true)?;
-            let age_ns = last.map_or(0, |it| it.details.time_ns.saturating_sub(end.details.time_ns));
-            if age_ns <= OLDEST_COPY_NS {
+            if self.came_soon_after(&other, end)? {
                 recent.push(other);
             }
         }
@@ -224,7 +267,7 @@ impl Place {
         match self {
             Self::Named => Some(end.key.name.clone()),
             Self::Aside(name) => Some(name.clone()),
-            Self::GoesOn(_) | Self::Overwritten => None,
+            Self::GoesOn(_) | Self::Overwritten | Self::Merged => None,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name};
+use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name, merged_name};
 
 use super::Files;
 use crate::Result;
@@ -23,6 +23,8 @@ pub(crate) enum Place {
     GoesOn(Box<Object>),
     /// It is an earlier version of its name.
     Overwritten,
+    /// Its gateway found all its rows in another file.
+    Merged,
 }
 
 impl Files<'_> {
@@ -34,6 +36,9 @@ impl Files<'_> {
             if self.goes_on(end, other)? {
                 return Ok(Place::GoesOn(Box::new(other.clone())));
             }
+        }
+        if is_merged(end) {
+            return Ok(Place::Merged);
         }
         let is_displaced = match self.successor(end)? {
             Some((_, Displaces::Version)) => return Ok(Place::Overwritten),
@@ -84,6 +89,9 @@ impl Files<'_> {
 
     /// Whether the file has left the name of this part, which is the last that is shown under that name.
     pub fn has_left_name(&self, last: &Object) -> Result<bool> {
+        if is_merged(last) {
+            return Ok(true);
+        }
         let later = self.later_ends(last)?;
         // A file that was renamed under old labels has always been listed under both names.
         if is_old(last) && later.iter().any(|it| is_old(it) && it.key.name != last.key.name) {
@@ -163,7 +171,17 @@ impl Files<'_> {
             Displaces::Unknown => matters_only_if_it_grew(next_part),
             Displaces::Log => false,
         };
-        Ok(if may_be_state && !self.had_grown(end)? { Displaces::Version } else { Displaces::Unknown })
+        // A log says that too when it is rotated onto its own copy.
+        let was_moved = || {
+            Ok::<_, crate::Error>(
+                !is_old(end) && self.start_of(end)?.is_some_and(|it| it.key.name != end.key.name),
+            )
+        };
+        Ok(if may_be_state && !self.had_grown(end)? && !was_moved()? {
+            Displaces::Version
+        } else {
+            Displaces::Unknown
+        })
     }
 
     /// What a file reads as under the name of its last part. If that part is retracted, the last one before it that is
@@ -209,6 +227,11 @@ impl Files<'_> {
 /// Whether it is a part whose label does not say what it displaces.
 pub(crate) fn is_old(object: &Object) -> bool {
     object.details.part.is_some_and(|part| part.displaces.is_none())
+}
+
+fn is_merged(end: &Object) -> bool {
+    let name = end.key.name.split_once('/').map_or("", |(_, name)| name);
+    name.starts_with('.') && end.key_of_file().is_some_and(|file| name == merged_name(file))
 }
 
 /// Whether an old label casts doubt only on a file that grew.

@@ -5,7 +5,9 @@ mod encoding;
 mod name;
 
 pub use cipher::LabelCipher;
-pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
+pub use name::{
+    MAX_NAME_BYTES, aside_name, ending_start, escape_name, merged_name, name_before_aside, unescape_name,
+};
 
 use minicbor::{Decode, Encode};
 

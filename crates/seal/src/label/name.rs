@@ -71,6 +71,11 @@ pub fn aside_name(name: &str, file: u64) -> String {
     format!("{stem}~{file:016x}{ending}")
 }
 
+/// Where a file is moved to once another has all its rows. No reader lists it there, and no watched file has such a name.
+pub fn merged_name(file: u64) -> String {
+    format!(".merged/{file:016x}")
+}
+
 /// The name and key that [`aside_name`] gives this name for, if there are any.
 pub fn name_before_aside(aside: &str) -> Option<(String, u64)> {
     let (stem, ending) = aside.split_at(ending_start(aside));

@@ -92,6 +92,9 @@ pub struct Cursor {
     /// Whether it was made from a [`Forerunner`]. Whatever has its name is then a version of it.
     #[cbor(n(35), default)]
     pub is_overwritten: bool,
+    /// Set from when its rows are found in another file until a part has said so.
+    #[n(36)]
+    pub merge: Option<Merge>,
 }
 
 /// How the start of a file was saved.
@@ -109,6 +112,18 @@ pub enum Origin {
     /// Some of it may never reach an archive.
     #[n(3)]
     Lost,
+    /// Not at all, since it is only a compressed copy of a file that is saved.
+    #[n(4)]
+    Repeat,
+}
+
+/// The file that has taken up another's rows, and how much of it must be saved for it to have them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Merge {
+    #[n(0)]
+    pub into: u64,
+    #[n(1)]
+    pub len: u64,
 }
 
 /// The deleted files that an earlier build joined this one to. A reader finds their bytes before its own.
@@ -170,8 +185,7 @@ impl Forerunner {
     /// What is saved under the name of this cursor.
     pub fn of(number: u64, cursor: &Cursor) -> Option<Self> {
         let &Cursor { saved, mark, origin, .. } = cursor;
-        let can_move = cursor.can_go_on() && origin != Origin::Lost && cursor.earlier.len == 0;
-        cursor.forerunner.or((can_move && saved.len > 0).then_some(Self {
+        cursor.forerunner.or(cursor.has_parts_of_its_own().then_some(Self {
             number,
             len: saved.len,
             mark,
@@ -221,6 +235,7 @@ impl Cursor {
             snapshot_len: None,
             forerunner: None,
             is_overwritten: false,
+            merge: None,
         }
     }
 
@@ -231,6 +246,8 @@ impl Cursor {
             // An earlier build had yet to say what it displaces, in a way that has gone.
             (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
         }
+        // An earlier build hashed rows in another way. They are hashed again when the file is next compared.
+        self.landmarks.take_if(|it| it.rows().is_some_and(|rows| rows.words == 0));
         let is_possible = self.saved.is_possible()
             && self.earlier.len < 1 << 61
             && self.forerunner.is_none_or(|it| it.len < 1 << 62)
@@ -276,6 +293,19 @@ impl Cursor {
     pub fn can_go_on(&self) -> bool {
         let has_lost_its_start = self.origin == Origin::Lost && self.earlier.may_be_unsent;
         self.origin != Origin::Gzipped && !has_lost_its_start
+    }
+
+    /// Whether some of it is saved, with nothing lost and nothing joined to it.
+    pub fn has_parts_of_its_own(&self) -> bool {
+        matches!(self.origin, Origin::Marked | Origin::Unmarked(_))
+            && self.earlier.len == 0
+            && self.saved.len > 0
+    }
+
+    /// Whether no more than a header is saved, with which each of its logger's files begins.
+    pub fn fits_any_log(&self) -> bool {
+        let is_a_header = self.rows().is_some_and(|it| !it.has_a_row) && self.known_len() < LONG_BYTES;
+        !self.is_arriving && !self.has_grown && (self.known_len() == 0 || is_a_header)
     }
 
     /// Whether its file, as it was last seen, has bytes that are not saved, or is empty and not known to be.

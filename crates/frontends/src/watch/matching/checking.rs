@@ -56,7 +56,11 @@ impl Scan<'_> {
         let is_made_again = cursor.is_gone
             && cursor.saved.len < LONG_BYTES
             && !stamp.is_surely_of_the_same_file(cursor.stamp);
-        if is_made_again || !cursor.can_go_on() && !is_as_gzipped {
+        let may_be_another_log = cursor.fits_any_log()
+            && stamp.len > cursor.stamp.len
+            && !stamp.is_of_the_same_file(cursor.stamp)
+            && !self.presence.is_in_sight(self.folder, name);
+        if is_made_again || may_be_another_log || !cursor.can_go_on() && !is_as_gzipped {
             return Ok(false);
         }
         found.has_rows = cursor.rows().is_some();

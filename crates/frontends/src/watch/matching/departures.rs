@@ -89,7 +89,10 @@ impl Matcher {
             handles.get(number).is_none() && (cursors.are_many() || !self.missing.contains_key(&number))
         };
         let gone = Vec::from_iter(
-            cursors.iter().filter(|&(number, it)| it.is_gone && is_idle(number)).map(|it| it.0),
+            cursors
+                .iter()
+                .filter(|&(number, it)| it.is_gone && it.merge.is_none() && is_idle(number))
+                .map(|it| it.0),
         );
         for number in gone {
             // Only one that has a name can rest.

@@ -15,7 +15,7 @@ use crate::watch::records::SAMPLE_BYTES;
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
-const MAX_CANDIDATES: usize = 16;
+pub(super) const MAX_CANDIDATES: usize = 16;
 /// A file that has a row, and this many bytes, is like no other by chance.
 const DISTINCT_BYTES: u64 = 16;
 
@@ -29,7 +29,7 @@ pub struct Move {
 
 impl Cursor {
     /// Whether a file that begins with its bytes must be a copy of it.
-    fn is_distinct(&self) -> bool {
+    pub(super) fn is_distinct(&self) -> bool {
         let has_a_row = self.rows().is_some_and(|rows| rows.has_a_row);
         let len = self.known_len();
         len >= LONG_BYTES
@@ -133,7 +133,7 @@ impl Matcher {
 
 impl Scan<'_> {
     /// Whether a file has all that the cursor's own had.
-    fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+    pub(super) fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
         let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| it.end > 0);
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?

@@ -5,11 +5,15 @@
 //!
 //! A look asks three things in turn. Is this still the file that had its name (`checking`)? Is it one that has gone
 //! from elsewhere (`following`)? If not it is new, and gets a cursor here. The files that have left the folder, and
-//! are still open, then go through the same steps (`departures`).
+//! are still open, then go through the same steps (`departures`). Last come those whose rows have gone into another
+//! file (`merging`, `compressed`), and those of which only the last bytes are left (`remnants`).
 
 mod checking;
+mod compressed;
 mod departures;
 mod following;
+mod merging;
+mod remnants;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
@@ -20,6 +24,7 @@ use blindmesh_seal::{Displaces, Entropy};
 
 pub use self::checking::Allowance;
 use self::following::Move;
+pub use self::remnants::Remnant;
 use super::Options;
 use super::cards::Folder;
 use super::cursors::{Cursor, Cursors, Forerunner, NameHash, hash_name};
@@ -42,6 +47,9 @@ pub struct Matcher {
     unclaimed: BTreeSet<u64>,
     /// Those whose names it has found with other files.
     replaced: BTreeSet<u64>,
+    /// For each file that is being written over a log, and may yet come to have its last rows: that log.
+    rewrites: BTreeMap<u64, u64>,
+    remnants: BTreeMap<u64, Remnant>,
 }
 
 /// What one scan works on.
@@ -85,11 +93,16 @@ impl Matcher {
         found: &mut BTreeMap<String, Found>,
         before: &BTreeMap<String, Found>,
     ) {
+        scan.forget_merged();
         self.unclaimed = scan.cursors.iter().map(|(number, _)| number).collect();
         self.pair(scan, found);
+        self.find_merges(scan, found);
+        self.leave_out_compressed(scan, found);
         let mut departed = self.departed(scan, found, before);
         self.pair(scan, &mut departed);
         found.append(&mut departed);
+        self.announce_merges(scan, found);
+        self.save_remnants(scan, found);
         self.empty_side_files(scan, found);
         self.retire(scan, found);
     }
@@ -143,6 +156,16 @@ impl Matcher {
         number.inspect(|number| _ = self.unclaimed.remove(number));
     }
 
+    /// Has something saved of a file that has gone, under a name that the folder does not have.
+    fn save_as(&mut self, scan: &mut Scan, number: u64, name: &str, to_save: ToSave) -> Option<Found> {
+        let mut found =
+            Found::new(scan.cursors.get(number)?.stamp, None, scan.now, scan.options.finished_after);
+        scan.rename(Move { number, has_changed: false }, name, &mut found, Displaces::Log);
+        self.claim(Some(number), &mut found);
+        found.to_save = to_save;
+        Some(found)
+    }
+
     /// Gives a stranger its name, and the cursor that has `moved` or else a new one. `inodes` have cursors already.
     fn place(
         &mut self,
@@ -165,7 +188,10 @@ impl Matcher {
         let displaced = stranger.former.as_ref().filter(|(number, _)| self.unclaimed.contains(number));
         let verdict = match displaced {
             Some((number, old)) => scan.judge(*number, old, name, &file, is_rotated)?,
-            None => Verdict { displaces: scan.of_a_free_name(name, stranger), likeness: Likeness::Nothing },
+            None => Verdict {
+                displaces: scan.of_a_free_name(stranger, moved.is_none()),
+                likeness: Likeness::Nothing,
+            },
         };
         let is_unsettled = displaced.is_some_and(|(_, old)| is_too_soon(old, stranger.found, verdict));
         if moved.is_none() && is_unsettled && scan.presence.is_in_sight(scan.folder, name) {
@@ -173,13 +199,21 @@ impl Matcher {
             return Ok(());
         }
         if let Some(&(number, _)) = displaced {
+            if verdict.displaces == Displaces::Version || verdict.likeness == Likeness::HasItsEnd {
+                self.remnants.remove(&number);
+            }
             self.displace(scan, number, stamp, verdict.displaces);
         }
         let number = match moved {
             Some(moved) => scan.rename(moved, name, stranger.found, verdict.displaces),
             None => {
                 let cursor = next_after(stranger, &file, verdict)?;
-                scan.begin(cursor)
+                let number = scan.begin(cursor);
+                let rewritten = displaced.filter(|(_, old)| {
+                    old.stamp.is_of_the_same_file(stamp) && verdict.likeness != Likeness::HasItsEnd
+                });
+                self.rewrites.extend(rewritten.map(|&(old, _)| (number, old)));
+                number
             }
         };
         self.claim(Some(number), stranger.found);
@@ -243,7 +277,8 @@ impl Scan<'_> {
     }
 
     /// What a file says that takes a name which no other has.
-    fn of_a_free_name(&self, name: &str, stranger: &Stranger) -> Displaces {
+    fn of_a_free_name(&self, stranger: &Stranger, is_new: bool) -> Displaces {
+        let name = stranger.name;
         match &stranger.former {
             _ if self.options.policy.kind_of(name) == Some(Kind::Overwritten) => Displaces::Version,
             // It moved on before it had said what it displaces.
@@ -251,6 +286,8 @@ impl Scan<'_> {
                 Displaces::Unknown
             }
             None if self.cursors.may_have_forgotten() => Displaces::Unknown,
+            // It may be an old copy, on a card that was put back.
+            _ if is_new && !self.presence.is_in_sight(self.folder, name) => Displaces::Unknown,
             _ => Displaces::Log,
         }
     }

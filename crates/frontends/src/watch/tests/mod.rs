@@ -4,8 +4,10 @@ mod crashes;
 mod crowds;
 mod databases;
 mod deleting;
+mod merging;
 mod moves;
 mod records;
+mod settings;
 mod succession;
 
 use std::collections::BTreeMap;
@@ -17,7 +19,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use blindmesh_node::{Alerts, Fault, OutboxMarks};
 use blindmesh_platform::files::BAD_SECTOR;
-use blindmesh_seal::{Displaces, Part, aside_name, name_before_aside};
+use blindmesh_seal::{Displaces, Part, aside_name, merged_name, name_before_aside};
 use tempfile::TempDir;
 
 use super::cursors::SLOT_BYTES;
@@ -45,14 +47,14 @@ impl Logger {
         let folder = dir.path().canonicalize().unwrap().join("in");
         fs::create_dir(&folder).unwrap();
         let mut options =
-            Options { interval: HOUR, gather_for: HOUR, finished_after: HOUR, ..Options::new(folder) };
+            Options { interval: HOUR, gather_for: HOUR, finished_after: HOUR, ..Options::new(vec![folder]) };
         change(&mut options);
         let tracker = open(&dir, &options, OutboxMarks::default());
         Self { dir, options, tracker, now: Instant::now(), saved: Vec::new(), outbox: OutboxMarks::default() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
-        self.options.folder.join(name)
+        self.options.folders[0].join(name)
     }
 
     fn append(&self, name: &str, text: &str) {
@@ -209,6 +211,7 @@ impl Logger {
                 files.push(part.file);
             }
         }
+        names.retain(|&file, name| *name != merged_name(file));
         let shown = |name: String| name_before_aside(&name).map_or(name, |(name, _)| name + "~");
         let text_of = |file| String::from_utf8_lossy(&self.bytes_up_to(last_of(file))).into_owned();
         files.into_iter().filter_map(|file| Some((shown(names.remove(&file)?), text_of(file)))).collect()

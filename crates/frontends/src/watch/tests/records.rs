@@ -449,3 +449,31 @@ fn hidden_files_and_unfinished_downloads_are_left_alone_and_a_link_that_leads_ou
     assert!(!alert.contains("current") && !alert.contains("more"), "{alert}");
     assert_eq!((logger.saved.len(), fs::read_dir(logger.path("")).unwrap().count()), (0, 6));
 }
+
+#[test]
+fn half_of_a_first_row_is_not_saved_whatever_the_files_ending() {
+    for (start, is_kept_open) in [("station=x level=1", true), ("2027-01-01 00:00:00,1", false)] {
+        let mut logger = Logger::new();
+        let _writer = is_kept_open.then(|| File::create(logger.path("a.out")).unwrap());
+        for more in [start, "2"] {
+            logger.append("a.out", more);
+            assert_eq!(logger.rest(), 0);
+        }
+        logger.log("a.out", &["34\n"]);
+        logger.assert_lists(&[("a.out", &format!("{start}234\n"))]);
+    }
+}
+
+#[test]
+fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_half_a_row_is_not() {
+    let (all, ended, next) = (readings(0..9), readings(0..8), readings(20..22));
+    let (whole, half) = (all.trim_end(), &all[..ended.len() + 12]);
+    for (text, is_kept_open, saved) in [(whole, false, whole), (half, false, &ended), (whole, true, &ended)] {
+        let mut logger = Logger::new();
+        let _writer = is_kept_open.then(|| File::create(logger.path("a.csv")).unwrap());
+        logger.log("a.csv", &[&text[..31], &text[31..]]);
+        logger.write("a.csv", &next);
+        logger.rest();
+        logger.assert_lists(&[("a.csv~", saved), ("a.csv", &next)]);
+    }
+}

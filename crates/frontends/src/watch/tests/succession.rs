@@ -55,7 +55,7 @@ fn a_log_that_is_begun_again_stays_listed_and_a_reader_need_not_compare() {
             let new = header.to_owned() + &readings(600..1200);
             logger.supersede(way, "a.csv", &new);
             logger.assert_lists(&[("a.csv~", &old.concat()), ("a.csv", &new)]);
-            let may_be_another_cards = way == Way::RenamedWhileOff;
+            let may_be_another_cards = matches!(way, Way::WhileOff | Way::RenamedWhileOff);
             assert_eq!(logger.word_of("a.csv") == Displaces::Log, !may_be_another_cards);
         }
     }
@@ -256,7 +256,7 @@ fn a_command_that_gathers_for_a_stopped_gateway_leaves_each_verdict_to_the_watch
     let mut logger = Logger::with(|options| options.policy.logs = vec!["*".parse().unwrap()]);
     logger.log("a.csv", &["1\n"]);
     logger.write("a.csv", "2\n");
-    logger.tracker = open(&logger.dir, &Options::new(logger.options.folder.clone()), logger.outbox);
+    logger.tracker = open(&logger.dir, &Options::new(logger.options.folders.clone()), logger.outbox);
     logger.tracker.stand_in();
     logger.tracker.look(logger.now);
     logger.settle(Vec::new());
@@ -288,5 +288,97 @@ fn a_table_that_is_written_whole_with_a_count_at_its_top_and_totals_at_its_foot_
         logger.replace("a.csv", &table);
         logger.rest();
         logger.assert_lists(&[("a.csv", &table)]);
+    }
+}
+
+#[test]
+fn a_short_log_that_is_written_in_one_go_stays_listed_though_it_never_grew() {
+    let kinds: [fn(u64) -> String; 3] = [
+        |turn| format!("time,level\n{}", readings(turn * 2..turn * 2 + 2)),
+        |turn| format!("USGS\t2027-01-0{turn} 06:00\t1.5\nUSGS\t2027-01-0{turn} 18:00\t1.5\n"),
+        |turn| format!("0{turn}:00,1.5\n0{turn}:30,1.5\n"),
+    ];
+    for (way, text) in WAYS.into_iter().flat_map(|way| kinds.map(|it| (way, it))) {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&text(1)]);
+        logger.supersede(way, "a.csv", text(2));
+        logger.supersede(way, "a.csv", text(3));
+        logger.assert_lists(&[("a.csv~", &text(1)), ("a.csv~", &text(2)), ("a.csv", &text(3))]);
+    }
+}
+
+#[test]
+fn rows_with_no_times_are_overwritten_only_once_the_gateway_has_seen_that_done() {
+    let (mut logger, table) = (Logger::new(), |turn| format!("1,2{turn}.5\n2,3{turn}.5\n"));
+    logger.log("a.csv", &[&table(0)]);
+    for (turn, way) in (1..).zip([Way::WhileOff, Way::InPlace, Way::WhileOff]) {
+        logger.supersede(way, "a.csv", table(turn));
+        logger.assert_lists(&[("a.csv~", &table(0)), ("a.csv", &table(turn))]);
+    }
+}
+
+#[test]
+fn a_log_that_is_trimmed_to_its_last_rows_stays_listed() {
+    for (way, first) in WAYS.into_iter().flat_map(|way| [(way, 200), (way, 598)]) {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+        logger.supersede(way, "a.csv", readings(first..602));
+        assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
+        // That it soon grows to its old length makes no window of it.
+        logger.log("a.csv", &[&readings(602..1300), "", ""]);
+        logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &readings(first..1300))]);
+    }
+}
+
+#[test]
+fn a_day_of_rows_with_no_dates_stays_listed_though_the_next_begins_and_ends_alike() {
+    let day = |rain: u32, time: fn(u32) -> String| {
+        let row = |at| format!("{},{}.0,12.6,OK\n", time(at), if at == 50 { rain } else { 0 });
+        String::from_iter((0..144).map(row))
+    };
+    let (of_day, count): (fn(u32) -> String, fn(u32) -> String) =
+        (|at| format!("{:02}:{}0:00", at / 6, at % 6), |at| at.to_string());
+    for (way, time) in WAYS.map(|way| (way, of_day)).into_iter().chain([(Way::WhileOff, count)]) {
+        for seen in [0, 1000] {
+            let (mut logger, old, new) = (Logger::new(), day(1, time), day(2, time));
+            logger.log("a.csv", &[&old[..seen], &old[seen..]]);
+            logger.supersede(way, "a.csv", &new);
+            logger.assert_lists(&[("a.csv~", &old), ("a.csv", &new)]);
+        }
+    }
+}
+
+#[test]
+fn a_copy_with_other_separators_or_another_column_is_a_new_version() {
+    let all = readings(0..600);
+    let nexts =
+        [all.replace(',', ";"), all.replace(',', ",\t\"").replace('\n', "\"\n"), all.replace('\n', ",OK\n")];
+    for (way, next) in WAYS.into_iter().flat_map(|way| nexts.iter().map(move |it| (way, it))) {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&readings(0..300), &readings(300..600)]);
+        logger.supersede(way, "a.csv", next);
+        logger.assert_lists(&[("a.csv", next)]);
+    }
+}
+
+#[test]
+fn a_window_is_a_new_version_though_it_has_its_newest_row_first_or_keeps_only_one() {
+    let backwards = |minutes| String::from_iter(readings(minutes).split_inclusive('\n').rev());
+    for (old, new) in [(backwards(0..300), backwards(6..305)), (readings(0..6), readings(5..11))] {
+        let mut logger = Logger::new();
+        logger.log("a.csv", &[&old]);
+        logger.supersede(Way::ByRenaming, "a.csv", &new);
+        logger.assert_lists(&[("a.csv", &new)]);
+    }
+}
+
+#[test]
+fn a_window_that_takes_many_looks_to_write_is_listed_once_when_it_is_whole() {
+    let mut logger = Logger::new();
+    for first in [0, 50, 100] {
+        logger.write("a.csv", "");
+        (0..6).for_each(|at| logger.log("a.csv", &[&readings(first + at * 100..first + at * 100 + 100)]));
+        logger.rest();
+        logger.assert_lists(&[("a.csv", &readings(first..first + 600))]);
     }
 }

@@ -13,10 +13,10 @@ use crate::watch::files::Stamp;
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
 use crate::watch::landmarks::{Landmarks, Stretch};
-use crate::watch::matching::random;
+use crate::watch::matching::{Remnant, random};
 use crate::watch::piece::{Bytes, Piece};
 use crate::watch::policy::Kind;
-use crate::watch::records::{SAMPLE_BYTES, Shape, is_named_for_rows};
+use crate::watch::records::{SAMPLE_BYTES, Shape, is_line_end, is_named_for_rows};
 use crate::watch::source::Source;
 
 /// The most of a file of rows that one part takes.
@@ -84,6 +84,11 @@ impl Tracker {
             let Some((number, cursor)) = self.cursor_of(found).filter(|_| !self.is_saved(found)) else {
                 continue;
             };
+            if cursor.origin == Origin::Repeat {
+                self.cursors
+                    .update(number, |it| if it.has_unsaved() { it.start_over() } else { it.note_repeat() });
+                continue;
+            }
             let cursor = cursor.clone();
             // A move is a part of its own, so that retracting a row does not take it back.
             let has_moved = cursor.is_arriving && cursor.saved.len > 0 && cursor.origin != Origin::Lost;
@@ -94,6 +99,11 @@ impl Tracker {
                 ToSave::OnlyItsName | ToSave::Emptiness => {
                     pieces.push(name_alone);
                     continue;
+                }
+                ToSave::Remnant(copy, to) => {
+                    let piece =
+                        Piece { bytes: Bytes::Only(copy), ..self.piece(name, number, &cursor, found, to) };
+                    Ok(cursor.landmarks.map(|landmarks| self.offer(piece, landmarks)))
                 }
                 ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
                 ToSave::Snapshot(it) => self.whole_snapshot(name, number, &cursor, found, it.source, it.len),
@@ -190,6 +200,13 @@ impl Tracker {
             cursor.ends_open |= ends_open;
         });
         found.has_rows = is_rows;
+        if is_rows && left > 0 && used == len && !found.holds_still() {
+            let next = cursor.unended.map_or(Ok(Vec::new()), |it| file.read(it.tail.end, 1))?;
+            let was_whole = next.iter().any(is_line_end);
+            let row = Remnant::of_last_row(name, &file, from, len - left..len, was_whole, &self.state);
+            // On a full card the other rows are still worth saving.
+            self.matcher.keep_remnant(number, row.unwrap_or_default());
+        }
         let Some(end) = end else { return Ok(None) };
         // Few loggers do this, and a power cut would otherwise take rows from the file that readers have had. The rows
         // are worth saving even if it fails.
@@ -304,17 +321,22 @@ impl Uncut<'_> {
         Ok(Cut { end, is_rows, ends_a_line, only_grows: ends_a_line || is_growing })
     }
 
-    /// Whether it is new lines of text, which its writer has open and has left within a line. A document is closed once it is whole.
+    /// Whether it is new text that ends within a line, which looks like a row or which its writer has open. A document is closed once it is whole.
     fn is_in_mid_line(&self) -> bool {
-        let is_new =
-            self.start == 0 && self.tail != Tail::Grown && self.cursor.displaces() != Displaces::Version;
+        let may_be_rows = if self.shape.has_a_line() {
+            self.tail != Tail::Grown
+        } else {
+            (1..SAMPLE_BYTES).contains(&self.shape.used) && !self.shape.is_one_closed_line()
+        };
         let (used, last) = (self.shape.used, self.shape.used.saturating_sub(1));
         let is_unended = || self.shape.end_of_lines(self.file, last, used).is_ok_and(|end| end.is_none());
-        is_new
-            && self.shape.has_a_line()
+        let is_new = self.start == 0
             && self.tail != Tail::Overwritten
+            && self.cursor.displaces() != Displaces::Version;
+        is_new
+            && may_be_rows
             && is_unended()
-            && self.file.has_a_writer() == Some(true)
+            && (self.shape.begins_a_row() || self.file.has_a_writer() == Some(true))
     }
 
     fn end_of_rows(&self) -> io::Result<Option<u64>> {

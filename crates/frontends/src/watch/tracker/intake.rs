@@ -10,6 +10,7 @@ use crate::watch::cursors::{Cursor, hash_name};
 use crate::watch::database::WAL;
 use crate::watch::files::{self, Listed, Stamp};
 use crate::watch::found::Found;
+use crate::watch::roots::Root;
 
 /// One listing, as it goes.
 struct Intake<'a> {
@@ -39,14 +40,19 @@ impl Tracker {
     }
 
     /// Lists the folder into `found`, and wakes the cursors that are needed. It leaves in `before` the files that have gone.
-    pub(super) fn take_in(&mut self, before: &mut BTreeMap<String, Found>, now: Instant) -> Listed {
+    pub(super) fn take_in(
+        &mut self,
+        roots: &[Root],
+        before: &mut BTreeMap<String, Found>,
+        now: Instant,
+    ) -> Listed {
         let present = || self.cursors.iter().filter(|(_, cursor)| !cursor.is_gone || cursor.name.is_none());
         let names = present().filter_map(|(_, cursor)| cursor.name.map(key_of)).collect();
         let inodes = present().map(|(_, cursor)| cursor.stamp.inode).collect();
         let mut intake = Intake { now, before, names, inodes, room: self.room() };
         let (folder, mut trouble) = (self.folder.clone(), std::mem::take(&mut self.trouble));
         self.has_deferred = false;
-        let mut listed = files::list(&folder, &mut trouble, &mut |name, stamp| {
+        let mut listed = files::list(&folder, roots, &mut trouble, &mut |name, stamp| {
             // Its log may be listed after it, so this goes by the last listing to say that it has one.
             let wal = self.wals.contains(name).then(|| folder.place(&format!("{name}{WAL}")).run(Stamp::at));
             self.consider(

@@ -15,7 +15,7 @@ use blindmesh_node::OutboxMarks;
 use blindmesh_seal::{Displaces, Entropy, OsEntropy};
 
 use self::cutting::WallClock;
-use super::cards::Folder;
+use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
 use super::files::Listed;
@@ -24,6 +24,7 @@ use super::handles::Handles;
 use super::matching::{Allowance, Matcher, Scan};
 use super::piece::{Bytes, Piece};
 use super::presence::Presence;
+use super::roots::Root;
 use super::trouble::{Trouble, explained};
 use super::{Options, gathering, losses, upgrade};
 
@@ -54,7 +55,7 @@ impl Default for Surroundings {
     }
 }
 
-/// What is known of one watched folder.
+/// What is known of the watched folders.
 pub struct Tracker {
     options: Options,
     state: PathBuf,
@@ -105,7 +106,7 @@ impl Tracker {
         let presence = Presence::new(state, own_folders);
         let (found, has_backlog, has_displaced, trouble) = Default::default();
         Ok(Self {
-            folder: Folder::new(options.folder.clone()),
+            folder: Folder::new(&options),
             options,
             state: state.to_owned(),
             cursors,
@@ -290,20 +291,23 @@ impl Tracker {
 
     /// Lists the folder, and gives each file its cursor.
     pub(super) fn look(&mut self, now: Instant) {
-        let (root, mut before) = (&self.options.folder.clone(), std::mem::take(&mut self.found));
-        let complaint = |error: io::Error| format!("{}: {}", root.display(), explained(&error));
-        self.trouble.gone = self.presence.check(root, &mut self.trouble).err().map(complaint);
-        if self.trouble.gone.is_some() {
+        let mut before = std::mem::take(&mut self.found);
+        let (present, absent) = self.present_roots();
+        self.trouble.gone.clone_from(&absent);
+        if present.is_empty() {
             self.presence.lose_sight();
             self.handles = Handles::default();
             self.has_deferred = false;
             return;
         }
-        self.folder.find_cards();
+        self.folder.find_cards(&present);
         self.presence.begin_look(&self.folder);
-        let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&mut before, now);
+        let Listed { mounts, has_failed, left_alone, .. } = self.take_in(&present, &mut before, now);
+        let root = &self.options.folders[0];
+        let complaint = |error| complaint(root, &error);
         let cards = self.presence.check_below(root, &mounts, &mut self.trouble);
-        self.trouble.gone = self.folder.complaint().or(cards.err().filter(|_| !has_failed).map(complaint));
+        self.trouble.gone =
+            absent.or(self.folder.complaint()).or(cards.err().filter(|_| !has_failed).map(complaint));
         if left_alone > self.left_alone * 2 {
             tracing::info!(
                 count = left_alone,
@@ -342,6 +346,18 @@ impl Tracker {
         }
     }
 
+    /// The folders that may be listed, and what is wrong with the others. One that is silent has not gone.
+    fn present_roots(&mut self) -> (Vec<Root>, Option<String>) {
+        let (mut present, mut complaints) = (Vec::new(), Vec::new());
+        for root in &self.folder.roots {
+            match self.presence.check(&self.folder, root, &mut self.trouble) {
+                Err(error) if !is_silence(&error) => complaints.push(complaint(&root.path, &error)),
+                _ => present.push(root.clone()),
+            }
+        }
+        (present, (!complaints.is_empty()).then(|| complaints.join("; ")))
+    }
+
     fn keep_open(&mut self) {
         self.handles.keep_open(&self.folder, &self.found);
     }
@@ -370,6 +386,10 @@ impl Tracker {
     fn commit(&mut self) -> bool {
         self.cursors.commit().map_err(|error| self.trouble.note(CURSORS, error)).is_ok()
     }
+}
+
+fn complaint(folder: &Path, error: &io::Error) -> String {
+    format!("{}: {}", folder.display(), explained(error))
 }
 
 fn is_saved(cursors: &Cursors, found: &Found) -> bool {

@@ -2,11 +2,16 @@
 //!
 //! A file that is the start of an heir is not listed. Any other stays, and warns if it may have a row that an heir has too.
 
+mod outlived;
+mod row_time;
+mod strangers;
+
 use std::ops::Range;
 
 use blindmesh_seal::ObjectId;
 use memchr::memmem;
 
+pub use self::row_time::RowTime;
 use crate::catalog::Object;
 use crate::conflict::Conflict;
 use crate::evidence::{Evidence, Question, remembered};
@@ -34,9 +39,12 @@ const BEYOND_A_HEADER: Range<u64> = 2048..2048 + RECORDS_BYTES;
 pub(crate) struct Overlap {
     /// Where it is listed.
     pub name: String,
+    /// Its last trusted part.
+    end: Object,
     older: Side,
-    /// Each with its own side, and its namesake's.
-    heirs: Vec<(Side, Option<Side>, Heir)>,
+    heirs: Heirs,
+    /// See [`Files::strangers`].
+    strangers: Vec<u64>,
     reach: Reach,
     is_aside: bool,
     has_grown: bool,
@@ -44,6 +52,9 @@ pub(crate) struct Overlap {
     warning_id: ObjectId,
     is_settled: bool,
 }
+
+/// Each with its own side, and its namesake's.
+type Heirs = Vec<(Side, Option<Side>, Heir)>;
 
 /// One of two files that are compared.
 #[derive(Clone)]
@@ -69,12 +80,12 @@ impl Overlap {
         let name = shown.last.key.name.clone();
         let is_aside = name != end.key.name;
         let heirs = files.heirs(end, is_aside, reach)?;
-        if heirs.is_empty() {
+        let has_strangers = reach == Reach::Station && end.part_end() > Some(0);
+        let mut strangers = if has_strangers { files.strangers(end, is_aside)? } else { Vec::new() };
+        strangers.retain(|&file| heirs.iter().all(|it| it.end.key_of_file() != Some(file)));
+        if heirs.is_empty() && strangers.is_empty() {
             return Ok(None);
         }
-        let side = |end: &Object| Side::of(&Parts::new(end.clone(), files.snapshot, files.visibility));
-        let with_sides =
-            |heir: Heir| Ok((side(&heir.end)?, heir.namesake.as_ref().map(side).transpose()?, heir));
         // To settle an old part's own id would take its file out of the listing.
         let id = shown.last.key.id;
         let warning_id = if is_old(end) { id.as_join() } else { id };
@@ -82,7 +93,9 @@ impl Overlap {
             warning_id,
             name,
             older: Side::of(shown)?,
-            heirs: heirs.into_iter().map(with_sides).collect::<Result<_>>()?,
+            end: end.clone(),
+            heirs: with_sides(files, heirs)?,
+            strangers,
             reach,
             is_aside,
             has_grown: files.had_grown(end)?,
@@ -97,20 +110,26 @@ impl Overlap {
 
     /// What cannot be compared now stays listed, and warns.
     pub async fn judge(&self, evidence: &impl Evidence) -> Finding {
-        let mut unsure = None;
-        for (heir, namesake, Heir { name, kind, .. }) in self.heirs.iter().filter(|(.., it)| it.may_hide) {
+        let (mut unsure, mut heirs) = (None, self.heirs.clone());
+        match self.heirs_among_strangers(evidence).await {
+            Ok(more) => heirs.extend(more),
+            Err(_) => unsure = Some(&self.end.key.name),
+        }
+        for (heir, namesake, Heir { name, kind, .. }) in heirs.iter().filter(|(.., it)| it.may_hide) {
             match self.older.is_start_of(heir, evidence).await {
                 Some(true) if is_anothers_copy(heir, namesake.as_ref(), evidence).await => {}
                 Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
                 Some(true) => return Finding::Repeated(name.clone()),
                 Some(false) => {}
+                // It lists none of those bytes a second time.
+                None if heir.has_a_gap_up_to(self.older.size, evidence).await => {}
                 None => unsure = unsure.or(name.as_ref()),
             }
         }
         if self.is_settled {
             return Finding::Apart;
         }
-        for (heir, namesake, Heir { name, kind, .. }) in &self.heirs {
+        for (heir, namesake, Heir { name, kind, .. }) in &heirs {
             let Some(name) = name else { continue };
             // A name can have thousands of these, and the search fetches all of both. So only a read makes it.
             if *kind == Kinship::Next && self.reach == Reach::Station {
@@ -188,7 +207,9 @@ impl Overlap {
         let (last, newer_last) = (last_records(older, evidence).await?, last_records(newer, evidence).await?);
         let is_filled = BEYOND_A_HEADER.end <= last.end.min(newer_last.end);
         let asks_first = is_filled && (self.has_grown || kind != Kinship::Next);
-        let is_in_both = |it: &Range<u64>| !it.is_empty() && it.end <= older.stat.size.min(newer.stat.size);
+        let readable = after_gaps(older).max(after_gaps(newer))..older.stat.size.min(newer.stat.size);
+        let is_in_both =
+            |it: &Range<u64>| !it.is_empty() && readable.start <= it.start && it.end <= readable.end;
         for range in
             [last, newer_last].into_iter().chain(asks_first.then_some(BEYOND_A_HEADER)).filter(is_in_both)
         {
@@ -284,6 +305,15 @@ impl Side {
         Some(true)
     }
 
+    async fn begins_with_a_date(&self, evidence: &impl Evidence) -> Option<bool> {
+        let first = first_row(&self.layout(evidence).await?, evidence).await?;
+        Some(matches!(first, Row::Text(row) if RowTime::of(&row) == RowTime::Date))
+    }
+
+    async fn has_a_gap_up_to(&self, end: u64, evidence: &impl Evidence) -> bool {
+        self.layout(evidence).await.is_some_and(|it| it.gaps().any(|gap| gap.start == 0 && end <= gap.end))
+    }
+
     async fn layout(&self, evidence: &impl Evidence) -> Option<Layout> {
         let end = self.end.clone();
         let query = evidence.query(move |snapshot, visibility| {
@@ -291,6 +321,12 @@ impl Side {
         });
         query.await.ok()
     }
+}
+
+fn with_sides(files: Files, heirs: Vec<Heir>) -> Result<Heirs> {
+    let side = |end: &Object| Side::of(&Parts::new(end.clone(), files.snapshot, files.visibility));
+    let with_sides = |heir: Heir| Ok((side(&heir.end)?, heir.namesake.as_ref().map(side).transpose()?, heir));
+    heirs.into_iter().map(with_sides).collect()
 }
 
 async fn is_anothers_copy(heir: &Side, namesake: Option<&Side>, evidence: &impl Evidence) -> bool {

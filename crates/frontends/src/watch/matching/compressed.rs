@@ -1,0 +1,141 @@
+//! A log that a rotation has compressed. The log stays listed, so that a pattern finds it, and its copy is not sent.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, Read};
+
+use blindmesh_seal::leaving_no_plaintext;
+use flate2::read::MultiGzDecoder;
+
+use super::following::MAX_CANDIDATES;
+use super::{Matcher, Remnant, Scan};
+use crate::watch::cursors::{Cursor, Origin};
+use crate::watch::fingerprint::Fingerprint;
+use crate::watch::found::{Found, ToSave};
+use crate::watch::landmarks::Landmarks;
+use crate::watch::records::{SAMPLE_BYTES, unrotated};
+use crate::watch::source::{Copy, Source};
+
+/// A copy that has more than this beyond what is saved of its log is saved as it is. That much is held in memory.
+const MAX_UNSAVED_BYTES: u64 = 2 << 20;
+
+/// Reads a file from its start.
+struct Stream<'a>(&'a Source, u64);
+
+impl Matcher {
+    pub(super) fn leave_out_compressed(&mut self, scan: &mut Scan, found: &mut BTreeMap<String, Found>) {
+        let mut remnants = Vec::new();
+        for (name, file) in found.iter_mut() {
+            let (Some(stem), Some(own)) = (name.strip_suffix(".gz"), file.number) else { continue };
+            let is_new = scan.cursors.get(own).is_some_and(|it| it.is_arriving && it.known_len() == 0);
+            if !is_new || self.lately_gone(scan).next().is_none() {
+                continue;
+            }
+            // It would otherwise be saved as it grows.
+            if !file.holds_still() && !file.is_overdue() {
+                file.to_save = ToSave::Nothing;
+                continue;
+            }
+            // One that cannot be unpacked is a file like any other.
+            let search = |copy| leaving_no_plaintext(|| self.original_of(scan, stem, &copy));
+            let Ok(Some((number, unsaved))) = scan.open(name, file).and_then(search) else { continue };
+            file.to_save = ToSave::Nothing;
+            if let Some(remnant) = unsaved {
+                scan.handles.close(number);
+                remnants.extend(self.save_remnant(scan, number, remnant));
+            } else {
+                let noted = scan.note_copy(own, number, name, file);
+                scan.trouble.attempt(name, noted);
+            }
+        }
+        found.extend(remnants);
+    }
+
+    fn lately_gone<'a>(&self, scan: &'a Scan) -> impl Iterator<Item = (u64, &'a Cursor)> {
+        let lost = self.unclaimed.iter().filter_map(|&number| Some((number, scan.cursors.get(number)?)));
+        lost.filter(|(number, it)| {
+            let is_recent = !it.is_gone || self.missing.contains_key(number);
+            is_recent && it.is_log() && it.is_distinct() && it.has_parts_of_its_own()
+        })
+    }
+
+    /// The log that a file is a copy of, and what the copy has that is not saved of that.
+    fn original_of(
+        &self,
+        scan: &Scan,
+        stem: &str,
+        copy: &Source,
+    ) -> io::Result<Option<(u64, Option<Remnant>)>> {
+        let unpacked = || MultiGzDecoder::new(Stream(copy, 0));
+        let (mut start, mut hashes) = (Vec::new(), HashMap::new());
+        unpacked().take(SAMPLE_BYTES).read_to_end(&mut start)?;
+        let mut logs = Vec::from_iter(self.lately_gone(scan).filter(|(_, it)| {
+            it.landmarks.and_then(Landmarks::opening).is_some_and(|it| it.opens(&start, &mut hashes))
+        }));
+        logs.sort_by_key(|(_, it)| Reverse(it.saved.len));
+        for (number, &Cursor { saved: from, .. }) in logs.into_iter().take(MAX_CANDIDATES) {
+            let (mut stream, mut unsaved) = (unpacked(), Vec::new());
+            if Fingerprint::of_stream(&mut stream, from.len)? != Some(from) {
+                continue;
+            }
+            let more = stream.take(MAX_UNSAVED_BYTES).read_to_end(&mut unsaved)? as u64;
+            if more == 0 {
+                return Ok(Some((number, None)));
+            }
+            if more < MAX_UNSAVED_BYTES
+                && let Some(to) = Fingerprint::of_stream(unpacked(), from.len + more)?
+            {
+                let (name, copy) = (unrotated(stem).to_owned(), Copy::of(unsaved, scan.scratch)?);
+                return Ok(Some((number, Some(Remnant { name, from, to, copy }))));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Scan<'_> {
+    /// The copy takes over the log's place in the outbox. So it is saved after all if that is lost.
+    fn note_copy(&mut self, own: u64, log: u64, name: &str, found: &Found) -> io::Result<()> {
+        let saved = Fingerprint::EMPTY.extend(&self.open(name, found)?, found.stamp.len)?;
+        let (Some(saved), Some(log)) = (saved, self.cursors.get(log).cloned()) else { return Ok(()) };
+        self.cursors.update(own, |cursor| {
+            let Cursor { name, stamp, .. } = *cursor;
+            let (origin, is_gone) = (Origin::Repeat, false);
+            let (held, landmarks, offered, unended, merge, snapshot_len) = Default::default();
+            *cursor = Cursor {
+                name,
+                stamp,
+                saved,
+                origin,
+                is_gone,
+                held,
+                landmarks,
+                offered,
+                unended,
+                merge,
+                snapshot_len,
+                ..log
+            };
+            cursor.note_repeat();
+        });
+        self.cursors.sync_soon();
+        tracing::info!("a compressed file in the watched folder is not saved, since the log in it is");
+        Ok(())
+    }
+}
+
+impl Cursor {
+    /// A repeat has no part, so none need give its name.
+    pub fn note_repeat(&mut self) {
+        (self.is_announced, self.is_arriving) = (true, false);
+    }
+}
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.0.read(self.1, buffer.len() as u64)?;
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        self.1 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+}

@@ -1,0 +1,62 @@
+//! Which of two disks saw the logger's folder last, where neither had heard of the other. A log's bytes show that.
+
+use blindmesh_seal::ObjectId;
+
+use super::{Overlap, Side};
+use crate::Result;
+use crate::catalog::{Object, Written};
+use crate::evidence::Evidence;
+use crate::layout::Parts;
+use crate::naming::{Files, Reach};
+use crate::resolve::{Choice, Which, resolve};
+
+/// So many of the files that a disk began last are asked.
+const MAX_LAST_FILES: usize = 64;
+
+impl Overlap {
+    /// Whether the disk that saved this version of a name has found a log rotated, or grown, that this file's disk left as it was.
+    pub async fn was_outlived(
+        &self,
+        name: String,
+        version: ObjectId,
+        evidence: &impl Evidence,
+    ) -> Option<bool> {
+        let theirs = self.end.clone();
+        let pairs = evidence.query(move |snapshot, visibility| {
+            let ours =
+                resolve(&name, Which::Version(version), snapshot, visibility)?.found().map(Choice::into_last);
+            ours.map_or(Ok(Vec::new()), |ours| later_states(Files { snapshot, visibility }, &theirs, &ours))
+        });
+        for (log, later) in pairs.await.ok()? {
+            if log.is_start_of(&later, evidence).await? && log.begins_with_a_date(evidence).await? {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+}
+
+/// The last logs of one object's disk, each with a file of the other's that would be a later state of it.
+fn later_states(files: Files, theirs: &Object, ours: &Object) -> Result<Vec<(Side, Side)>> {
+    let side = |end: &Object| Side::of(&Parts::new(end.clone(), files.snapshot, files.visibility));
+    let (station, rank) = (theirs.key.name.split('/').next().unwrap_or_default(), theirs.key.rank);
+    let mut pairs = Vec::new();
+    for file in
+        files.snapshot.files_begun(station, rank.of_span(), Written::Before(u64::MAX), MAX_LAST_FILES)?
+    {
+        let ends = files.ends_beside(file, theirs)?.into_iter().filter(|it| it.key.rank == rank);
+        let Some(end) = ends.max_by_key(Object::position) else { continue };
+        let is_last = end.details.size > 0 && files.after(&end, |it| it.key.rank == rank)?.is_none();
+        if !is_last || !(files.is_on_disk_of(theirs, &end)? || files.is_on_disk_of(&end, theirs)?) {
+            continue;
+        }
+        for heir in files.heirs(&end, true, Reach::Station)? {
+            let has_moved = heir.end.key.name != end.key.name && files.had_grown(&end)?;
+            let is_ours = files.is_on_disk_of(ours, &heir.end)? || files.is_on_disk_of(&heir.end, ours)?;
+            if is_ours && (has_moved || heir.end.part_end() > end.part_end()) {
+                pairs.push((side(&end)?, side(&heir.end)?));
+            }
+        }
+    }
+    Ok(pairs)
+}
