@@ -76,7 +76,7 @@ We first had the node offer the names that files had left. But an aside name can
 It excuses two things that nothing can tell: a log that was never seen to grow may be taken for overwritten, and a correction is only made between two quiet looks. It does not play clones, rot or full cards, which the older model does.
 
 The suite plays seeds 0 to 299, and sees four planted bugs caught: a moved file that stays, a superseded log that goes, half a row, and a file that is not drained. **Of seeds 1,000 to 2,999, twelve still fail:** eight have a row twice with no warning, one lacks a row, and three warn needlessly.
-Each of the first nine puts back an image that has the logger's folder too, so that old files come back under keys and names that the other card had used otherwise. They are 1014, 1036, 1451, 1698, 1843, 1897, 2125, 2251 and 2333.
+Each of the first nine puts back an image that has the logger's folder too, so that old files come back under keys and names that the other card had used otherwise. They are 1014, 1036, 1451, 1698, 1843, 1897, 2125, 2251 and 2333. [Each row once](each-row-once.md) tells how they were mended.
 
 The older model's oracle had to give way in three places. A name may read as empty, or as a moved file before its new rows, since a move is now a part of its own. A name may be absent if its file has moved. And another card's last write
 needs no warning if its file has moved on, or is the start of another.

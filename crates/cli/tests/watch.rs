@@ -328,7 +328,7 @@ fn a_file_that_is_added_to_another_and_deleted_leaves_a_mirror() -> Result<()> {
         wait_until("the mirror to have each row once", || {
             site.gateway().sync()?;
             let mut get = site.fleet["analyst-0"].command(["get", "-r", "gateway-0/", "-o"]);
-            Ok(get.arg(&mirror).output()?.status.success() && files_under(&mirror)?.len() == count)
+            Ok(get.arg(&mirror).output()?.status.success() && files_under(&mirror).len() == count)
         })
     };
     site.append("day.csv", &rows("1", 5))?;

@@ -23,6 +23,8 @@ pub struct LoggedFile {
     /// The rest of a row that is half written.
     pub rest: Option<Vec<u8>>,
     pub sightings: Sightings,
+    /// The name that the last scan found it under. If it goes before the next, its last rows are saved under that.
+    scanned_as: Option<&'static str>,
 }
 
 pub type Files = BTreeMap<&'static str, LoggedFile>;
@@ -65,7 +67,13 @@ impl Logger {
 
     pub fn append(&mut self, name: &'static str, more: &[u8], record: &mut Record) -> io::Result<()> {
         let before = self.files.get(name).map_or(&[][..], |file| &file.bytes);
-        self.rewrite(name, [before, more].concat(), record)
+        let bytes = [before, more].concat();
+        if let Some(scanned_as) =
+            self.files.get(name).and_then(|file| file.scanned_as).filter(|&it| it != name)
+        {
+            record.note_contents(scanned_as, &bytes);
+        }
+        self.rewrite(name, bytes, record)
     }
 
     /// In place, so that the file keeps its inode.
@@ -73,9 +81,12 @@ impl Logger {
         let now = record.next_moment();
         record.tell(format_args!("{name} is now {}", brief(&bytes)));
         record.note_contents(name, &bytes);
-        let sightings = self.files.remove(name).map(|file| file.sightings).unwrap_or_default();
-        self.files
-            .insert(name, LoggedFile { bytes, written_at: now, changed_at: now, rest: None, sightings });
+        let (sightings, scanned_as) =
+            self.files.remove(name).map(|file| (file.sightings, file.scanned_as)).unwrap_or_default();
+        self.files.insert(
+            name,
+            LoggedFile { bytes, written_at: now, changed_at: now, rest: None, sightings, scanned_as },
+        );
         self.write_out(name)
     }
 
@@ -114,6 +125,7 @@ impl Logger {
     /// A file that is back under its name, unwritten since, leaves no sign of having been away. So that is no change.
     pub fn note_scan(&mut self, seen: &mut Files) {
         for (name, file) in &mut self.files {
+            file.scanned_as = Some(name);
             if let Some(before) = seen.get(name).filter(|before| before.written_at == file.written_at) {
                 file.changed_at = file.changed_at.min(before.changed_at);
             }

@@ -120,7 +120,13 @@ class Places:
         starts = [it for it in (ours, self._is.text(shown, True)) if it is not None]
         may_go = self._place(end) != end.label.name or bool(ours and (_is_binary(ours) or _first_row(ours)))
         is_log = end.label.part.displaces in ("log", "unknown") and self._had_grown(end)
-        may_hide = (it for it, name, is_near in readable if (is_near or may_go) and (name or not is_log))
+        is_named = self._place(end) == end.label.name
+        may_hide = (
+            self._read(it)
+            for it, name, is_near in heirs
+            if it and (name or not is_log)
+            if is_near or may_go and not (is_named and self._is.is_on_disk_of(end, it))
+        )
         texts = [text for text in may_hide if text is not None]
         if any(text.startswith(start) for text in texts for start in starts):
             return "start"

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use super::database::Snapshot;
 use super::files::Stamp;
 use super::fingerprint::Fingerprint;
-use super::piece::Piece;
+use super::piece::{Bytes, Piece};
 use super::source::Source;
 
 /// A file up to this long is read again whole whenever it changes. Of a longer one that has grown,
@@ -67,7 +67,7 @@ pub enum ToSave {
     /// Its cursor is that of what it was before it changed. That must have its present name first.
     OnlyItsName,
     /// Its file has gone, and these are the bytes that it had after what is saved.
-    Remnant(Source, Fingerprint),
+    Remnant(Bytes, Fingerprint),
     /// No bytes: it is a database's side file, which an earlier build saved.
     Emptiness,
     Nothing,

@@ -6,7 +6,7 @@
 //! A look asks three things in turn. Is this still the file that had its name (`checking`)? Is it one that has gone
 //! from elsewhere (`following`)? If not it is new, and gets a cursor here. The files that have left the folder, and
 //! are still open, then go through the same steps (`departures`). Last come those whose rows have gone into another
-//! file (`merging`, `compressed`), and those of which only the last bytes are left (`remnants`).
+//! file (`merging`, `trimming`, `compressed`), and those of which only the last bytes are left (`remnants`).
 
 mod checking;
 mod compressed;
@@ -14,6 +14,7 @@ mod departures;
 mod following;
 mod merging;
 mod remnants;
+mod trimming;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
@@ -49,6 +50,8 @@ pub struct Matcher {
     replaced: BTreeSet<u64>,
     /// For each file that is being written over a log, and may yet come to have its last rows: that log.
     rewrites: BTreeMap<u64, u64>,
+    /// For each file that may be only the last rows of a log: that log, which is still open.
+    trims: BTreeMap<u64, (u64, Source)>,
     remnants: BTreeMap<u64, Remnant>,
 }
 
@@ -101,6 +104,7 @@ impl Matcher {
         let mut departed = self.departed(scan, found, before);
         self.pair(scan, &mut departed);
         found.append(&mut departed);
+        self.split_trimmed(scan, found);
         self.announce_merges(scan, found);
         self.save_remnants(scan, found);
         self.empty_side_files(scan, found);
@@ -213,6 +217,10 @@ impl Matcher {
                     old.stamp.is_of_the_same_file(stamp) && verdict.likeness != Likeness::HasItsEnd
                 });
                 self.rewrites.extend(rewritten.map(|&(old, _)| (number, old)));
+                if verdict.likeness == Likeness::HasItsEnd && verdict.displaces != Displaces::Version {
+                    let log = displaced.and_then(|&(old, _)| Some((old, scan.handles.get(old)?.clone())));
+                    self.trims.extend(log.map(|log| (number, log)));
+                }
                 number
             }
         };

@@ -11,6 +11,7 @@ use super::{Matcher, Scan};
 use crate::watch::cursors::{Origin, hash_name};
 use crate::watch::fingerprint::Fingerprint;
 use crate::watch::found::{Found, ToSave};
+use crate::watch::piece::Bytes;
 use crate::watch::records::{SAMPLE_BYTES, lines, words};
 use crate::watch::source::{Copy, Source};
 
@@ -87,7 +88,8 @@ impl Matcher {
         remnant: Remnant,
     ) -> Option<(String, Found)> {
         let name = aside_name(&remnant.name, number);
-        let found = self.save_as(scan, number, &name, ToSave::Remnant(remnant.copy, remnant.to))?;
+        let found =
+            self.save_as(scan, number, &name, ToSave::Remnant(Bytes::Only(remnant.copy), remnant.to))?;
         Some((name, found))
     }
 }

@@ -239,5 +239,6 @@ fn the_fullest_cursor_fits_its_slot() {
     (cursor.saved, cursor.origin, cursor.stamp.len, cursor.stamp.inode) =
         (Fingerprint::blank(far), Origin::Unmarked(far), far, far);
     (cursor.earlier.len, cursor.earlier.mark) = (far, far);
+    cursor.merge = Some(crate::watch::cursors::Merge { into: far, len: far });
     Slot::Cursor(number, cursor).encode().unwrap();
 }

@@ -468,10 +468,17 @@ fn half_of_a_first_row_is_not_saved_whatever_the_files_ending() {
 fn a_last_row_with_no_ending_is_saved_though_it_is_truncated_away_and_half_a_row_is_not() {
     let (all, ended, next) = (readings(0..9), readings(0..8), readings(20..22));
     let (whole, half) = (all.trim_end(), &all[..ended.len() + 12]);
-    for (text, is_kept_open, saved) in [(whole, false, whole), (half, false, &ended), (whole, true, &ended)] {
+    // Its second row ends at 31, so a look there shows that this logger writes each ending late.
+    for (text, is_kept_open, seen, saved) in [
+        (whole, false, 32, whole),
+        (whole, true, 31, whole),
+        (whole, true, 32, &ended),
+        (half, false, 31, &ended),
+        (&whole[..whole.len() - 1], false, 32, &ended),
+    ] {
         let mut logger = Logger::new();
         let _writer = is_kept_open.then(|| File::create(logger.path("a.csv")).unwrap());
-        logger.log("a.csv", &[&text[..31], &text[31..]]);
+        logger.log("a.csv", &[&text[..seen], &text[seen..]]);
         logger.write("a.csv", &next);
         logger.rest();
         logger.assert_lists(&[("a.csv~", saved), ("a.csv", &next)]);

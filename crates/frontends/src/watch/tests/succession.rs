@@ -326,7 +326,9 @@ fn a_log_that_is_trimmed_to_its_last_rows_stays_listed() {
         assert_eq!(logger.word_of("a.csv"), Displaces::Unknown);
         // That it soon grows to its old length makes no window of it.
         logger.log("a.csv", &[&readings(602..1300), "", ""]);
-        logger.assert_lists(&[("a.csv~", &readings(0..600)), ("a.csv", &readings(first..1300))]);
+        let kept = if matches!(way, Way::ByRenaming | Way::DeletedAtALook) { first } else { 600 };
+        let expected = [("a.csv".into(), readings(first..1300)), ("a.csv~".into(), readings(0..kept))];
+        assert!(BTreeMap::from_iter(logger.listed()) == expected.into());
     }
 }
 

@@ -100,9 +100,8 @@ impl Tracker {
                     pieces.push(name_alone);
                     continue;
                 }
-                ToSave::Remnant(copy, to) => {
-                    let piece =
-                        Piece { bytes: Bytes::Only(copy), ..self.piece(name, number, &cursor, found, to) };
+                ToSave::Remnant(bytes, to) => {
+                    let piece = Piece { bytes, ..self.piece(name, number, &cursor, found, to) };
                     Ok(cursor.landmarks.map(|landmarks| self.offer(piece, landmarks)))
                 }
                 ToSave::Bytes => self.cut(name, number, &cursor, found, now_s),
