@@ -327,7 +327,7 @@ fn a_file_that_is_added_to_another_and_deleted_leaves_a_mirror() -> Result<()> {
     let wait_for_copies = |count| {
         wait_until("the mirror to have each row once", || {
             site.gateway().sync()?;
-            let mut get = site.fleet["analyst-0"].command(["get", "-r", "gateway-0/", "-o"]);
+            let mut get = site.fleet["analyst-0"].plain_command(["get", "-r", "gateway-0/", "-o"]);
             Ok(get.arg(&mirror).output()?.status.success() && files_under(&mirror).len() == count)
         })
     };

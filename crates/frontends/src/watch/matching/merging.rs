@@ -24,9 +24,12 @@ impl Matcher {
     pub(super) fn find_merges(&mut self, scan: &mut Scan, found: &BTreeMap<String, Found>) {
         self.rewrites.retain(|&new, &mut old| scan.cursors.has(new) && scan.cursors.has(old));
         let has_just_gone = |number: &u64| {
-            let cursor = scan.cursors.get(*number).filter(|it| !it.is_gone && it.has_parts_of_its_own());
-            !self.missing.contains_key(number)
-                && cursor.and_then(Cursor::rows).is_some_and(|it| it.is_a_series)
+            let cursor = scan
+                .cursors
+                .get(*number)
+                .filter(|it| !it.is_gone && it.merge.is_none() && it.has_parts_of_its_own());
+            // That lasts for two looks, since a listing may see the other file just before it grows.
+            cursor.and_then(Cursor::rows).is_some_and(|it| it.is_a_series)
         };
         let gone = Vec::from_iter(
             self.unclaimed.iter().copied().filter(|_| !scan.may_lack_files).filter(has_just_gone),

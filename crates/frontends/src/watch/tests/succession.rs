@@ -338,8 +338,8 @@ fn a_day_of_rows_with_no_dates_stays_listed_though_the_next_begins_and_ends_alik
         let row = |at| format!("{},{}.0,12.6,OK\n", time(at), if at == 50 { rain } else { 0 });
         String::from_iter((0..144).map(row))
     };
-    let (of_day, count): (fn(u32) -> String, fn(u32) -> String) =
-        (|at| format!("{:02}:{}0:00", at / 6, at % 6), |at| at.to_string());
+    let [of_day, count]: [fn(u32) -> String; 2] =
+        [|at| format!("{:02}:{}0:00", at / 6, at % 6), |at| at.to_string()];
     for (way, time) in WAYS.map(|way| (way, of_day)).into_iter().chain([(Way::WhileOff, count)]) {
         for seen in [0, 1000] {
             let (mut logger, old, new) = (Logger::new(), day(1, time), day(2, time));
