@@ -43,7 +43,7 @@ fn assert_each_row_once(seeds: &[u32]) {
 
 #[test]
 fn an_old_copy_that_a_card_brings_back_is_compared_with_its_later_self() {
-    assert_each_row_once(&[485, 1014, 1451, 1698, 1843, 1897, 2125, 2251, 2333]);
+    assert_each_row_once(&[485, 1014, 1451, 1698, 1843, 1874, 1897, 2125, 2251, 2333]);
 }
 
 #[test]

@@ -156,6 +156,19 @@ impl Files<'_> {
             found.extend(self.snapshot.files_begun(station, rank, written, MAX_HEIRS_ELSEWHERE)?);
             next = self.snapshot.next_rank_with_files(station, rank)?;
         }
+        // A card that is put back may go on in the same era. Later eras give heirs already.
+        if !is_aside && !is_old(end) && self.snapshot.history(end.producer())?.may_be_forked() {
+            for file in
+                self.snapshot.files_begun(station, end.key.rank.of_span(), written, MAX_HEIRS_ELSEWHERE)?
+            {
+                if Some(file) != end.key_of_file()
+                    && let Some(other) = self.ends_beside(file, end)?.pop()
+                    && !(self.is_on_disk_of(end, &other)? || self.is_on_disk_of(&other, end)?)
+                {
+                    found.push(file);
+                }
+            }
+        }
         found.retain(|&file| Some(file) != end.key_of_file());
         Ok(found)
     }

@@ -88,6 +88,12 @@ impl Matcher {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
             }
+            if cursor.fits_any_log()
+                && stamp.len > cursor.stamp.len
+                && !scan.presence.is_in_sight(scan.folder, stranger.name)
+            {
+                return false;
+            }
             // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
             let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
             let is_rotation = former.is_none() && (cursor.is_log() || self.replaced.contains(&number));
