@@ -121,8 +121,9 @@ impl Overlap {
                 Some(true) if *kind == Kinship::Elsewhere && self.is_only_headings(evidence).await => {}
                 Some(true) => return Finding::Repeated(name.clone()),
                 Some(false) => {}
-                // It lists none of those bytes a second time.
-                None if heir.has_a_gap_up_to(self.older.size, evidence).await => {}
+                // What is in a gap is not listed a second time.
+                None if heir.has_a_gap_before(self.older.size, evidence).await
+                    && self.shares_rows(heir, Kinship::OfAnotherDisk, evidence).await == Some(false) => {}
                 None => unsure = unsure.or(name.as_ref()),
             }
         }
@@ -310,8 +311,8 @@ impl Side {
         Some(matches!(first, Row::Text(row) if RowTime::of(&row) == RowTime::Date))
     }
 
-    async fn has_a_gap_up_to(&self, end: u64, evidence: &impl Evidence) -> bool {
-        self.layout(evidence).await.is_some_and(|it| it.gaps().any(|gap| gap.start == 0 && end <= gap.end))
+    async fn has_a_gap_before(&self, end: u64, evidence: &impl Evidence) -> bool {
+        self.layout(evidence).await.is_some_and(|it| it.gaps().any(|gap| gap.start < end))
     }
 
     async fn layout(&self, evidence: &impl Evidence) -> Option<Layout> {
