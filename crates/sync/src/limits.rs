@@ -71,9 +71,16 @@ pub const GATEWAY_BACKOFF: Duration = millis(120_000);
 
 // Liveness.
 
-/// The time between heartbeats.
+/// The time between heartbeats, with up to thirty archives.
 pub const HEARTBEAT: Duration = millis(8_000);
-/// How long an answer keeps an archive live, from the moment that we asked.
+/// The longest that it gets with more. A node that nobody else tells still knows of a dark archive within a minute.
+pub const SLOWEST_HEARTBEAT: Duration = millis(40_000);
+/// What it is for a node that is connected to so many archives.
+pub fn heartbeat_among(archives: usize) -> Duration {
+    (HEARTBEAT.saturating_mul(blindmesh_seal::saturating_u32(archives)) / 30)
+        .clamp(HEARTBEAT, SLOWEST_HEARTBEAT)
+}
+/// How long an answer keeps an archive live, from the moment that we asked. It grows by as much as the time between heartbeats.
 pub const LIVE_FOR: Duration = millis(20_000);
 /// How long an archive stays live after its connection ends, so that a redial raises no alarm.
 pub const LIVE_AFTER_CLOSE: Duration = millis(5_000);
@@ -84,7 +91,7 @@ pub const PARCEL_SILENCE: Duration = millis(60_000);
 
 // Publishing.
 
-/// A gateway hears from every archive, or dials it, once in this many syncs.
+/// A gateway hears from every archive, or dials it, once in this many syncs, if there are about thirty.
 pub const TURNS: u32 = 6;
 /// The same for an archive that it had to dial last time, since a handshake costs as much as thirty answers.
 pub const TURNS_AFTER_DIAL: u32 = 4 * TURNS;
@@ -103,6 +110,8 @@ pub fn progress_in_queue(wait: Duration) -> Duration {
 }
 /// To how many archives an upload is forwarded as it arrives. As a rule they are the partners that get it anyway.
 pub const STANDBYS: usize = COPIES - 1;
+/// For how long an archive watches another, when a gateway asks it to.
+pub const WATCH_FOR: Duration = millis(120_000);
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.
@@ -124,6 +133,12 @@ pub const INTAKE_BYTES: usize = 128 * MIB;
 pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.
 pub const CUT_SHORT_BYTES: usize = 16 * MIB;
+/// The part that can be granted to publishers, for bodies whose batches have to wait.
+pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
+/// What a publisher may park without a grant. It fills a radio while the roster is checked.
+pub const FREE_PARKING_BYTES: u64 = 48 << 10;
+/// The parcels that it may park before their ends, on top of that.
+pub const PARKED_BEGUN: usize = 4;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].
@@ -152,8 +167,18 @@ pub const COLD_WAITERS: usize = 1_024;
 
 // Copies.
 
+/// So many archives tell each other of every change at once, since most of them hold each new batch anyway.
+pub const TALKATIVE_ARCHIVES: usize = 5;
 /// The least time between two announcements of changes to a have-list.
 pub const ANNOUNCE: Duration = millis(100);
+/// Changes that one heartbeat tells as marks. Any more are told in full.
+pub const MARKS_PER_MESSAGE: usize = 4_096;
+/// Runs that we remember having seen, so as to know their marks. We keep as many older ones too.
+pub const ALIKE_RUNS: usize = 16_384;
+/// Producers of whose every change another archive can ask to hear at once.
+pub const ASKED_PRODUCERS: usize = 1_024;
+/// The most parts into which a new follower cuts a have-list.
+pub const PARTS_PER_LIST: usize = 4_096;
 /// Runs of one producer in a have-list. More are left unclaimed, and further forks are refused.
 pub const RUNS_PER_PRODUCER: usize = 2_048;
 /// Runs of one producer at one position. Each clone of it makes one more, and so can a removal.
@@ -162,9 +187,14 @@ pub const RUNS_SIDE_BY_SIDE: usize = 32;
 pub const RUNS_ASSURED: usize = 8;
 /// Runs in one have-list, beyond which it takes only those.
 pub const RUNS_PER_LIST: usize = 65_536;
+/// What a producer usually takes in a have-list: itself, and a run for each of two or three logs.
+pub const USUAL_ENTRIES: usize = 4;
+/// All honest lists together have no more different runs than so many usual ones.
+pub const USUAL_VARIETY: usize = 8;
 /// Runs in all the have-lists that are relayed to us, and again in those that we remember relaying.
+/// There is room for a usual list of each archive that only dials, on top of that.
 pub const MIRRORED_RUNS: usize = 4 * RUNS_PER_LIST;
-/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own.
+/// Runs and producers that we keep for one archive as a matter of course, on top of three copies of our own or of a usual list.
 pub const ORDINARY_CLAIMS: usize = RUNS_PER_LIST / 4;
 /// What all archives together may have beyond that. Then the one with the most is dropped, and its list with it.
 pub const EXTRA_CLAIMS: usize = 6 * RUNS_PER_LIST;
@@ -227,6 +257,10 @@ pub const QUERY_DUE_CAPSULES: usize = 1_024;
 
 // Announcements.
 
+/// The longest time between two announcements of a producer that keeps writing.
+pub const ANNOUNCEMENT_GAP: Duration = millis(8_000);
+/// How long an announcement may take beyond any gap, before other archives go on without it.
+pub const ANNOUNCEMENT_GRACE: Duration = millis(2_000);
 /// One producer's announcements in a book. That is room for [`RUNS_PER_PRODUCER`], or for a few heads of the older kind.
 pub const ANNOUNCED_BYTES_PER_PRODUCER: usize = 2 * MIB;
 /// Earlier tips that an announcement names.
@@ -287,7 +321,7 @@ pub const UNKEYED_EACH: usize = 4;
 pub const UNKEYED_RUNS: usize = 1024;
 
 /// How many envelopes a gateway keeps, for archives that lack them.
-pub const RELAYED_ENVELOPES: usize = 64;
+pub const RELAYED_ENVELOPES: usize = blindmesh_roster::limits::MAX_ANALYSTS + 1;
 
 /// How many reports from couriers' files a gateway passes on in one message.
 pub const CARRIED_REPORTS: usize = 16;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use blindmesh_roster::Role;
+use blindmesh_roster::limits::MAX_ARCHIVES;
 use blindmesh_seal::MachineId;
 
 use super::Conn;
@@ -10,8 +11,10 @@ use crate::ConnId;
 use crate::cx::Cx;
 use crate::limits::SENIOR_ADDRESSES;
 
-/// Beyond those at the senior addresses, only this many member archives are connected or being dialled, and as many that are out.
-pub(super) const JUNIOR_ARCHIVES: usize = 64;
+/// Beyond those at the senior addresses, only this many member archives are connected or being dialled. The seniors may all have retired.
+pub(super) const JUNIOR_ARCHIVES: usize = MAX_ARCHIVES;
+/// The same for those that are out.
+pub(super) const JUNIORS_THAT_ARE_OUT: usize = 64;
 
 pub(super) fn is_senior(cx: &Cx, archive: MachineId) -> bool {
     cx.roster.addresses().iter().take(SENIOR_ADDRESSES).any(|it| it.archive == archive)
@@ -52,9 +55,9 @@ mod tests {
 
     fn admit_by_thief(kit: &mut Kit, role: Role) -> Vec<String> {
         kit.roster.admit(&signer(ADMIN), &[request("tom", Role::Analyst)], true).unwrap();
-        let names = Vec::from_iter((0..300).map(|number| format!("x{number}")));
+        let names = Vec::from_iter((0..2 * JUNIOR_ARCHIVES).map(|number| format!("x{number}")));
         let requests = Vec::from_iter(names.iter().map(|name| request(name, role)));
-        kit.roster.admit(&signer("tom"), &requests, false).unwrap();
+        kit.admit_beyond_limits("tom", requests);
         names
     }
 
@@ -62,7 +65,7 @@ mod tests {
     fn a_thiefs_archives_take_few_connections_and_push_out_no_honest_one() {
         let mut kit = Kit::new(ARCHIVES[0]);
         let thiefs = admit_by_thief(&mut kit, Role::Archive);
-        kit.roster.admit(&signer(ADMIN), &[request("far", Role::Archive)], false).unwrap();
+        kit.admit_beyond_limits(ADMIN, [request("far", Role::Archive)]);
         for name in [ARCHIVES[1], "far"].into_iter().chain(thiefs.iter().map(String::as_str)) {
             let new = Conn::new(id(name), Some(Role::Archive), kit.roster.heads().clone(), None, kit.now);
             replaced_by(&kit.cx(), &new, |_| false).unwrap().into_iter().for_each(|it| kit.disconnect(it));
