@@ -48,12 +48,17 @@ impl Matcher {
         }
         let file = scan.open(stranger.name, stranger.found)?;
         let (start, mut hashes) = (file.read(0, SAMPLE_BYTES)?, HashMap::new());
-        // The same inode first, then those that begin alike, and then the latest to be lost.
+        // The same inode first, then those that begin alike and have more than a header, and then the latest to be lost.
         candidates.sort_by_cached_key(|&(number, cursor)| {
             let opening = cursor.landmarks.and_then(Landmarks::opening);
             let begins_alike = opening.is_none_or(|it| it.opens(&start, &mut hashes));
             let since = self.missing.get(&number).copied().unwrap_or(scan.now);
-            Reverse((stranger.found.stamp.is_of_the_same_file(cursor.stamp), begins_alike, since))
+            Reverse((
+                stranger.found.stamp.is_of_the_same_file(cursor.stamp),
+                begins_alike,
+                !cursor.fits_any_log(),
+                since,
+            ))
         });
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
