@@ -52,6 +52,8 @@ The bytes do: the new card has the old one's live log, longer or rotated, so it 
 
 ## What is left
 
+Of the new seeds 3,000 to 4,999, five failed. Two are mended. **4338, 4647 and 4828 still have a row twice with no warning,** and have not been traced. 4647 passed before these changes.
+
 A rotation that copies, truncates and compresses can still list a log twice, if one look finds the copy and the next finds both gone. We saw that once in ten rotations, with a look every 0.3 s on an overloaded machine.
 
 The watcher grew again. Each of these cases is a fact about bytes that something has to go and find.
