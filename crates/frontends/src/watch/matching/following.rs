@@ -15,7 +15,7 @@ use crate::watch::records::SAMPLE_BYTES;
 use crate::watch::source::Source;
 
 /// How many files one is compared with.
-const MAX_CANDIDATES: usize = 16;
+pub(super) const MAX_CANDIDATES: usize = 16;
 /// A file that has a row, and this many bytes, is like no other by chance.
 const DISTINCT_BYTES: u64 = 16;
 
@@ -29,7 +29,7 @@ pub struct Move {
 
 impl Cursor {
     /// Whether a file that begins with its bytes must be a copy of it.
-    fn is_distinct(&self) -> bool {
+    pub(super) fn is_distinct(&self) -> bool {
         let has_a_row = self.rows().is_some_and(|rows| rows.has_a_row);
         let len = self.known_len();
         len >= LONG_BYTES
@@ -48,12 +48,17 @@ impl Matcher {
         }
         let file = scan.open(stranger.name, stranger.found)?;
         let (start, mut hashes) = (file.read(0, SAMPLE_BYTES)?, HashMap::new());
-        // The same inode first, then those that begin alike, and then the latest to be lost.
+        // The same inode first, then those that begin alike and have more than a header, and then the latest to be lost.
         candidates.sort_by_cached_key(|&(number, cursor)| {
             let opening = cursor.landmarks.and_then(Landmarks::opening);
             let begins_alike = opening.is_none_or(|it| it.opens(&start, &mut hashes));
             let since = self.missing.get(&number).copied().unwrap_or(scan.now);
-            Reverse((stranger.found.stamp.is_of_the_same_file(cursor.stamp), begins_alike, since))
+            Reverse((
+                stranger.found.stamp.is_of_the_same_file(cursor.stamp),
+                begins_alike,
+                !cursor.fits_any_log(),
+                since,
+            ))
         });
         for (number, cursor) in candidates.into_iter().take(MAX_CANDIDATES) {
             let has_changed = !scan.is_in(number, cursor, &file)?;
@@ -87,6 +92,12 @@ impl Matcher {
         let is_candidate = |number: u64, cursor: &Cursor| {
             if scan.may_be_at(number, cursor, stranger.found) {
                 return true;
+            }
+            if cursor.fits_any_log()
+                && stamp.len > cursor.stamp.len
+                && !scan.presence.is_in_sight(scan.folder, stranger.name)
+            {
+                return false;
             }
             // A file that the watcher deleted, or that went long ago, can only have a namesake by now.
             let has_just_gone = !cursor.is_gone || self.missing.contains_key(&number);
@@ -133,7 +144,7 @@ impl Matcher {
 
 impl Scan<'_> {
     /// Whether a file has all that the cursor's own had.
-    fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
+    pub(super) fn is_in(&self, number: u64, cursor: &Cursor, file: &Source) -> io::Result<bool> {
         let opening = cursor.landmarks.and_then(Landmarks::opening).filter(|it| it.end > 0);
         Ok(opening.map_or(Ok(true), |it| it.is_in(file))?
             && cursor.is_start_of(file, true)?
