@@ -21,6 +21,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
+| [All the uplinks](all-the-uplinks.md) | A partner with room carries the third copy, and a crowded archive moves its gateways |
+| [Placing the first three copies](placing-first-copies.md) | Keepers, sites, a standby that is far away, and leaving a silent partner |
 | [Failover](failover.md) | Leaving an archive that is slow or silent |
 | [A cheaper failover](cheaper-failover.md) | Resuming any batch, TCP Fast Open, and what each rule buys |
 | [Overload](overload.md) | Staying with an archive when all are busy |
