@@ -14,7 +14,9 @@ EVERYWHERE = {"--dir", "--json", "--help"}
 NOT_DRAWN = {
     "demo --stay --exit": "It makes a mesh of its own. See crates/cli/tests/demo.rs.",
     "completions": "It touches no mesh.",
-    "request --room --fast --sleeps": "They choose holders, and change no answer. See crates/sync/src/shares.",
+    "request --room --fast --sleeps": "They choose holders, and change no answer. See crates/cli/tests/copies/shares.rs.",
+    "copies --yes --dry-run --sync-timeout": "The same.",
+    "drain --undo --wait --timeout --sync-timeout": "The same.",
     "run --http": "The dashboard shows no names or contents. See crates/cli/tests/dashboard.",
     "run --cold-store --hot-bytes": "It needs a bucket, and full segments. See crates/cli/tests/cold_store.rs.",
     "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/catalog.rs.",

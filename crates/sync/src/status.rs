@@ -40,6 +40,39 @@ pub struct Status {
     /// Only an archive has one, once it has been measured or declared.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink: Option<UplinkStatus>,
+    /// Absent while no archive has made an offer or is draining, and no number of copies is set. A gateway has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shares: Option<SharesStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharesStatus {
+    /// The number of copies that is in force. With `None`, every archive that has room keeps everything.
+    pub copies: Option<usize>,
+    /// The number that the roster asks for.
+    pub copies_asked: Option<usize>,
+    /// The room that archives have declared, and how much of it they use. Those that are draining or unheard are left out.
+    pub room_bytes: u64,
+    pub used_bytes: u64,
+    /// When new data will no longer get all its copies, at the recent pace.
+    pub full_in_days: Option<u64>,
+    /// How many objects have fewer copies that count than they are repaired to.
+    pub short: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveShare {
+    /// False if it keeps a share, is full, or is draining.
+    pub keeps_everything: bool,
+    pub room_bytes: Option<u64>,
+    /// `None` if it has not been heard.
+    pub used_bytes: Option<u64>,
+    /// It takes only copies up to the third, or none.
+    pub full: bool,
+    pub sleeps: bool,
+    pub draining: bool,
+    /// How many of its objects are [short](SharesStatus::short). An archive that is draining is empty once none is.
+    pub short: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +139,8 @@ pub struct ArchiveStatus {
     pub held: u64,
     /// The room on its disk, as it last told this node.
     pub free_bytes: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share: Option<ArchiveShare>,
 }
 
 /// When a member was last heard from, by this node or by an archive that told it.

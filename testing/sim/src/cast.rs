@@ -9,6 +9,7 @@ use blindmesh_unseal::{OpeningKey, RecoveryKey};
 use fastrand::Rng;
 
 use crate::machine::Machine;
+use crate::shares::Terms;
 
 /// Analysts beyond these may be removed.
 pub const ADMINS: usize = 2;
@@ -32,6 +33,11 @@ impl Cast {
 
 /// The recovery key, and the machines: analysts first, all stopped.
 pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
+    found_on(&Terms::default(), cast, dice)
+}
+
+/// The same, of a mesh whose archives may keep shares.
+pub fn found_on(terms: &Terms, cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
     let mut entropy = entropy(dice);
     let recovery = RecoveryKey::generate(&mut entropy);
     let counts =
@@ -43,9 +49,10 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
         let address = (role == Role::Archive && (n != 2 || dice.bool())).then(|| format!("{name}:1"));
         let opening_key = (role == Role::Analyst).then(|| OpeningKey::generate(&mut entropy));
         let sealing_key = opening_key.as_ref().map(OpeningKey::sealing_key);
-        requests.push(
-            Request::new(&key, role, &name, address.as_deref(), None, sealing_key).expect("a valid request"),
-        );
+        let (site, offer) =
+            terms.archives.get(n).filter(|_| role == Role::Archive).cloned().unwrap_or_default();
+        let request = Request::new(&key, role, &name, address.as_deref(), site.as_deref(), sealing_key);
+        requests.push(request.and_then(|it| it.offering(&key, offer)).expect("a valid request"));
         signers.push((role, name, Signer::new(key, recovery.mesh_id()), opening_key));
     }
     let mut roster =
@@ -55,6 +62,9 @@ pub fn found(cast: Cast, dice: &mut Rng) -> (RecoveryKey, Vec<Machine>) {
         roster.admit(founder, std::slice::from_ref(request), n < ADMINS).expect("admitting an analyst");
     }
     roster.admit(founder, &requests[counts[0].1..], false).expect("admitting the rest");
+    if terms.copies.is_some() {
+        roster.set_copies(founder, terms.copies).expect("setting the number of copies");
+    }
     let generation_key = OpeningKey::generate(&mut entropy);
     roster.mint(founder, generation_key.sealing_key()).expect("minting");
     let machines = signers.into_iter().map(|(role, name, signer, opening_key)| {

@@ -23,6 +23,7 @@ mod reads;
 mod refills;
 #[cfg(test)]
 mod scenes;
+mod shares;
 #[cfg(test)]
 mod slow_meshes;
 #[cfg(test)]
@@ -41,6 +42,7 @@ pub use ledger::Violation;
 pub use mishaps::run_mishaps;
 pub use quorums::run_quorums;
 pub use reads::run_reads;
+pub use shares::{run_reads_of_shares, run_shares};
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;

@@ -48,6 +48,9 @@ struct Args {
     /// The same, with the real reader on the laptop.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums"])]
     reads: bool,
+    /// Have the archives keep shares, and make some of them too small. It goes with `--reads` too.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums"])]
+    shares: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -69,6 +72,10 @@ impl Args {
             blindmesh_sim::run_mishaps(seed, verbose)
         } else if self.quorums {
             blindmesh_sim::run_quorums(seed, verbose)
+        } else if self.shares && self.reads {
+            blindmesh_sim::run_reads_of_shares(seed, verbose)
+        } else if self.shares {
+            blindmesh_sim::run_shares(seed, verbose)
         } else if self.reads {
             blindmesh_sim::run_reads(seed, verbose)
         } else if self.cards {

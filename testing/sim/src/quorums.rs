@@ -21,6 +21,7 @@ use crate::line::Line;
 use crate::machine::Machine;
 use crate::network::Process;
 use crate::reads::Readings;
+use crate::shares::Terms;
 use crate::world::World;
 use crate::{Tally, Violation};
 
@@ -55,15 +56,23 @@ pub struct Promises {
 
 /// Plays one seed.
 pub fn run_quorums(seed: u64, verbose: bool) -> Result<Tally, Violation> {
-    play(seed, verbose, false)
+    play(seed, verbose, false, |_, _| Terms::default())
 }
 
 /// With `has_reader`, it is the real reader that reads.
-pub fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> {
+pub fn play(
+    seed: u64,
+    verbose: bool,
+    has_reader: bool,
+    terms: fn(usize, &mut Rng) -> Terms,
+) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
-    let (recovery, mut machines) =
-        cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
+    let (recovery, mut machines) = cast::found_on(
+        &terms(archives, &mut dice),
+        Cast { analysts: ADMINS + 1, archives, gateways: 2 },
+        &mut dice,
+    );
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
     let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);

@@ -78,6 +78,9 @@ impl World {
     }
 
     pub fn check_converged(&mut self) -> Result<(), Violation> {
+        if self.keeps_shares() {
+            return self.check_shares();
+        }
         let members = self.members();
         let is_unharmed =
             |n: &usize| self.machines[*n].role == Role::Archive && !self.ledger.harmed.contains(n);
@@ -158,7 +161,7 @@ impl World {
     }
 
     /// Whether an alert tells of clones, and only of gateways that have one.
-    fn is_true_of_clones(&self, status: &Status, alert: &Alert) -> bool {
+    pub fn is_true_of_clones(&self, status: &Status, alert: &Alert) -> bool {
         let has_clone = |name: &String| self.machines.iter().any(|other| other.name == format!("{name}'"));
         match alert.code.as_str() {
             "cloned" => has_clone(&status.name),
@@ -167,7 +170,7 @@ impl World {
         }
     }
 
-    fn check_nothing_lost(&self, held: &BTreeSet<ObjectId>) -> Result<(), Violation> {
+    pub fn check_nothing_lost(&self, held: &BTreeSet<ObjectId>) -> Result<(), Violation> {
         for (id, object) in self.ledger.objects.iter().filter(|(id, _)| !held.contains(id)) {
             let producer = &self.machines[object.machine];
             if object.is_replicated {

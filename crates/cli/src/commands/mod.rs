@@ -75,6 +75,10 @@ pub enum Command {
     Keep(admin::keep::Keep),
     /// Set how much the archives take from a gateway or an analyst in a month
     Allow(admin::keep::Allow),
+    /// Have each archive keep a share, so that each object has this many copies
+    Copies(admin::shares::Copies),
+    /// Have other archives take over all that one holds, before you remove it
+    Drain(admin::shares::Drain),
     /// Admit machines again, if their admin was being removed as it admitted them
     Readmit(admin::remove::Readmit),
     /// Trust a removed machine's suspect data, so that it can be read again
@@ -147,6 +151,8 @@ impl Command {
             Self::Remove(args) => args.run(context),
             Self::Keep(args) => args.run(context),
             Self::Allow(args) => args.run(context),
+            Self::Copies(args) => args.run(context),
+            Self::Drain(args) => args.run(context),
             Self::Readmit(args) => args.run(context),
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
@@ -177,6 +183,8 @@ macro_rules! with_every_call {
             admin::recover::Restate,
             admin::retract::Retract,
             admin::settle::Settle,
+            admin::shares::Copies,
+            admin::shares::Drain,
             admin::remove::Readmit,
             admin::remove::Remove,
             admin::trust::Vouch,

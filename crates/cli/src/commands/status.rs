@@ -91,6 +91,7 @@ pub fn print(status: &Status, json: bool) -> Result<()> {
     }
     say!("\n{} ({})", paint(BOLD, &status.name), status.role)?;
     print_objects(status)?;
+    print_shares(status)?;
     print_roster(status)?;
     print_link(status)?;
     Ok(print_digests(status)?)
@@ -147,6 +148,47 @@ fn print_objects(status: &Status) -> io::Result<()> {
                 }
             },
         )?;
+    }
+    Ok(())
+}
+
+fn print_shares(status: &Status) -> io::Result<()> {
+    let Some(shares) = status.shares.as_ref().filter(|_| status.state != State::Stopped && !status.offline)
+    else {
+        return Ok(());
+    };
+    let kept = |copies: Option<usize>| {
+        copies.map_or("a copy on every archive that has room".to_owned(), |it| {
+            format!("{it} copies of each object")
+        })
+    };
+    let mut rule = kept(shares.copies);
+    if shares.copies_asked != shares.copies {
+        rule += &format!(" (within 30 days, {})", kept(shares.copies_asked));
+    }
+    row("shares", with_counts(rule, &[(shares.short, "short of copies")]))?;
+
+    let archives = || status.archives.iter().filter_map(|it| Some((&it.name, it.share.as_ref()?)));
+    if shares.room_bytes > 0 {
+        let used = format!("{} used of {}", size(shares.used_bytes), size(shares.room_bytes));
+        let used = with_counts(used, &[(archives().filter(|(_, it)| it.full).count() as u64, "full")]);
+        let forecast = shares.full_in_days.map_or(String::new(), |days| match days {
+            0 => "; at this pace the mesh is full within a day".to_owned(),
+            1..730 => format!("; at this pace the mesh is full in {}", count(days, "day")),
+            730.. => format!("; at this pace the mesh is full in {} years", number(days / 365)),
+        });
+        row("room", used + &forecast)?;
+    }
+    for (name, share) in archives() {
+        if let Some((used, room)) = share.used_bytes.zip(share.room_bytes).filter(|_| *name == status.name) {
+            row("room here", format!("{} used of {}", size(used), size(room)))?;
+        }
+        match share.short {
+            _ if !share.draining => {}
+            _ if share.used_bytes.is_none() => row("draining", format!("{name}, which has not been heard"))?,
+            0 => row("draining", format!("{name}, which can be removed now"))?,
+            left => row("draining", format!("{name}, with {} still to copy", count(left, "object")))?,
+        }
     }
     Ok(())
 }

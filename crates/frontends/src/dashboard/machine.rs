@@ -38,7 +38,7 @@ pub fn search(overview: &Overview, text: &str) -> Markup {
         }
         @if !archives.is_empty() {
             h2 { "Archives" small { (archives.len()) " of " (overview.archives.len()) } }
-            (archive_table(archives.into_iter(), overview))
+            (archive_table(archives.into_iter()))
         }
         @if !others.is_empty() {
             h2 { "Other machines" }
@@ -65,7 +65,7 @@ pub fn page(overview: &Overview, name: &str) -> Markup {
             p.faint { "It is not known to have heard of the last removal yet." }
         }
         @if let Some(it) = overview.station(name) { (station(it)) }
-        @if let Some(it) = overview.archive(name) { (archive(it, overview.status.objects.known)) }
+        @if let Some(it) = overview.archive(name) { (archive(it)) }
     }
 }
 
@@ -105,12 +105,13 @@ fn diagnosis(station: &StationView) -> &'static str {
     }
 }
 
-fn archive(archive: &Archive, known: u64) -> Markup {
+fn archive(archive: &Archive) -> Markup {
     html! {
         p { span.tag .(archive.state.tone()) { (archive.state.word()) } }
         dl.figures {
             (fact("Objects held", number(archive.held)))
-            (fact("Behind by", number(known.saturating_sub(archive.held))))
+            (fact("Behind by", number(archive.behind_by)))
+            @if let Some(part) = archive.part() { (fact("Share", part)) }
             (fact("Last heard", ago_s(archive.heard_ago_s)))
             (fact("Room left", archive.room()))
             (fact("Disk full", archive.forecast))

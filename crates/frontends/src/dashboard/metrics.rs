@@ -2,9 +2,9 @@
 
 use std::fmt::Display;
 
-use blindmesh_node::{GatewayReport, State, Status};
+use blindmesh_node::{ArchiveShare, GatewayReport, State, Status};
 
-use super::overview::{Archive, Overview};
+use super::overview::Overview;
 use crate::monitor::{DAY_S, Flow, StationView};
 
 pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -16,6 +16,7 @@ pub fn render(overview: &Overview) -> String {
     let mut metrics = Metrics::default();
     metrics.objects(&overview.status);
     metrics.machines(overview);
+    metrics.shares(overview);
     metrics.stations(&overview.stations);
     metrics.this_node(&overview.status);
     metrics.0
@@ -73,8 +74,7 @@ impl Metrics {
 
         let live = archives.iter().map(|archive| (&archive.name, u8::from(archive.is_live())));
         self.each("archive_live", "Whether an archive's copies count.", "archive", live);
-        let lacks = |archive: &Archive| status.objects.known.saturating_sub(archive.held);
-        let behind = archives.iter().map(|archive| (&archive.name, lacks(archive)));
+        let behind = archives.iter().map(|archive| (&archive.name, archive.behind_by));
         self.each("archive_behind_objects", "Objects that an archive lacks.", "archive", behind);
         let free = archives.iter().filter_map(|it| Some((&it.name, it.free_bytes?)));
         self.each("archive_free_bytes", "Room on an archive's disk.", "archive", free);
@@ -83,6 +83,32 @@ impl Metrics {
         let seconds = |ago_s: Option<u64>| ago_s.map_or("+Inf".to_owned(), |ago_s| ago_s.to_string());
         let silent = stations.iter().map(|it| (&it.gateway, seconds(it.contact_ago_s)));
         self.each("gateway_silent_seconds", "Time since an archive heard from a gateway.", "gateway", silent);
+    }
+
+    fn shares(&mut self, Overview { status, archives, .. }: &Overview) {
+        let Some(shares) = &status.shares else { return };
+        if let Some(copies) = shares.copies {
+            self.one("copies_wanted", "How many archives keep each object.", copies);
+        }
+        self.one("objects_short", "Objects with fewer copies than they are repaired to.", shares.short);
+        self.one("room_bytes", "The room that archives have declared.", shares.room_bytes);
+        self.one("room_used_bytes", "How much of that room is used.", shares.used_bytes);
+        if let Some(days) = shares.full_in_days {
+            self.one(
+                "mesh_full_in_seconds",
+                "Time until new data lacks room for its copies.",
+                days.saturating_mul(DAY_S),
+            );
+        }
+        let mut each = |name, help, value: fn(&ArchiveShare) -> Option<u64>| {
+            let values = archives.iter().filter_map(|it| Some((&it.name, value(it.share.as_ref()?)?)));
+            self.each(name, help, "archive", values);
+        };
+        each("archive_room_bytes", "The room that an archive has declared.", |it| it.room_bytes);
+        each("archive_used_bytes", "What an archive stores.", |it| it.used_bytes);
+        each("archive_draining_objects", "Objects that others have yet to take over.", |it| {
+            it.draining.then_some(it.short)
+        });
     }
 
     /// A figure that is not known is left out.

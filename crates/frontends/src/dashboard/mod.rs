@@ -8,6 +8,7 @@ mod machine;
 mod metrics;
 mod overview;
 mod page;
+mod shares;
 mod stations;
 
 use std::convert::Infallible;

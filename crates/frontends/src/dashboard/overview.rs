@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use blindmesh_node::{ArchiveStatus, Fault, Machine, Node, Role, State, Status};
+use blindmesh_node::{ArchiveShare, ArchiveStatus, Fault, Machine, Node, Role, State, Status};
 
 use crate::monitor::{Disks, Flow, Forecast, Monitor, StationView};
 use crate::words::{count, in_order, number, size};
@@ -26,6 +26,9 @@ pub struct Archive {
     pub site: Option<String>,
     pub state: ArchiveState,
     pub held: u64,
+    /// How many objects it lacks, if it is meant to have them all.
+    pub behind_by: u64,
+    pub share: Option<ArchiveShare>,
     pub heard_ago_s: Option<u64>,
     pub free_bytes: Option<u64>,
     pub forecast: Forecast,
@@ -37,6 +40,9 @@ pub enum ArchiveState {
     FailedAudit,
     Dark,
     Behind,
+    Draining,
+    Full,
+    Sharing,
     Complete,
 }
 
@@ -165,20 +171,47 @@ impl Overview {
 
 impl Archive {
     fn of(archive: &ArchiveStatus, site: Option<String>, disks: &Disks, status: &Status) -> Self {
+        let share = archive.share.clone();
+        let keeps_everything = share.as_ref().is_none_or(|it| it.keeps_everything);
+        let behind_by = if keeps_everything { status.objects.known.saturating_sub(archive.held) } else { 0 };
         let state = match archive {
             ArchiveStatus { discounted: true, .. } => ArchiveState::FailedAudit,
             ArchiveStatus { live: false, .. } => ArchiveState::Dark,
-            _ if archive.held < status.objects.known => ArchiveState::Behind,
+            ArchiveStatus { share: Some(ArchiveShare { draining: true, .. }), .. } => ArchiveState::Draining,
+            ArchiveStatus { share: Some(ArchiveShare { full: true, .. }), .. } => ArchiveState::Full,
+            _ if !keeps_everything => ArchiveState::Sharing,
+            _ if behind_by > 0 => ArchiveState::Behind,
             _ => ArchiveState::Complete,
         };
         let (name, &ArchiveStatus { held, heard_ago_s, free_bytes, .. }) = (archive.name.clone(), archive);
         let forecast = free_bytes.map_or(Forecast::Unknown, |free| disks.forecast(&name, free));
         let free_bytes_by_day = disks.free_bytes_by_day(&name);
-        Self { name, site, state, held, heard_ago_s, free_bytes, forecast, free_bytes_by_day }
+        Self {
+            name,
+            site,
+            state,
+            held,
+            behind_by,
+            share,
+            heard_ago_s,
+            free_bytes,
+            forecast,
+            free_bytes_by_day,
+        }
     }
 
     pub fn room(&self) -> String {
-        self.free_bytes.map_or("not told".to_owned(), size)
+        let declared = self.use_of_room().map(|(used, room)| room.saturating_sub(used));
+        declared.into_iter().chain(self.free_bytes).min().map_or("not told".to_owned(), size)
+    }
+
+    /// How much it holds, if it has declared its room.
+    pub fn part(&self) -> Option<String> {
+        self.use_of_room().map(|(used, room)| format!("{} of {}", size(used), size(room)))
+    }
+
+    fn use_of_room(&self) -> Option<(u64, u64)> {
+        self.share.as_ref().and_then(|it| it.used_bytes.zip(it.room_bytes))
     }
 
     /// Unless it is not filling, or that is not known.
@@ -201,6 +234,9 @@ impl ArchiveState {
             Self::FailedAudit => "failed audit",
             Self::Dark => "not answering",
             Self::Behind => "catching up",
+            Self::Draining => "draining",
+            Self::Full => "full",
+            Self::Sharing => "keeps a share",
             Self::Complete => "complete",
         }
     }
@@ -208,8 +244,8 @@ impl ArchiveState {
     pub fn tone(self) -> Tone {
         match self {
             Self::FailedAudit | Self::Dark => Tone::Bad,
-            Self::Behind => Tone::Warn,
-            Self::Complete => Tone::Good,
+            Self::Behind | Self::Draining => Tone::Warn,
+            Self::Full | Self::Sharing | Self::Complete => Tone::Good,
         }
     }
 }

@@ -64,6 +64,7 @@ fn sections(overview: &Overview, view: &View) -> Markup {
                 section #removals data-live { (removals(overview)) }
                 section #month data-live { (stations::month(&overview.stations)) }
                 section #drain data-live { (drain(samples, *span)) }
+                section #shares data-live { (super::shares::summary(overview)) }
                 section #archives data-live { (archives(overview)) }
                 section #copies data-live { (copies(overview)) }
             }
@@ -194,15 +195,14 @@ fn archives(overview: &Overview) -> Markup {
     let (first, rest) = overview.archives.split_at(overview.archives.len().min(ARCHIVE_ROWS));
     html! {
         h2 { "Archives" small { "trouble first" } }
-        (archive_table(first.iter(), overview))
+        (archive_table(first.iter()))
         @if !rest.is_empty() {
-            details #more-archives { summary { (rest.len()) " more" } (archive_table(rest.iter(), overview)) }
+            details #more-archives { summary { (rest.len()) " more" } (archive_table(rest.iter())) }
         }
     }
 }
 
-pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>, overview: &Overview) -> Markup {
-    let known = overview.status.objects.known;
+pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>) -> Markup {
     html! {
         table.stacks {
             tr {
@@ -215,8 +215,8 @@ pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>, overview: 
                         a href=(link_to(&archive.name)) { (archive.name) }
                         @if let Some(site) = &archive.site { " " small { (site) } }
                     }
-                    td.state { span.tag .(archive.state.tone()) { (archive.state.word()) } }
-                    td.right .faint[archive.held >= known] data-label="Behind by" { (number(known.saturating_sub(archive.held))) }
+                    td.state { span.tag .(archive.state.tone()) { (archive.state.word()) } @if let Some(part) = archive.part() { " " small { (part) } } }
+                    td.right .faint[archive.behind_by == 0] data-label="Behind by" { (number(archive.behind_by)) }
                     td.right.faint data-label="Last heard" { (ago_s(archive.heard_ago_s)) }
                     td.right data-label="Room left" { (archive.room()) }
                     td.right data-label="Disk full" { (archive.forecast) }
@@ -226,7 +226,7 @@ pub fn archive_table<'a>(archives: impl Iterator<Item = &'a Archive>, overview: 
     }
 }
 
-fn bar(tone: Tone, part: u64, whole: u64) -> Markup {
+pub fn bar(tone: Tone, part: u64, whole: u64) -> Markup {
     let percent = 100.0 * part as f64 / whole.max(1) as f64;
     html! { div.bar { @if part > 0 { span .(tone) style=(format!("width: {percent:.1}%")) {} } } }
 }

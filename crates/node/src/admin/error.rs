@@ -35,8 +35,14 @@ pub enum AdminError {
         "that would leave only {0} of the three archives that new data needs to be safe, so nothing was removed. Admit another first, or add --force if this one is a thief's"
     )]
     TooFewArchives(usize),
+    #[error("{0} is not one of the mesh's archives, so it has nothing to drain")]
+    NothingToDrain(MachineName),
     #[error(
-        "{0} objects would be left with fewer than three live copies: keep those archives until the others have filled, which `blindmesh sync` on each waits for, or add --force"
+        "that would leave only {0} archives to take its data, and each object needs three: admit another first"
+    )]
+    TooFewToDrainTo(usize),
+    #[error(
+        "{0} objects would be left with fewer than three live copies: keep those archives until the others have filled, which `blindmesh drain NAME --wait` or `blindmesh sync` on each waits for, or add --force"
     )]
     TooFewCopies(u64),
     #[error(

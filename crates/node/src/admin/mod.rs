@@ -16,6 +16,7 @@ mod recover;
 mod remove;
 mod restate;
 mod retract;
+mod shares;
 mod trust;
 mod unread;
 
@@ -38,6 +39,7 @@ pub use log::Unclear;
 pub use recover::{Recovered, rejoin, roster_in, salvage};
 pub use remove::{Removal, RemovalOutline, RemovalPlan, Removed};
 pub use restate::{Restated, Restatement, RestatementOutline, RestatementPlan};
+pub use shares::CopiesOutline;
 pub use trust::{Cutoff, Tally};
 
 use crate::context::Context;

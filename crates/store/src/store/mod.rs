@@ -138,6 +138,8 @@ pub struct Store {
     spared: spared::Spared,
     /// Large objects that there was no room for, with their sizes.
     unfit: BTreeMap<BatchRef, u64>,
+    /// How many more bytes its owner wants it to take, if there is a limit.
+    quota_left: Option<u64>,
     /// The engine bounds them, and they are wanted at every change of the roster.
     envelopes: BTreeMap<NoteId, (crate::index::rows::Place, Note)>,
     /// Capsules whose reader seals must not reach the disk.

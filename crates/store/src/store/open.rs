@@ -108,6 +108,7 @@ impl Store {
             upkeep_error: None,
             last_read: None,
             unfit: BTreeMap::new(),
+            quota_left: None,
             envelopes: BTreeMap::new(),
         })
     }

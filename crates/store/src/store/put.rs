@@ -87,6 +87,7 @@ impl Store {
         let is_full = |extent: &Extent| extent.size >= limit || extent.size + extent.large_bytes > share;
         let place = self.segments.append(records, is_full)?;
         self.progress.wrote(len);
+        self.quota_left = self.quota_left.map(|left| left.saturating_sub(len.max(batch.body_bytes())));
         // Last, since a record without its file only lists the batch.
         if let Bodies::Large(large) = bodies {
             self.link(batch, large)?;

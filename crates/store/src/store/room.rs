@@ -29,7 +29,20 @@ impl Store {
 
     /// Whether a large object of this size could be taken.
     pub fn has_room_for(&self, object_bytes: u64) -> bool {
-        self.has_room(file_bytes(object_bytes))
+        self.is_within_quota(object_bytes) && self.has_room(file_bytes(object_bytes))
+    }
+
+    /// Sets the most that batches and keys may take, and says how much they take now. Keys are taken beyond it.
+    pub fn set_quota(&mut self, bytes: Option<u64>) -> u64 {
+        let used =
+            self.stored_bytes() + self.key_logs.extents().values().map(|extent| extent.size).sum::<u64>();
+        self.quota_left = bytes.map(|bytes| bytes.saturating_sub(used));
+        used
+    }
+
+    /// Whether the quota has more than this left. The store refuses nothing for it, so its owner must ask.
+    pub fn is_within_quota(&self, bytes: u64) -> bool {
+        self.quota_left.is_none_or(|left| bytes < left)
     }
 
     fn has_room(&self, bytes: u64) -> bool {

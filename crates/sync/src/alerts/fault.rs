@@ -116,6 +116,15 @@ faults! {
     AuditFailed = 19, "audit_failed",
         "these archives could not produce data that they claim to have, so their copies are not counted",
         "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";
+    Overclaim = 36, "overclaim",
+        "these archives claim more data than their room could hold, which would keep others from making copies of it",
+        "Run `blindmesh verify` on each. If you cannot log in to one, remove it.";
+    SharesChanging = 34, "shares_changing",
+        "the archives' shares are changing",
+        "If an admin of yours did this, nothing is wrong, and it ends within 30 days. Otherwise remove the stolen laptop and the archives that it admitted, and run `blindmesh copies` again.";
+    RoomLow = 35, "room_low",
+        "the archives are running out of room",
+        "Admit more archives. Or give one a larger disk, and admit a new request of its with a greater `--room`.";
     SlowArchive = 54, "slow_archive",
         "an archive held up this machine's data and gave no reason, and another then took it at speed",
         "Nothing is lost, and this ends within an hour. `blindmesh status` on this machine names the archive. Look at its line, and remove it if that is well.";

@@ -53,7 +53,7 @@ impl Engine {
         // A small list has no margin, so any archive that leaves it is forced out.
         let passes = |list: &BTreeSet<MachineId>| {
             let alone = Lists::from_iter([list.clone()]);
-            alone.is_announced(&tally) || is_small(list.len()) && alone.is_forced(&staying, false, &tally)
+            alone.is_handed_over(&tally) || is_small(list.len()) && alone.is_forced(&staying, false, &tally)
         };
         let has_successor = Lists::from_iter([staying.clone()]).is_announced(&tally);
         (!has_successor || !lists.lists().iter().all(passes))

@@ -124,7 +124,7 @@ impl Engine {
 
     pub(super) fn welcome_visitors(&mut self) {
         if self.side.with_holder(|it| it.greet(cx!(self), holder_view!(self))) {
-            let summary = self.snapshot().summary();
+            let summary = self.follower.summary_for_visitors(cx!(self));
             let over_allowance = self.follower.over_allowance(cx!(self));
             let needs_mending_by = |cx: &mut Cx, visitor| self.follower.needs_mending_by(cx, visitor);
             self.side.with_holder(|it| it.welcome(cx!(self), summary, &over_allowance, needs_mending_by));

@@ -8,7 +8,7 @@ use super::Side;
 use crate::membership::{Embargo, Share};
 use crate::refusal::Handled;
 use crate::wire::Message;
-use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal, Shares};
+use crate::{Answer, ConnId, Engine, Event, Nonce, Now, Refusal};
 
 impl Engine {
     /// Adds records that this machine was handed by its operator. Returns how many were new.
@@ -76,9 +76,9 @@ impl Engine {
     pub(super) fn on_roster_grew(&mut self, roster: Roster) {
         let has_lost_archives = self.roster.archives().any(|archive| roster.member(archive.id).is_none());
         self.roster = roster;
-        self.shares = Shares::of(&self.roster);
         self.conns.tabs.on_roster_changed(&self.roster);
         self.follower.on_roster_changed(cx!(self));
+        self.survey_shares();
         self.dialler.on_roster_changed(cx!(self));
         if has_lost_archives {
             self.roll_calls.on_archives_changed(cx!(self), quorum_view!(self));

@@ -7,7 +7,6 @@ use blindmesh_seal::MachineId;
 use rangemap::RangeSet;
 
 use super::Follower;
-use super::need::Ours;
 use crate::cx::Cx;
 
 #[derive(Default)]
@@ -50,7 +49,7 @@ impl Follower {
         {
             let runs = self.claims.runs(archive, producer);
             if !self.has_all_we_would_take(cx, producer, runs) {
-                lacking.entry(producer).or_default().extend(Ours::of(cx, producer).gaps(runs));
+                lacking.entry(producer).or_default().extend(self.share.ours(cx, producer).gaps(runs));
             }
         }
         lacking

@@ -18,7 +18,7 @@ use rangemap::RangeSet;
 use super::fetch::Unserved;
 use super::have::length;
 use super::need::Ours;
-use super::{Claims, Fetcher, follows, is_lazy};
+use super::{Claims, Fetcher, counts_by_runs, follows};
 use crate::Now;
 use crate::cx::Cx;
 use crate::limits::{COLD_WAIT, SILENCE};
@@ -317,10 +317,10 @@ impl Audit<'_> {
         match failed {
             Sample::Position(producer, _, position) => at(producer, position),
             // It may have lost that side of a fork, and kept the other.
-            Sample::Range { batch, index, .. } if is_lazy(cx.role, cx.config) => {
+            Sample::Range { batch, index, .. } if counts_by_runs(cx) => {
                 at(batch.producer, batch.first + u64::from(index))
             }
-            Sample::Tip(producer, run) if is_lazy(cx.role, cx.config) => {
+            Sample::Tip(producer, run) if counts_by_runs(cx) => {
                 self.claims.runs(self.archive, producer).contains(&run).then_some(failed)
             }
             Sample::Range { batch, .. } => self.still_claims(cx, &batch).then_some(failed),
@@ -477,7 +477,7 @@ impl Audit<'_> {
 
     /// A random byte of a random object.
     fn draw_sample(&mut self, cx: &mut Cx) -> Draw {
-        if is_lazy(cx.role, cx.config) {
+        if counts_by_runs(cx) {
             return Draw::Done(draw_position(cx, self.claims, self.archive));
         }
         let earlier = self.state.drawn.take().filter(|(batch, _)| self.still_claims(cx, batch));

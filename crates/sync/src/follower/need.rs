@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
-use blindmesh_store::{Run, Shelf, Store};
+use blindmesh_store::{Layers, Run, Shelf, Store};
 use rangemap::RangeSet;
 
 use super::is_lazy;
@@ -18,11 +18,13 @@ pub(super) enum Need {
     Gap(Range<u64>),
     /// Positions at which we have something else. Asked for newest first, until the chains meet.
     Fork(Range<u64>),
+    /// The same, where the run ends beyond our share. It may turn out to be the side that we have.
+    Guess(Range<u64>),
 }
 
 impl Need {
     pub fn overlaps(&self, other: &Range<u64>) -> bool {
-        let (Self::Gap(positions) | Self::Fork(positions)) = self;
+        let (Self::Gap(positions) | Self::Fork(positions) | Self::Guess(positions)) = self;
         positions.start < other.end && other.start < positions.end
     }
 }
@@ -38,11 +40,18 @@ pub(super) struct Ours<'a> {
     store: &'a Store,
     shelf: Shelf,
     producer: MachineId,
+    /// If we do not want every position.
+    wanted: Option<&'a RangeSet<u64>>,
 }
 
 impl<'a> Ours<'a> {
     pub fn on(store: &'a Store, shelf: Shelf, producer: MachineId) -> Self {
-        Self { store, shelf, producer }
+        Self { store, shelf, producer, wanted: None }
+    }
+
+    /// The same, on a node that lacks nothing outside these positions.
+    pub fn wanting(self, wanted: Option<&'a RangeSet<u64>>) -> Self {
+        Self { wanted, ..self }
     }
 
     /// On the shelf that this node fills.
@@ -54,7 +63,7 @@ impl<'a> Ours<'a> {
         self.store.runs(self.shelf, self.producer)
     }
 
-    /// The parts of some runs at whose positions we have nothing.
+    /// The parts of some runs that we want, and at whose positions we have nothing.
     pub fn gaps(self, runs: &[Run]) -> RangeSet<u64> {
         let ours = self.runs();
         let is_inside = |run: &&Run| {
@@ -64,7 +73,10 @@ impl<'a> Ours<'a> {
         if !gaps.is_empty() {
             ours.iter().for_each(|our| gaps.remove(our.positions()));
         }
-        gaps
+        match self.wanted {
+            Some(wanted) => &gaps & wanted,
+            None => gaps,
+        }
     }
 
     /// How many of these positions we have. Each side of a fork counts.
@@ -78,10 +90,35 @@ impl<'a> Ours<'a> {
     /// Each step back is as long as the branch found so far. So a fork costs at most twice its own
     /// length, in a logarithmic number of round trips, however long the shared history is.
     pub fn fork(self, run: &Run) -> Option<Need> {
-        let parts = self.store.cover(self.shelf, self.producer, run).unwrap_or_default();
-        let reached = parts.last().map_or(run.end, |(_, positions)| positions.start);
+        let reached = self.reached(run);
+        let mut start = run.start;
+        if self.wanted.is_some() && reached > start {
+            // Where we have nothing, there is no other side.
+            start = start.max(self.positions().get(&(reached - 1))?.start);
+        }
         let step = (run.end - reached).max(1);
-        (reached > run.start).then(|| Need::Fork(reached.saturating_sub(step).max(run.start)..reached))
+        (reached > start).then(|| Need::Fork(reached.saturating_sub(step).max(start)..reached))
+    }
+
+    /// How far back from a run's tip we have its chain.
+    fn reached(self, run: &Run) -> u64 {
+        let parts = self.store.cover(self.shelf, self.producer, run).unwrap_or_default();
+        parts.last().map_or(run.end, |(_, positions)| positions.start)
+    }
+
+    fn positions(self) -> RangeSet<u64> {
+        self.runs().iter().map(Run::positions).collect()
+    }
+
+    /// Where one archive has more sides of a fork than we have, and we have any: each of its runs that could be one that we lack.
+    /// [`fork`](Self::fork) cannot tell, if such a run ends beyond our share.
+    pub fn unknown_sides(self, runs: &[Run]) -> Vec<(Run, Need)> {
+        let lacking = Layers::at_most(runs).without(&Layers::at_most(self.runs()));
+        let lacking = &RangeSet::from_iter(lacking.bands().map(|band| band.positions())) & &self.positions();
+        let Some(&Range { start, end }) = lacking.last() else { return Vec::new() };
+        let unknown =
+            runs.iter().filter(|run| run.positions().contains(&(end - 1)) && self.reached(run) >= end);
+        unknown.map(|run| (*run, Need::Guess(start.max(run.start)..end))).collect()
     }
 
     /// The same of any run, if we have other batches where its chain goes on. So it is no mere gap, but a fork.

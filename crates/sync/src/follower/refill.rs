@@ -7,7 +7,6 @@ use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
-use super::need::Ours;
 use super::{Follower, Snapshot};
 use crate::cx::Cx;
 use crate::wire::Message;
@@ -85,7 +84,7 @@ impl Follower {
             return false;
         }
         let snapshot = Snapshot::of(cx, &self.claims, &self.lost);
-        let gaps = Ours::of(cx, producer).gaps(&[*run]);
+        let gaps = self.share.ours(cx, producer).gaps(&[*run]);
         let is_given_up =
             !gaps.is_empty() && gaps.iter().all(|gap| snapshot.is_given_up(producer, &gap.clone().into()));
         self.can_fetch(cx, producer, run) || !is_given_up && self.claims.iter().any(|(_, it)| !it.is_live)
@@ -102,7 +101,7 @@ impl Follower {
     }
 
     fn can_fetch(&self, cx: &Cx, producer: MachineId, run: &Run) -> bool {
-        let gaps = Ours::of(cx, producer).gaps(&[*run]);
+        let gaps = self.share.ours(cx, producer).gaps(&[*run]);
         let mut claimed = self
             .claims
             .live_runs(producer)

@@ -18,12 +18,12 @@ pub(crate) struct Line<'a> {
 }
 
 impl<'a> Line<'a> {
-    pub(super) fn new(copies: usize, waiting: Vec<&'a Archive>) -> Self {
+    pub fn new(copies: usize, waiting: Vec<&'a Archive>) -> Self {
         Self { copies, waiting, places_by_site: BTreeMap::new(), unseasoned_places: 0 }
     }
 
     /// Counts a place as taken.
-    pub(super) fn seat(&mut self, archive: &'a Archive) {
+    pub fn seat(&mut self, archive: &'a Archive) {
         self.waiting.retain(|other| other.id != archive.id);
         self.unseasoned_places += usize::from(!archive.is_seasoned);
         if let Some(site) = &archive.site {

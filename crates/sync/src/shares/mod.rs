@@ -8,16 +8,20 @@ mod order;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, OnceCell, RefCell};
 use std::sync::Arc;
 
 use blindmesh_roster::{Member, Offer, Roster};
 use blindmesh_seal::MachineId;
 use foldhash::HashMap;
 
-use self::line::Line;
+pub(crate) use self::line::Line;
 use self::order::{SCORE_BITS, Seed, score};
 use crate::peers::affinity;
+
+/// New archives are worth an alert if they will take more than one place in this many, of so many made-up producers.
+const WEIGHTY: usize = 10;
+const SAMPLED_PRODUCERS: u8 = 200;
 
 /// The archives that fetch every new batch of a producer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +49,8 @@ pub(crate) struct Archive {
     seed: Seed,
     pub site: Option<String>,
     pub offer: Offer,
+    /// Whether it can be dialled.
+    pub listens: bool,
     pub is_seasoned: bool,
     /// Whether its copies count towards the number that the admins ask for. They do while it is dark for a few days.
     pub counts: bool,
@@ -60,6 +66,7 @@ impl Archive {
             seed: Seed::of(member.id),
             site: member.site.clone(),
             offer: member.offer,
+            listens: member.address.is_some(),
             is_seasoned: true,
             counts: !roster.is_draining(member.id),
             is_full: false,
@@ -79,6 +86,7 @@ pub struct Shares {
     archives: Vec<Archive>,
     /// Worked out when first asked for.
     keepers: RefCell<HashMap<MachineId, Arc<[MachineId]>>>,
+    weighty_newcomers: OnceCell<Vec<MachineId>>,
 }
 
 impl Shares {
@@ -89,7 +97,7 @@ impl Shares {
 
     pub(crate) fn new(copies: Option<usize>, archives: Vec<Archive>) -> Self {
         assert!(archives.is_sorted_by_key(|archive| archive.id));
-        Self { copies, archives, keepers: RefCell::default() }
+        Self { copies, archives, keepers: RefCell::default(), weighty_newcomers: OnceCell::new() }
     }
 
     /// The number of copies that is in force. With `None`, every archive that has room keeps everything.
@@ -116,16 +124,57 @@ impl Shares {
 
     /// Sorts the archives for a producer, lowest first: its keepers in their order, then the others that are open, and then the rest.
     pub fn rank(&self, producer: MachineId, archive: MachineId) -> u64 {
-        let Some(known) = self.archive(archive) else { return u64::MAX };
-        let tier: u64 = if known.is_open() { 1 } else { 2 };
-        let within_tier = match self.keepers(producer) {
-            Keepers::All => affinity(producer, archive) >> (u64::BITS - SCORE_BITS),
-            Keepers::These(keepers) => match keepers.iter().position(|&keeper| keeper == archive) {
-                Some(place) => return place as u64,
-                None => score(Seed::of(producer), known.seed, known.offer.room),
-            },
-        };
-        tier << SCORE_BITS | within_tier
+        self.archive(archive).map_or(u64::MAX, self.ranking(producer))
+    }
+
+    fn ranking(&self, producer: MachineId) -> impl Fn(&Archive) -> u64 {
+        let (keepers, seed) = (self.keepers(producer), LazyCell::new(move || Seed::of(producer)));
+        move |archive| {
+            let tier: u64 = if archive.is_open() { 1 } else { 2 };
+            let within_tier = match &keepers {
+                Keepers::All => affinity(producer, archive.id) >> (u64::BITS - SCORE_BITS),
+                Keepers::These(keepers) => match keepers.iter().position(|&keeper| keeper == archive.id) {
+                    Some(place) => return place as u64,
+                    None => score(*seed, archive.seed, archive.offer.room),
+                },
+            };
+            tier << SCORE_BITS | within_tier
+        }
+    }
+
+    pub(crate) fn is_of(&self, copies: Option<usize>, archives: &[Archive]) -> bool {
+        self.copies == copies && self.archives == archives
+    }
+
+    /// Whether a machine is an archive that is not meant to have everything.
+    pub(crate) fn is_partial(&self, machine: MachineId) -> bool {
+        self.archive(machine)
+            .is_some_and(|it| !it.is_open() || self.copies.is_some() && it.offer.room.is_some())
+    }
+
+    /// Every archive, by its [rank](Self::rank).
+    pub(crate) fn ranked(&self, producer: MachineId) -> Vec<&Archive> {
+        let mut ranked = Vec::from_iter(&self.archives);
+        let rank = self.ranking(producer);
+        ranked.sort_by_cached_key(|archive| rank(archive));
+        ranked
+    }
+
+    /// The archives that are not seasoned, if they will take a large part of the places once they are.
+    /// In a mesh that is new itself, none is told from the others.
+    pub(crate) fn weighty_newcomers(&self) -> &[MachineId] {
+        self.weighty_newcomers.get_or_init(|| {
+            let new = Vec::from_iter(self.archives.iter().filter(|it| !it.is_seasoned).map(|it| it.id));
+            let Some(copies) = self.copies.filter(|_| (1..self.archives.len()).contains(&new.len())) else {
+                return Vec::new();
+            };
+            let seasoned = self.archives.iter().map(|it| Archive { is_seasoned: true, ..it.clone() });
+            let later = Self::new(self.copies, seasoned.collect());
+            let producers = (0..SAMPLED_PRODUCERS).map(|byte| MachineId::from_bytes([byte; 32]));
+            let places = Vec::from_iter(producers.flat_map(|it| later.choose_keepers(it, copies).to_vec()));
+            let theirs = places.iter().filter(|keeper| new.contains(keeper)).count();
+            if theirs * WEIGHTY > places.len() { new } else { Vec::new() }
+        })
     }
 
     pub(crate) fn archive(&self, id: MachineId) -> Option<&Archive> {

@@ -20,6 +20,7 @@ fn shares(copies: usize, archives: usize, describe: impl Fn(usize, &mut Archive)
             seed: Seed::of(id),
             site: None,
             offer,
+            listens: true,
             is_seasoned: true,
             counts: true,
             is_full: false,

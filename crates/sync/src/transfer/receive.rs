@@ -127,7 +127,9 @@ impl Transfer {
 
     /// Whether there is still no room for an upload that was lately turned away.
     pub fn lacks_room(&self, store: &Store, now: Now) -> bool {
-        self.turned_away.is_some_and(|(size, at)| now < at + TURNED_AWAY_FOR && !store.has_room_for(size))
+        self.turned_away.is_some_and(|(size, at)| {
+            now < at + TURNED_AWAY_FOR && store.is_within_quota(size) && !store.has_room_for(size)
+        })
     }
 
     pub fn wants_input(&self, conn: ConnId) -> bool {

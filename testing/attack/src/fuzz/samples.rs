@@ -112,6 +112,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Envelopes(records()),
         Message::WantEnvelopes,
         Message::Room(1, Default::default()),
+        Message::Fill(Box::default(), None),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),

@@ -40,7 +40,7 @@ impl Case<'_> {
         at_most(cores(), &archives, audit).into_iter().collect()
     }
 
-    /// Every archive holds every object that had a copy left, and all hold the same.
+    /// The archives hold every object that had a copy left. Unless any has declared its room, all hold the same.
     pub(super) fn check_survivors(&self) {
         let survivors = self.record.survivors();
         let custodies: Vec<_> = self.record.custodies().collect();
@@ -50,7 +50,7 @@ impl Case<'_> {
         let disks: Vec<_> = self.members(Role::Archive).filter_map(last_look).collect();
         let Some((fullest, most)) = disks.iter().max_by_key(|(_, holdings)| holdings.len()) else { return };
 
-        for (name, holdings) in disks.iter().filter(|(_, holdings)| holdings != most) {
+        for (name, holdings) in disks.iter().filter(|(_, holdings)| holdings != most && !self.has_rooms()) {
             let how = format!(
                 "{name} holds {} objects, and not the same as the {} of {fullest}",
                 holdings.len(),

@@ -7,6 +7,7 @@ mod findings;
 mod needles;
 mod opening;
 mod revoked;
+mod shares;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -30,6 +31,8 @@ pub struct Witness<'a> {
     pub node: &'a Node,
     /// Whether it was neither removed nor destroyed.
     pub is_member: bool,
+    /// Whether it was removed. One that was only destroyed is still in the roster.
+    pub is_removed: bool,
 }
 
 /// All that the checker is given. First [`question`](Self::question), then, with every node
@@ -37,6 +40,8 @@ pub struct Witness<'a> {
 pub struct Case<'a> {
     /// What was written.
     pub dataset: &'a Dataset,
+    /// How many copies the archives were asked to keep, if not all.
+    pub copies: Option<usize>,
     /// What happened.
     pub record: &'a Record,
     /// Where the evidence goes.
@@ -59,6 +64,7 @@ impl<'a> Case<'a> {
         }
         self.audit_archives(&stop)?;
         self.check_survivors();
+        self.check_shares();
         self.check_claims();
         let opened = self.open_everything()?;
         self.check_blindness(&opened.secrets, &stop)?;

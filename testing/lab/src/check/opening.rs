@@ -20,7 +20,7 @@ pub type Seeds = HashMap<CapsuleId, ChainSeed>;
 
 /// The dataset, laid open.
 pub struct Opened {
-    /// Every batch of the fullest archive.
+    /// Every batch of the fullest archive, or of all the archives if they keep shares.
     pub parcels: Vec<Parcel>,
     /// Every capsule and note on any disk.
     pub keys: Keys,
@@ -36,7 +36,12 @@ impl Case<'_> {
         let held = |number| self.record.custody(number).looks().last().map(|look| look.holdings.len());
         let fullest = self.of(Role::Archive).max_by_key(|it| (it.is_member, held(it.name.number)));
         let folder = fullest.expect("a workload has archives").node.dir();
-        let (parcels, roster) = (disks::parcels(folder, mesh)?, disks::roster(folder, mesh)?);
+        let (mut parcels, roster) = (disks::parcels(folder, mesh)?, disks::roster(folder, mesh)?);
+        for archive in self.members(Role::Archive).filter(|_| self.has_rooms()) {
+            parcels.extend(disks::parcels(archive.node.dir(), mesh)?);
+            parcels.sort_by_key(|parcel| parcel.batch.reference());
+            parcels.dedup_by_key(|parcel| parcel.batch.reference());
+        }
 
         // Gateways count too: a capsule that was never published still guards what was saved under it.
         let folders: Vec<_> =

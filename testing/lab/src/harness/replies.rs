@@ -87,6 +87,25 @@ pub struct Status {
     pub alerts: Vec<Alert>,
     #[serde(default)]
     pub copies: Vec<u64>,
+    #[serde(default)]
+    pub archives: Vec<ArchiveStatus>,
+    pub shares: Option<SharesStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ArchiveStatus {
+    pub name: String,
+    pub share: Option<ArchiveShare>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ArchiveShare {
+    pub keeps_everything: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct SharesStatus {
+    pub short: u64,
 }
 
 impl Status {
@@ -100,6 +119,12 @@ impl Status {
         self.roster.digest == other.roster.digest && self.objects.digest == other.objects.digest
     }
 
+    /// Whether it is an archive that is meant to hold every object.
+    pub fn keeps_everything(&self) -> bool {
+        let share = self.archives.iter().find(|it| it.name == self.name).and_then(|it| it.share.as_ref());
+        self.role == Role::Archive && share.is_none_or(|it| it.keeps_everything)
+    }
+
     /// Whether the node knows of nothing that it has yet to fetch or send.
     pub fn is_settled(&self) -> bool {
         self.is_settled_but_for(0)
@@ -108,7 +133,10 @@ impl Status {
     /// The same, but an archive may lack up to this many objects, if it says that they have no live copy.
     pub fn is_settled_but_for(&self, stranded: u64) -> bool {
         let excused = stranded.min(self.copies.first().copied().unwrap_or(0));
-        let lacking = self.objects.known.checked_sub(self.objects.held);
+        let lacking = match &self.shares {
+            Some(shares) if !self.keeps_everything() => Some(shares.short),
+            _ => self.objects.known.checked_sub(self.objects.held),
+        };
         let holds_enough = self.role != Role::Archive || lacking.is_some_and(|lacking| lacking <= excused);
         self.state == State::Ready && self.objects.unreplicated == 0 && holds_enough
     }

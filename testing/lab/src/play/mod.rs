@@ -206,9 +206,11 @@ impl Stage {
             name: it.name,
             node: &it.node,
             is_member: it.condition().is_member(),
+            is_removed: it.condition().removed,
         });
         let case = Case {
             dataset: &self.dataset,
+            copies: self.workload.fleet.copies,
             record: &self.record,
             findings: &self.findings,
             witnesses: witnesses.collect(),

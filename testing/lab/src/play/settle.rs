@@ -262,12 +262,16 @@ impl Stage {
 }
 
 fn progress(status: &Status) -> u64 {
-    status.objects.known + status.objects.held
+    let copies = status
+        .shares
+        .as_ref()
+        .map_or(0, |_| status.copies.iter().zip(0..).map(|(objects, n)| objects * n).sum());
+    status.objects.known + status.objects.held + copies
 }
 
 /// How many objects a member has, of those that its role keeps or counts.
 fn holdings(status: &Status) -> u64 {
-    if status.role == Role::Archive { status.objects.held } else { status.objects.known }
+    if status.keeps_everything() { status.objects.held } else { status.objects.known }
 }
 
 fn complaint(status: Option<&Status>, model: Option<&Status>, stranded: u64) -> Option<String> {

@@ -47,7 +47,7 @@ pub struct Readings {
 
 /// Plays one seed.
 pub fn run_reads(seed: u64, verbose: bool) -> Result<Tally, Violation> {
-    quorums::play(seed, verbose, true)
+    quorums::play(seed, verbose, true, |_, _| Default::default())
 }
 
 impl Readings {

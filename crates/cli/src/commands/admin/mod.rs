@@ -8,6 +8,7 @@ pub mod remove;
 pub mod retract;
 mod salvage;
 pub mod settle;
+pub mod shares;
 pub mod trust;
 pub mod write_off;
 

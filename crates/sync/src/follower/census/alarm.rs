@@ -21,6 +21,7 @@ pub(crate) struct Alarm {
     /// The version of the claims at the last census, unless that found anything below three.
     safe_at_version: Option<u64>,
     is_any_nowhere: bool,
+    has_scarce_side: bool,
 }
 
 #[derive(Default)]
@@ -83,6 +84,11 @@ impl Alarm {
         self.is_any_nowhere
     }
 
+    /// Whether it found a side of a fork that is below three, and not just on its way there. By positions that looks safe.
+    pub fn has_scarce_side(&self) -> bool {
+        self.has_scarce_side
+    }
+
     /// Whether it is time for a census, and one could come out differently from the last.
     pub fn wants_census(&self, claims: &Claims, now: Now) -> bool {
         now >= self.next_census && self.safe_at_version != Some(claims.version())
@@ -91,6 +97,7 @@ impl Alarm {
     /// Takes in a census, and says whether it is alarming.
     pub fn observe(&mut self, census: &Census, claims: &Claims, now: Now) -> bool {
         let mut is_alarming = false;
+        self.has_scarce_side = false;
         for (producer, watch) in &mut self.watched {
             if census.get(producer).is_none_or(|tally| tally.stretches.is_empty()) {
                 watch.below.clear();
@@ -98,7 +105,16 @@ impl Alarm {
         }
         for (&producer, tally) in census.iter().filter(|(_, tally)| !tally.stretches.is_empty()) {
             let watch = self.watched.entry(producer).or_default();
-            is_alarming |= watch.observe(tally, now);
+            let is_late = watch.observe(tally, now);
+            is_alarming |= is_late;
+            // What an archive had when we first heard it may have been scarce for weeks.
+            let mut first_runs = claims.iter().flat_map(|(_, holder)| holder.first_list.runs(producer));
+            self.has_scarce_side |= !tally.contested.is_empty()
+                && watch.below.front().is_some_and(|(since, _)| now >= *since + RECEIPTS_DUE)
+                && tally
+                    .distinct_objects()
+                    .any(|(it, objects)| objects > 0 && it.is_listed && it.copies < COPIES)
+                && (is_late || first_runs.any(|run| tally.contested.overlaps(&run.positions())));
         }
         let is_safe = census.values().all(|tally| tally.below_three().next().is_none());
         self.safe_at_version = is_safe.then_some(claims.version());

@@ -1,4 +1,4 @@
-//! The census of a lazy laptop, which has the archives' runs and few of their batches.
+//! The census of a lazy laptop, and of an archive outside its share. Each has the archives' runs and few of their batches.
 //!
 //! It counts by position and by [layer](Layers). Runs cannot tell a fork from twins, so each archive says which its own are
 //! ([`Overlaps`]). It cannot see a fork of which no archive has both sides. The archives do, as soon as two of them meet.
@@ -37,6 +37,10 @@ fn objects_at(positions: &Range<u64>) -> u64 {
 }
 
 impl Snapshot<'_> {
+    pub fn counts_by_runs(&self) -> bool {
+        self.is_lazy || self.is_partial
+    }
+
     /// Every object that these archives claim.
     fn claimed(&self, producer: MachineId, is_meant: impl Fn(MachineId, &Claimant) -> bool) -> Layers {
         let (mut layers, mut seen) = (Layers::default(), BTreeSet::new());
@@ -64,7 +68,7 @@ impl Snapshot<'_> {
     /// How many objects of a producer this node knows of.
     pub fn known_objects(&self, producer: MachineId) -> u64 {
         let listed = self.store.objects(Shelf::Listed, producer);
-        if self.is_lazy {
+        if self.counts_by_runs() {
             listed.max(count(&self.known(producer)).saturating_sub(self.repeated(producer)))
         } else {
             listed
@@ -73,7 +77,7 @@ impl Snapshot<'_> {
 
     /// A producer's runs, as far as this node knows them.
     pub fn known_runs(&self, producer: MachineId) -> Vec<Run> {
-        if self.is_lazy {
+        if self.counts_by_runs() {
             self.last_runs(producer)
         } else {
             self.store.runs(Shelf::Listed, producer).to_vec()
@@ -120,7 +124,18 @@ impl Snapshot<'_> {
     }
 
     pub(super) fn stretches_by_runs(&self, producer: MachineId) -> Vec<Stretch> {
-        let mut repeated = self.repeated(producer);
+        self.stretches_of(producer, &self.known(producer), self.repeated(producer))
+    }
+
+    /// The same for what an archive that keeps a share does not list.
+    pub(super) fn unlisted_by_runs(&self, producer: MachineId) -> Vec<Stretch> {
+        let listed = self.store.layers(Shelf::Listed, producer);
+        let repeated_here = count(&listed).saturating_sub(self.store.objects(Shelf::Listed, producer));
+        let repeated = self.repeated(producer).saturating_sub(repeated_here);
+        self.stretches_of(producer, &self.known(producer).without(&listed), repeated)
+    }
+
+    fn stretches_of(&self, producer: MachineId, objects: &Layers, mut repeated: u64) -> Vec<Stretch> {
         let stretch = |(positions, copies): (Range<u64>, usize)| {
             // Taken off a scarce stretch, a twin could hide a loss.
             let twins = if copies >= COPIES { repeated.min(objects_at(&positions)) } else { 0 };
@@ -128,7 +143,7 @@ impl Snapshot<'_> {
             let accounts = positions.end - positions.start - objects_at(&positions);
             Stretch { positions, copies, is_listed: false, twins: twins + accounts }
         };
-        self.copies_of(producer, &self.known(producer), |_| true).into_iter().map(stretch).collect()
+        self.copies_of(producer, objects, |_| true).into_iter().map(stretch).collect()
     }
 
     /// What [`resting_on`](Self::resting_on) gives for one producer.

@@ -29,10 +29,11 @@ pub use self::by_runs::Unplaced;
 pub(super) use self::by_runs::count as objects_in;
 pub(crate) use self::lost::Lost;
 pub(super) use self::previews::Previews;
+pub(super) use self::summary::LastSummary;
 pub use self::unlisted::Vanished;
 use super::have::is_within;
 use super::need::{Ours, depths, shelf};
-use super::{Claimant, Claims, is_lazy, producers};
+use super::{Claimant, Claims, is_lazy, is_partial, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
 
@@ -75,6 +76,8 @@ pub(crate) struct Snapshot<'a> {
     /// The shelf that this node fills.
     pub shelf: Shelf,
     pub is_lazy: bool,
+    /// Whether this is an archive that is not meant to have everything.
+    pub is_partial: bool,
     pub roster: &'a Roster,
     pub store: &'a Store,
     pub claims: &'a Claims,
@@ -121,7 +124,16 @@ fn contested(claims: &Claims, producer: MachineId, listed: &[(Run, Stretch)]) ->
 impl<'a> Snapshot<'a> {
     pub(super) fn of(cx: &'a Cx, claims: &'a Claims, lost: &'a Lost) -> Self {
         let (shelf, is_lazy) = (shelf(cx.role, cx.config), is_lazy(cx.role, cx.config));
-        Self { role: cx.role, shelf, is_lazy, roster: cx.roster, store: &cx.store, claims, lost }
+        Self {
+            role: cx.role,
+            shelf,
+            is_lazy,
+            is_partial: is_partial(cx),
+            roster: cx.roster,
+            store: &cx.store,
+            claims,
+            lost,
+        }
     }
 
     /// The positions of each producer's objects that would fall below three live copies without
@@ -197,19 +209,20 @@ impl<'a> Snapshot<'a> {
     /// Like [`covers`](Self::covers), but a claim whose tip we have yet to fetch still counts as far as it did before it
     /// grew. That tip may be a twin of our newest batch, and says nothing against all the history behind them.
     fn covers_with_history(&self, producer: MachineId) -> Vec<Vec<Range<u64>>> {
-        let with_history = |holder: &'a Claimant| {
-            let (runs, placed) = (holder.list.runs(producer), holder.placed.runs(producer));
-            if runs == placed {
-                return Cow::Borrowed(runs);
-            }
-            let is_unfetched = |run: &&Run| self.parts_of(producer, run).is_empty();
-            let unfetched: Vec<_> = runs.iter().filter(is_unfetched).collect();
-            let grown = placed.iter().filter(|old| unfetched.iter().any(|run| is_within(old, run)));
-            runs.iter().chain(grown).copied().collect()
-        };
         let live = self.claims.iter().filter(|(_, holder)| holder.counts());
-        let lists: Vec<_> = live.map(|(_, holder)| with_history(holder)).collect();
+        let lists: Vec<_> = live.map(|(_, holder)| self.with_history(holder, producer)).collect();
         self.covers_of(producer, lists.iter().map(AsRef::as_ref))
+    }
+
+    fn with_history(&self, holder: &'a Claimant, producer: MachineId) -> Cow<'a, [Run]> {
+        let (runs, placed) = (holder.list.runs(producer), holder.placed.runs(producer));
+        if runs == placed {
+            return Cow::Borrowed(runs);
+        }
+        let is_unfetched = |run: &&Run| self.parts_of(producer, run).is_empty();
+        let unfetched: Vec<_> = runs.iter().filter(is_unfetched).collect();
+        let grown = placed.iter().filter(|old| unfetched.iter().any(|run| is_within(old, run)));
+        runs.iter().chain(grown).copied().collect()
     }
 
     fn covers_of<'r>(
@@ -234,8 +247,8 @@ impl<'a> Snapshot<'a> {
 
     /// The stretches whose batches we have, each with its run.
     fn listed(&self, producer: MachineId) -> Vec<(Run, Stretch)> {
-        let covers = self.covers_with_history(producer);
         let ours = self.unlost_runs(producer);
+        let covers = LazyCell::new(|| self.covers_with_history(producer));
         let mut listed = Vec::new();
         for (index, run) in ours {
             let parts = depths(run.positions(), covers[index].iter().cloned()).into_iter();
@@ -250,6 +263,9 @@ impl<'a> Snapshot<'a> {
 
     /// The stretches that we know of only from archives' claims, present or past.
     fn unlisted(&self, producer: MachineId) -> Vec<Stretch> {
+        if self.is_partial {
+            return self.unlisted_by_runs(producer);
+        }
         let mut stretches = Vec::new();
         let claimed: Vec<_> = self.claims.believed_runs(producer).copied().collect();
         let mut gaps = Ours::on(self.store, Shelf::Listed, producer).gaps(&claimed);
@@ -277,7 +293,7 @@ impl<'a> Snapshot<'a> {
     ///
     /// A claim counts along the chain behind its tip. If we have another batch where its tip is, it
     /// counts for nothing. Where we have none, it cannot be checked yet, and position has to do.
-    fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
+    pub(super) fn place_all(&self, producer: MachineId, claims: &[Run]) -> BTreeMap<usize, RangeSet<u64>> {
         let ours = self.store.runs(Shelf::Listed, producer);
         let listed = LazyCell::new(|| ours.iter().map(Run::positions).collect::<RangeSet<_>>());
         let (mut placed, mut unchecked) = (BTreeMap::<usize, RangeSet<u64>>::new(), RangeSet::new());
@@ -303,24 +319,35 @@ impl<'a> Snapshot<'a> {
         placed
     }
 
-    /// The live archives that hold a batch which we list.
+    /// The live archives that hold a batch. If we list it, each claim is checked as a census would check it, since it may be
+    /// of a side of a fork that we have yet to fetch.
     pub fn holders_of(&self, batch: &BatchRef) -> Vec<MachineId> {
+        let (producer, own) =
+            (batch.producer, Run { start: batch.first, end: batch.end(), base: None, tip: batch.id });
+        let ours = self.store.runs(Shelf::Listed, producer).iter().enumerate();
+        let mut over = ours.filter(|(_, run)| run.positions().contains(&batch.first)).map(|(index, _)| index);
+        let branch = match (over.next(), over.next()) {
+            (Some(_), Some(_)) => match self.parts_of(producer, &own).first() {
+                Some(&(branch, _)) => Some(branch),
+                None => return Vec::new(),
+            },
+            (only, _) => only,
+        };
+        // Most archives say the same.
+        let mut verdicts = BTreeMap::new();
+        let mut is_on = |branch, holder| {
+            *verdicts.entry(self.with_history(holder, producer)).or_insert_with_key(|runs| {
+                self.place_all(producer, runs)
+                    .get(&branch)
+                    .is_some_and(|placed| placed.contains(&batch.first))
+            })
+        };
         let covering =
-            self.claims.live_runs(batch.producer).filter(|(archive, _)| self.claims.covers(*archive, batch));
-        let ours = self.store.runs(Shelf::Listed, batch.producer);
-        if ours.iter().filter(|run| run.positions().contains(&batch.first)).count() <= 1 {
-            return covering.map(|(archive, _)| archive).collect();
-        }
-        let own = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
-        let Some(branch) = self.place_all(batch.producer, &[own]).into_keys().next() else {
-            return Vec::new();
-        };
-        let is_on_branch = |runs: &[Run]| {
-            self.place_all(batch.producer, runs)
-                .get(&branch)
-                .is_some_and(|placed| placed.contains(&batch.first))
-        };
-        covering.filter(|(_, runs)| is_on_branch(runs)).map(|(archive, _)| archive).collect()
+            self.claims.iter().filter(|&(id, holder)| holder.counts() && self.claims.covers(id, batch));
+        covering
+            .filter(|(_, holder)| branch.is_none_or(|branch| is_on(branch, holder)))
+            .map(|(id, _)| id)
+            .collect()
     }
 
     /// Whether we know of an object that no live archive has. It is then no part of their digest.

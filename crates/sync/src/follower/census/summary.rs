@@ -1,6 +1,7 @@
 //! The object set in a few bytes, by which members can tell that they have converged.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
@@ -8,12 +9,39 @@ use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
 
 use super::Snapshot;
+use crate::Now;
 use crate::follower::claims::Claimant;
 use crate::follower::forks::{all_that_counts, all_that_counts_of};
 use crate::follower::have::length;
 use crate::follower::need::Ours;
 use crate::follower::producers;
 use crate::wire::Summary;
+
+/// A summary by runs looks at every archive's list for every producer. So it is kept for some forty times as long as that takes.
+const KEPT_PER_LOOK: Duration = Duration::from_micros(4);
+
+/// The summary that an archive which keeps a share last told its visitors.
+#[derive(Default)]
+pub(crate) struct LastSummary {
+    summary: Summary,
+    of_version: Option<u64>,
+    kept_until: Now,
+}
+
+impl LastSummary {
+    pub fn refresh(&mut self, now: Now, snapshot: &Snapshot) -> Summary {
+        let version = Some(snapshot.claims.version());
+        if !snapshot.is_partial {
+            return snapshot.summary();
+        }
+        if self.of_version != version && now >= self.kept_until {
+            let looks = producers(snapshot.roster).count() * snapshot.roster.archives().len();
+            let kept_until = now + KEPT_PER_LOOK * looks.try_into().unwrap_or(u32::MAX);
+            *self = Self { summary: snapshot.summary(), of_version: version, kept_until };
+        }
+        self.summary
+    }
+}
 
 impl Snapshot<'_> {
     /// The count and digest of the object set. The count is of what is on our shelf, and what only dark archives
@@ -22,7 +50,7 @@ impl Snapshot<'_> {
     /// The digest names, for each producer, the count and the batch that ends each stretch of positions.
     /// It leaves out how twins were batched, since that is no part of the set.
     pub fn summary(&self) -> Summary {
-        if self.is_lazy {
+        if self.counts_by_runs() {
             return self.summary_by_runs();
         }
         let (mut objects, mut bytes) = (0u64, Vec::new());

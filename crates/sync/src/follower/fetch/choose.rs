@@ -11,9 +11,9 @@ use rangemap::RangeSet;
 
 use super::{Choice, Fetcher, View};
 use crate::cx::Cx;
-use crate::follower::Claims;
 use crate::follower::forks::all_that_counts;
 use crate::follower::need::{Need, Ours, depths};
+use crate::follower::{Claims, is_partial};
 use crate::limits::{ALARM_GRACE, COPIES, RECEIPTS_DUE, RELAY_GRACE, WANTS};
 use crate::wire::Lane;
 use crate::{ConnId, Now};
@@ -36,7 +36,7 @@ impl Fetcher {
             return self.choose_trusted(cx, producer, trusted, &claims);
         }
         let runs: Vec<_> = claims.iter().map(|&(_, run)| run).collect();
-        let mut gaps = Ours::of(cx, producer).gaps(&runs);
+        let mut gaps = view.share.ours(cx, producer).gaps(&runs);
         self.open_for(producer).for_each(|request| gaps.remove(request.positions.clone()));
         let has_gaps = !gaps.is_empty();
         // What there is no room for would only be sent again and again, and keep all that follows it waiting.
@@ -44,7 +44,9 @@ impl Fetcher {
             gaps.remove(batch.first..batch.end());
         }
         if !has_gaps && self.open_for(producer).next().is_none() {
-            return self.choose_fork(cx, producer, claims).or_else(|| self.choose_offer(cx, view, producer));
+            return self
+                .choose_fork(cx, view, producer, claims)
+                .or_else(|| self.choose_offer(cx, view, producer));
         }
         let gaps = self.without_what_is_coming(cx.now, producer, gaps);
         let is_only_gap = gaps.len() == 1;
@@ -106,7 +108,7 @@ impl Fetcher {
         for worst in BTreeSet::from_iter(rank.values()).into_iter().rev().skip(1).rev() {
             let is_followed = |(conn, _): &(ConnId, Run)| rank[conn] <= *worst;
             let runs = Vec::from_iter(claims.iter().filter(|it| is_followed(it)).map(|&(_, run)| run));
-            if !Ours::of(cx, producer).gaps(&runs).is_empty() {
+            if !view.share.ours(cx, producer).gaps(&runs).is_empty() {
                 claims.retain(is_followed);
                 break;
             }
@@ -196,7 +198,7 @@ impl Fetcher {
     ) -> Option<Choice> {
         let mut sources_by_run = BTreeMap::<Run, Vec<(ConnId, Run)>>::new();
         claims.iter().for_each(|&claim| sources_by_run.entry(claim.1).or_default().push(claim));
-        let ours = Ours::of(cx, producer);
+        let ours = view.share.ours(cx, producer);
         ours.runs().iter().for_each(|run| _ = sources_by_run.remove(run));
         let mut few = Vec::from_iter(sources_by_run.into_iter().filter(|(_, by)| by.len() < fewer_than));
         few.sort_by_key(|(_, sources)| sources.len());
@@ -222,18 +224,24 @@ impl Fetcher {
     fn choose_fork(
         &mut self,
         cx: &mut Cx,
+        view: &View,
         producer: MachineId,
         claims: Vec<(ConnId, Run)>,
     ) -> Option<Choice> {
         let mut compared = BTreeSet::new();
         for &(_, run) in &claims {
-            if let Some(need) = compared.insert(run).then(|| Ours::of(cx, producer).fork(&run)).flatten() {
+            if let Some(need) =
+                compared.insert(run).then(|| view.share.ours(cx, producer).fork(&run)).flatten()
+            {
                 let sources: Vec<_> = claims.iter().copied().filter(|&(_, other)| other == run).collect();
                 return Some(Choice { copies: sources.len(), need, sources });
             }
         }
-        self.settle_claims(producer);
-        None
+        let guess = guess_a_side(cx, producer, &claims);
+        if guess.is_none() {
+            self.settle_claims(producer);
+        }
+        guess
     }
 
     /// Nothing more is wanted from the archives that could be asked.
@@ -296,6 +304,9 @@ impl Fetcher {
         claims: &Claims,
         producer: MachineId,
     ) -> Option<(ConnId, Run, Need)> {
+        if is_partial(cx) && !cx.shares.is_keeper(producer, cx.me()) {
+            return None;
+        }
         // It may have other connections, on which it has only come to trade records.
         let offers = cx.conns.of_peer(producer).filter_map(|(conn, _)| Some((conn, self.offers.get(&conn)?)));
         let (conn, (offered, _)) = offers.last()?;
@@ -318,6 +329,21 @@ impl Fetcher {
         let run = offered.iter().find(|run| run.positions().contains(&gap.start))?;
         Some((conn, *run, Need::Gap(gap.clone())))
     }
+}
+
+/// Whoever holds a position takes every side of a fork there, since those that do not hold it count its copies by position.
+fn guess_a_side(cx: &mut Cx, producer: MachineId, claims: &[(ConnId, Run)]) -> Option<Choice> {
+    let mut guesses = Vec::new();
+    for claimed in claims.chunk_by(|a, b| a.0 == b.0).filter(|claimed| claimed.len() > 1 && is_partial(cx)) {
+        let sides =
+            Ours::of(cx, producer).unknown_sides(&Vec::from_iter(claimed.iter().map(|&(_, run)| run)));
+        guesses.extend(sides.into_iter().map(|(run, need)| ((claimed[0].0, run), need)));
+    }
+    if guesses.is_empty() {
+        return None;
+    }
+    let (source, need) = cx.random_choice(&guesses)?.clone();
+    Some(Choice { copies: COPIES - 1, need, sources: vec![source] })
 }
 
 /// An offered run that may have the side of a fork that we have lost, and that no live archive has.

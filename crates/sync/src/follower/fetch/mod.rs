@@ -26,7 +26,7 @@ use self::pause::Pause;
 use self::request::{ObjectSize, Request};
 use self::source::Source;
 use super::need::{Need, Ours};
-use super::{Arrivals, Claims, Load, Scope, SuspectBytes};
+use super::{Arrivals, Claims, Load, Scope, Share, SuspectBytes};
 use crate::cx::Cx;
 use crate::limits::{PENALTY, STRIPES, WANTS};
 use crate::{ConnId, Now};
@@ -63,6 +63,7 @@ pub(super) struct View<'a> {
     pub claims: &'a Claims,
     pub load: &'a Load,
     pub suspects: &'a SuspectBytes,
+    pub share: &'a Share,
     pub arrivals: &'a dyn Arrivals,
     pub is_caught_up: bool,
 }

@@ -41,6 +41,8 @@ pub(super) struct Request {
     pub copies: usize,
     /// It is for the other side of a fork, whose copies cannot be counted by position.
     pub is_for_fork: bool,
+    /// It is no fault of the source if the answer brings nothing new.
+    is_guess: bool,
     /// How much the shelf had there when we asked.
     before: u64,
     asked_at: Now,
@@ -105,8 +107,8 @@ impl Fetcher {
         need: Need,
         copies: usize,
     ) {
-        let newest_first = matches!(need, Need::Fork(_));
-        let (Need::Gap(positions) | Need::Fork(positions)) = need;
+        let (newest_first, is_guess) = (!matches!(need, Need::Gap(_)), matches!(need, Need::Guess(_)));
+        let (Need::Gap(positions) | Need::Fork(positions) | Need::Guess(positions)) = need;
         let positions = positions.start..positions.end.min(run.end);
         let max_bytes = (view.load.downlink.budget_bytes() / SHARES).clamp(LEAST_ANSWER_BYTES, WANT_BYTES);
         let number = cx.next_number();
@@ -115,6 +117,7 @@ impl Fetcher {
             positions: positions.clone(),
             copies,
             is_for_fork: newest_first,
+            is_guess,
             before: Ours::of(cx, producer).count_within(&positions),
             asked_at: cx.now,
             expected_bytes: self.object_size.expect(&positions, max_bytes),
@@ -148,7 +151,7 @@ impl Fetcher {
         source.served_at = cx.now;
         let declined = source.declined.take();
         let Some((producer, request)) = request else { return };
-        let Request { positions, before, .. } = request;
+        let Request { positions, before, is_guess, .. } = request;
         let gained = Ours::of(cx, producer).count_within(&positions).saturating_sub(before);
         let is_hashing = view.arrivals.is_finishing_for(producer);
         let pending = self.pending(producer, cx.now);
@@ -161,7 +164,7 @@ impl Fetcher {
             let is_radio = cx.role == Role::Gateway || !open.is_archive();
             let is_cut_short = gained > 0 && before + gained < positions.end - positions.start;
             self.note_gain(cx.now, producer, (is_cut_short && !is_radio).then_some(gained));
-        } else if declined == Some(producer) {
+        } else if declined == Some(producer) || is_guess {
             self.pending(producer, cx.now).fruitless.insert(open.peer, cx.now + PENALTY);
         } else {
             let (archive, position) = (open.peer, positions.start);

@@ -1,0 +1,206 @@
+//! An archive's share: which positions of each producer it wants.
+//!
+//! It wants all that is new of the producers that it keeps, what it is its turn to `repair`, and what it has held before.
+//! `memory` has what takes days to learn or to take effect, and `reports` what the archives say of their room.
+//! `stretches` cuts a log where its holders change, and `outlook` is what operators are shown.
+
+mod memory;
+mod outlook;
+mod repair;
+mod reports;
+mod stretches;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use blindmesh_roster::Role;
+use blindmesh_seal::{MAX_POSITION, MachineId};
+use blindmesh_store::{Run, Shelf};
+use rangemap::RangeSet;
+
+use self::memory::Memory;
+use self::repair::{Repair, Scene};
+use self::reports::Reports;
+use self::stretches::Stretch;
+use super::need::Ours;
+use super::{Claims, producers};
+use crate::cx::Cx;
+use crate::limits::COPIES;
+use crate::shares::Archive;
+use crate::wire::Fullness;
+use crate::{Now, Shares};
+
+const KEPT_FILE: &str = "kept";
+
+/// The pause between reviews. It grows with the lists, since a review holds up every connection.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+const REVIEW_PAUSE_PER_RUN: Duration = Duration::from_micros(30);
+
+static NOTHING: LazyLock<RangeSet<u64>> = LazyLock::new(RangeSet::new);
+
+#[derive(Default)]
+pub(crate) struct Share {
+    memory: Memory,
+    pub(super) reports: Reports,
+    /// For each producer that this archive keeps, what other archives had when it began to. All else is new.
+    old: BTreeMap<MachineId, Vec<Range<u64>>>,
+    /// Only for the producers that are short of copies.
+    repairs: BTreeMap<MachineId, Repair>,
+    wanted: BTreeMap<MachineId, RangeSet<u64>>,
+    /// How many reviews there have been since the start. The first waits until each archive is heard, or is dark.
+    reviews: u64,
+    next_review: Now,
+}
+
+/// Whether this node is an archive that is not meant to have everything.
+pub(crate) fn is_partial(cx: &Cx) -> bool {
+    cx.shares.is_partial(cx.me())
+}
+
+impl Share {
+    pub fn start(&mut self, cx: &mut Cx) {
+        if cx.role == Role::Archive {
+            (self.memory, self.old) = (Memory::load(cx), cx.load_state(KEPT_FILE));
+            self.wanted = self.old.iter().map(|(&producer, old)| (producer, all_but(old))).collect();
+        }
+    }
+
+    /// The positions of a producer that this node wants. `None` stands for all. Nothing else decides what is fetched.
+    pub fn wanted(&self, cx: &Cx, producer: MachineId) -> Option<&RangeSet<u64>> {
+        is_partial(cx).then(|| self.wanted.get(&producer).unwrap_or(&NOTHING))
+    }
+
+    /// What we have of a producer, beside what we want of it.
+    pub(super) fn ours<'a>(&'a self, cx: &'a Cx, producer: MachineId) -> Ours<'a> {
+        Ours::of(cx, producer).wanting(self.wanted(cx, producer))
+    }
+
+    /// Whether this archive has only just started, and may yet find that it has something to repair. That takes two reviews.
+    pub fn is_undecided(&self, cx: &Cx) -> bool {
+        is_partial(cx) && self.reviews < 2
+    }
+
+    /// Whether we take this position only because it is our turn to repair it.
+    pub fn is_repairing(&self, cx: &Cx, producer: MachineId, position: u64) -> bool {
+        !cx.shares.keepers(producer).contains(cx.me())
+            && self.repairs.get(&producer).is_some_and(|repair| repair.ours().contains(&position))
+    }
+
+    #[cfg(feature = "testing")]
+    pub fn let_time_pass(&mut self, cx: &Cx, claims: &Claims, time: Duration) {
+        self.memory.let_time_pass(cx, claims, time);
+    }
+
+    /// Who keeps what, if that has changed.
+    pub fn survey(&mut self, cx: &mut Cx, claims: &Claims) -> Option<Shares> {
+        let describe = |member| {
+            let mut archive = Archive::of(cx.roster, member);
+            archive.counts &= !claims.is_discounted(archive.id);
+            archive.is_full = self.reports.of(archive.id).is_some_and(|it| it.fullness > Fullness::Open);
+            archive
+        };
+        let mut archives = Vec::from_iter(cx.roster.archives().map(describe));
+        let mut copies = cx.roster.copies();
+        if cx.role == Role::Archive {
+            self.memory.review(cx, claims, &self.reports, &mut archives);
+            copies = self.memory.copies();
+            self.reports.tell_ours(cx, claims, &mut self.memory);
+        }
+        (!cx.shares.is_of(copies, &archives)).then(|| Shares::new(copies, archives))
+    }
+
+    /// Works out afresh what this archive wants, if that is due. Gives the producers of which it now wants something else.
+    pub fn review(&mut self, cx: &mut Cx, claims: &Claims) -> Vec<MachineId> {
+        let has_heard_all = || claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
+        if cx.role != Role::Archive || cx.now < self.next_review || self.reviews == 0 && !has_heard_all() {
+            return Vec::new();
+        }
+        // With no other archive's list, all history would pass for new.
+        if !cx.has_quorum || claims.live() < cx.roster.archives().len().min(COPIES - 1) {
+            return Vec::new();
+        }
+        let runs: usize = claims.iter().map(|(_, it)| it.list.total_runs()).sum();
+        self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_RUN * runs.try_into().unwrap_or(u32::MAX);
+        self.reviews += 1;
+
+        let mut wanted = BTreeMap::new();
+        if is_partial(cx) {
+            let mut claimed = stretches::by_producer(claims);
+            for producer in producers(cx.roster) {
+                let stretches = stretches::of(&claimed.remove(&producer).unwrap_or_default());
+                wanted.insert(producer, self.choose(cx, claims, producer, &stretches));
+            }
+            leave_out_what_is_too_large(cx, &mut wanted);
+            wanted.retain(|_, positions| !positions.is_empty());
+        } else {
+            (self.old, self.repairs) = Default::default();
+        }
+        cx.save_state_if_changed(KEPT_FILE, &self.old);
+        let before = std::mem::replace(&mut self.wanted, wanted);
+        self.wanted.iter().filter(|&(id, now)| before.get(id) != Some(now)).map(|(&id, _)| id).collect()
+    }
+
+    fn choose(
+        &mut self,
+        cx: &mut Cx,
+        claims: &Claims,
+        producer: MachineId,
+        stretches: &[Stretch],
+    ) -> RangeSet<u64> {
+        let mut wanted = RangeSet::new();
+        if cx.shares.is_keeper(producer, cx.me()) {
+            wanted = all_but(self.old.entry(producer).or_insert_with(|| old_positions(stretches)));
+        } else {
+            self.old.remove(&producer);
+        }
+
+        let target = self.memory.target();
+        let scene = Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, target };
+        if let Some(repair) = scene.plan(self.repairs.remove(&producer), stretches) {
+            wanted.extend(repair.ours().iter().cloned());
+            self.repairs.insert(producer, repair);
+        }
+
+        wanted.extend(cx.store.runs(Shelf::Listed, producer).iter().map(Run::positions));
+        wanted.extend(cx.store.no_longer_held_of(producer).bands().map(|band| band.positions()));
+        wanted
+    }
+}
+
+/// What three archives claim, so that no liar can make the future pass for old.
+///
+/// The end of each log is left out. A keeper must be able to show that to a gateway whose card was wiped.
+fn old_positions(stretches: &[Stretch]) -> Vec<Range<u64>> {
+    let replicated = stretches.iter().filter(|stretch| stretch.holders.len() >= COPIES);
+    let logs = RangeSet::from_iter(replicated.map(|stretch| stretch.positions.clone()));
+    logs.into_iter().map(|log| log.start..log.end - 1).filter(|old| !old.is_empty()).collect()
+}
+
+fn all_but(old: &[Range<u64>]) -> RangeSet<u64> {
+    RangeSet::from_iter(old.iter().filter(|it| !it.is_empty()).cloned()).gaps(&(0..MAX_POSITION)).collect()
+}
+
+/// An object that exceeds the room which is left is no part of our share. The next in line takes it.
+fn leave_out_what_is_too_large(cx: &Cx, wanted: &mut BTreeMap<MachineId, RangeSet<u64>>) {
+    if !cx.store.is_within_quota(0) {
+        return wanted.clear();
+    }
+    for (batch, _) in cx.store.unfit().filter(|&(_, bytes)| !cx.store.is_within_quota(bytes)) {
+        wanted.entry(batch.producer).and_modify(|positions| positions.remove(batch.positions()));
+    }
+}
+
+/// The run from which to answer for a position of `asked`. An archive that keeps a share may have that position, and not
+/// the tip. It then offers what it has there, and the asker sees whether that is on the chain.
+pub(crate) fn run_to_answer_from(cx: &Cx, producer: MachineId, asked: &Run, position: u64) -> Run {
+    let lacks_tip = || {
+        cx.store
+            .cover(Shelf::Listed, producer, asked)
+            .is_none_or(|parts| !parts.iter().any(|(_, positions)| positions.contains(&position)))
+    };
+    let ours =
+        cx.store.runs(Shelf::Listed, producer).iter().filter(|run| run.positions().contains(&position));
+    ours.max_by_key(|run| run.end).copied().filter(|_| is_partial(cx) && lacks_tip()).unwrap_or(*asked)
+}

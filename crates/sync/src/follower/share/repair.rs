@@ -1,0 +1,201 @@
+//! Whose turn it is to make a copy of a stretch that has too few.
+//!
+//! Every archive works out the same line for each stretch, and as many as there are copies missing step forward. Each producer
+//! has its own order, so a lost archive is repaired by all the others together. Nobody is asked, and nobody answers. If the
+//! copies do not come, more of the line steps forward.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use blindmesh_seal::MachineId;
+use rangemap::RangeSet;
+
+use super::memory::{DAY, Memory};
+use super::reports::Reports;
+use super::stretches::Stretch;
+use crate::Now;
+use crate::cx::Cx;
+use crate::follower::Claims;
+use crate::limits::COPIES;
+use crate::shares::{Archive, Line};
+use crate::wire::Fullness;
+
+/// How long a stretch in danger waits for any progress, before the next archive steps forward. It doubles each time.
+const DANGER_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a shortage that the keepers could end is left to them. It may be new data, which they fetch whatever others do.
+const LEFT_TO_KEEPERS: Duration = Duration::from_secs(120);
+
+/// One producer's shortages.
+#[derive(Default)]
+pub(super) struct Repair {
+    /// Fewer than three live copies.
+    danger: Wait,
+    /// Fewer copies that count than the admins ask for.
+    shortage: Wait,
+    /// What it was our turn to fetch at the last review.
+    turn: RangeSet<u64>,
+    /// The part of that which was so at the review before, too. Archives come back one by one, and lists are late.
+    ours: RangeSet<u64>,
+}
+
+impl Repair {
+    pub fn ours(&self) -> &RangeSet<u64> {
+        &self.ours
+    }
+}
+
+/// The oldest positions that still lack copies, and how often the line has moved up for them.
+#[derive(Default)]
+struct Wait {
+    watched: RangeSet<u64>,
+    began: Now,
+    /// When some of them last got their copies, or the line last moved up.
+    moved_at: Now,
+    passes: u32,
+}
+
+impl Wait {
+    fn observe(&mut self, now: Now, lacking: RangeSet<u64>) {
+        let left = &self.watched & &lacking;
+        if left.is_empty() {
+            *self = Self { watched: lacking, began: now, moved_at: now, passes: 0 };
+        } else if left != self.watched {
+            (self.watched, self.moved_at) = (left, now);
+        }
+    }
+
+    /// What falls to the archive at this place in a stretch's line.
+    fn turn_at(&self, place: usize, missing: usize, stretch: &Stretch) -> RangeSet<u64> {
+        let whole = RangeSet::from([stretch.positions.clone()]);
+        if place < missing {
+            whole
+        } else if place < missing + self.passes as usize {
+            &whole & &self.watched
+        } else {
+            RangeSet::new()
+        }
+    }
+}
+
+/// All that a plan for one producer rests on.
+pub(super) struct Scene<'a, 'cx> {
+    pub cx: &'a Cx<'cx>,
+    pub claims: &'a Claims,
+    pub reports: &'a Reports,
+    pub memory: &'a Memory,
+    pub producer: MachineId,
+    /// How many copies that count a stretch is repaired to, if archives keep shares.
+    pub target: Option<usize>,
+}
+
+/// Stretches, each with how many copies it lacks.
+type Lacking<'a> = Vec<(&'a Stretch, usize)>;
+
+impl Scene<'_, '_> {
+    /// `None` if nothing that could be fetched lacks a copy.
+    pub fn plan(&self, earlier: Option<Repair>, stretches: &[Stretch]) -> Option<Repair> {
+        let has_source = |stretch: &&Stretch| stretch.holders.iter().any(|&it| self.claims.counts(it));
+        let lacking = |wanted: usize, is_copy: &dyn Fn(MachineId) -> bool| -> Lacking {
+            let copies = |stretch: &Stretch| stretch.holders.iter().filter(|&&it| is_copy(it)).count();
+            let all = stretches.iter().filter(has_source).map(|it| (it, wanted.saturating_sub(copies(it))));
+            all.filter(|&(_, missing)| missing > 0).collect()
+        };
+        let in_danger = lacking(COPIES, &|it| self.claims.counts(it) || self.is_asleep(it));
+        let short = lacking(self.target.unwrap_or(0), &|it| self.counting(it).is_some());
+        if in_danger.is_empty() && short.is_empty() {
+            return None;
+        }
+        let mut repair = earlier.unwrap_or_default();
+        let ranked = self.cx.shares.ranked(self.producer);
+        let turn = &self.turn_in_danger(&mut repair.danger, &in_danger, &ranked)
+            | &self.turn_in_shortage(&mut repair.shortage, &short, &ranked);
+        repair.ours = &turn & &repair.turn;
+        Some(Repair { turn, ..repair })
+    }
+
+    /// Any live archive with any room will do, at any site.
+    fn turn_in_danger(&self, wait: &mut Wait, lacking: &Lacking, ranked: &[&Archive]) -> RangeSet<u64> {
+        let now = self.cx.now;
+        wait.observe(now, positions_of(lacking));
+        if now
+            >= wait.moved_at + DANGER_PATIENCE.saturating_mul(2u32.saturating_pow(wait.passes)).min(DAY / 24)
+        {
+            (wait.passes, wait.moved_at) = (wait.passes + 1, now);
+        }
+        let has_room = |id| self.reports.of(id).is_none_or(|it| it.fullness < Fullness::Brimful);
+        let mut turn = RangeSet::new();
+        for &(stretch, missing) in lacking {
+            let mut line = ranked
+                .iter()
+                .filter(|it| self.claims.counts(it.id) && has_room(it.id) && self.can_fetch(it, stretch));
+            if let Some(place) = line.position(|it| it.id == self.cx.me()) {
+                turn.extend(wait.turn_at(place, missing, stretch));
+            }
+        }
+        turn
+    }
+
+    /// An archive keeps its place while it is dark, and has a day to do its work.
+    fn turn_in_shortage(&self, wait: &mut Wait, lacking: &Lacking, ranked: &[&Archive]) -> RangeSet<u64> {
+        let (cx, keepers) = (self.cx, self.cx.shares.keepers(self.producer));
+        let now = self.memory.age();
+        wait.observe(now, positions_of(lacking));
+        wait.passes = ((now - wait.began).as_secs() / DAY.as_secs()).try_into().unwrap_or(u32::MAX);
+        let (mut turn, mut places) = (RangeSet::new(), BTreeMap::new());
+        for &(stretch, missing) in lacking {
+            let place = places.entry(&stretch.holders).or_insert_with(|| {
+                self.line_for(stretch, ranked)
+                    .take(missing + wait.passes as usize)
+                    .position(|it| it.id == cx.me())
+            });
+            let Some(place) = *place else { continue };
+            let ours = wait.turn_at(place, missing, stretch);
+            let lacking_keepers =
+                ranked.iter().filter(|it| keepers.contains(it.id) && !stretch.holders.contains(&it.id));
+            if keepers.contains(cx.me()) || lacking_keepers.count() < missing {
+                turn.extend(ours);
+            } else if now >= wait.began + LEFT_TO_KEEPERS {
+                turn.extend(&ours & &wait.watched);
+            }
+        }
+        turn
+    }
+
+    /// The open archives that lack a stretch: keepers first, then by rank, within the limits.
+    fn line_for<'r>(&'r self, stretch: &Stretch, ranked: &[&'r Archive]) -> Line<'r> {
+        let copies = self.cx.shares.copies().unwrap_or(COPIES);
+        // One that is near the top, and whose list we have never had, may well have the stretch.
+        let may_have_it = |place, id| place <= copies && id != self.cx.me() && !self.has_heard(id);
+        let mut waiting = Vec::from_iter(ranked.iter().copied().enumerate());
+        waiting.retain(|(_, it)| it.is_open() && self.can_fetch(it, stretch));
+        waiting.sort_by_key(|&(place, it)| !may_have_it(place, it.id));
+        let mut line = Line::new(copies, waiting.into_iter().map(|(_, it)| it).collect());
+        stretch.holders.iter().filter_map(|&it| self.counting(it)).for_each(|holder| line.seat(holder));
+        line
+    }
+
+    /// Whether an archive lacks a stretch, and could connect to a live archive that has it.
+    fn can_fetch(&self, archive: &Archive, stretch: &Stretch) -> bool {
+        let listens = |&id: &MachineId| {
+            self.claims.counts(id) && self.cx.shares.archive(id).is_some_and(|it| it.listens)
+        };
+        !stretch.holders.contains(&archive.id) && (archive.listens || stretch.holders.iter().any(listens))
+    }
+
+    fn counting(&self, archive: MachineId) -> Option<&Archive> {
+        self.cx.shares.archive(archive).filter(|it| it.counts)
+    }
+
+    fn has_heard(&self, archive: MachineId) -> bool {
+        self.claims.get(archive).is_some_and(|it| it.heard_at.is_some())
+    }
+
+    fn is_asleep(&self, archive: MachineId) -> bool {
+        self.cx.shares.archive(archive).is_some_and(|it| it.offer.sleeps)
+            && !self.memory.has_overslept(archive)
+    }
+}
+
+fn positions_of(lacking: &Lacking) -> RangeSet<u64> {
+    lacking.iter().map(|(stretch, _)| stretch.positions.clone()).collect()
+}

@@ -1,0 +1,78 @@
+//! A producer's log, cut wherever its holders change. It goes by positions alone, and so sees no fork.
+
+use std::ops::Range;
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+use foldhash::HashMap;
+
+use crate::follower::Claims;
+
+/// A part of a log that the same archives claim throughout, whether they are live or dark.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Stretch {
+    pub positions: Range<u64>,
+    /// In order of id.
+    pub holders: Vec<MachineId>,
+}
+
+/// Each archive that claims anything of one producer, with its runs.
+pub(super) type Claimed<'a> = Vec<(MachineId, &'a [Run])>;
+
+/// All claims but those of archives that have failed our audits. The work follows the runs, not producers times archives.
+pub(super) fn by_producer(claims: &Claims) -> HashMap<MachineId, Claimed<'_>> {
+    let mut claimed = HashMap::<_, Claimed>::default();
+    for (archive, holder) in claims.iter().filter(|(_, holder)| !holder.is_discounted) {
+        for (producer, runs) in holder.list.iter() {
+            claimed.entry(producer).or_default().push((archive, runs));
+        }
+    }
+    claimed
+}
+
+/// The stretches, in order.
+pub(super) fn of(claimed: &[(MachineId, &[Run])]) -> Vec<Stretch> {
+    let mut edges = Vec::new();
+    for &(archive, runs) in claimed {
+        edges.extend(runs.iter().flat_map(|run| [(run.start, true, archive), (run.end, false, archive)]));
+    }
+    edges.sort_unstable_by_key(|&(position, ..)| position);
+    // An archive that has both sides of a fork is in here twice.
+    let (mut covering, mut from, mut stretches) = (Vec::new(), 0, Vec::new());
+    for (position, is_start, archive) in edges {
+        if position > from && !covering.is_empty() {
+            let mut holders = covering.clone();
+            holders.dedup();
+            stretches.push(Stretch { positions: from..position, holders });
+        }
+        from = position;
+        let place = covering.partition_point(|&other| other < archive);
+        if is_start {
+            covering.insert(place, archive);
+        } else {
+            assert_eq!(covering.remove(place), archive, "a have-list has no empty run");
+        }
+    }
+    stretches
+}
+
+#[cfg(test)]
+mod tests {
+    use blindmesh_seal::BatchId;
+
+    use super::*;
+
+    #[test]
+    fn a_log_is_cut_where_its_holders_change_and_an_archive_counts_once_however_often_it_claims() {
+        let run = |at: Range<u64>| Run {
+            start: at.start,
+            end: at.end,
+            base: None,
+            tip: BatchId::from_bytes([0; 32]),
+        };
+        let [a, b] = [1, 2].map(|byte| MachineId::from_bytes([byte; 32]));
+        let found = of(&[(b, &[run(0..5), run(0..5)]), (a, &[run(3..8), run(20..21)])]);
+        let expected = [(0..3, vec![b]), (3..5, vec![a, b]), (5..8, vec![a]), (20..21, vec![a])];
+        assert_eq!(found, expected.map(|(positions, holders)| Stretch { positions, holders }));
+    }
+}

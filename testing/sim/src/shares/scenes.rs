@@ -1,0 +1,404 @@
+//! Placement and repair, one rule at a time. Each is judged by the archives' disks.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use blindmesh_roster::{Request, Roster, Trust};
+use blindmesh_seal::{MachineKey, Signer};
+use blindmesh_store::MemDisk;
+use blindmesh_sync::Config;
+
+use super::*;
+use crate::liar::{Liar, Lie};
+use crate::line::Line;
+use crate::machine::Machine;
+
+const ADMIN: usize = 0;
+const MINUTE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+type Holders = BTreeMap<ObjectId, BTreeSet<usize>>;
+type Outcome<T = ()> = Result<T, Violation>;
+
+fn offer(room: u64) -> Offer {
+    Offer { room: NonZeroU64::new(room), ..Offer::default() }
+}
+
+/// One admin, and then the archives and the gateways, on short links and with the usual settings.
+struct Mesh {
+    world: World,
+    gateways: Range<usize>,
+}
+
+impl Mesh {
+    fn of(copies: u8, archives: usize, gateways: usize) -> Outcome<Self> {
+        Self::on(
+            Terms { copies: Some(copies), archives: vec![(None, offer(AMPLE_ROOM)); archives] },
+            gateways,
+        )
+    }
+
+    fn on(terms: Terms, gateways: usize) -> Outcome<Self> {
+        let (mut dice, archives) = (Rng::with_seed(0), terms.archives.len());
+        let (recovery, mut machines) =
+            cast::found_on(&terms, Cast { analysts: 1, archives, gateways }, &mut dice);
+        for machine in &mut machines {
+            (machine.config, machine.line) = (Config::for_role(machine.role), Line::new(1, 1 << 24, 1 << 24));
+        }
+        let mut world = World::among(recovery, machines, dice, false);
+        (0..world.machines.len()).for_each(|machine| world.start(machine));
+        world.run_for(MINUTE / 2)?;
+        Ok(Self { world, gateways: 1 + archives..1 + archives + gateways })
+    }
+
+    fn running_archives(&self) -> Vec<usize> {
+        let is_one =
+            |&n: &usize| self.world.machines[n].role == Role::Archive && self.world.process(n).is_some();
+        (0..self.world.machines.len()).filter(is_one).collect()
+    }
+
+    fn holders(&self) -> Holders {
+        self.world.holders_among(self.running_archives())
+    }
+
+    fn keepers(&mut self, gateway: usize) -> BTreeSet<usize> {
+        let (archives, producer) = (self.running_archives(), self.world.machines[gateway].id());
+        let shares = self.world.call(self.world.process(archives[0]).unwrap(), |it, _| it.shares().clone());
+        (0..self.world.machines.len())
+            .filter(|&n| shares.is_keeper(producer, self.world.machines[n].id()))
+            .collect()
+    }
+
+    fn save(&mut self, gateway: usize, bytes: usize) -> Outcome<ObjectId> {
+        let world = &mut self.world;
+        let plaintext = Vec::from_iter(std::iter::repeat_with(|| world.dice.u8(..)).take(bytes));
+        let id = world.machines[gateway].save(std::slice::from_ref(&plaintext), &mut world.dice).unwrap()[0];
+        world.ledger.save(id, gateway, &plaintext, world.now);
+        world.nudge(gateway).map(|()| id)
+    }
+
+    /// Each gateway saves an object.
+    fn write(&mut self) -> Outcome<Vec<ObjectId>> {
+        let ids = self.gateways.clone().map(|gateway| self.save(gateway, 2000)).collect();
+        self.world.run_for(MINUTE)?;
+        ids
+    }
+
+    fn sign(&mut self, change: impl FnOnce(&Signer, &mut Roster)) -> Outcome {
+        let admin = self.world.process(ADMIN).unwrap();
+        self.world.mint_after(admin, |engine, roster| change(engine.signer(), roster))?;
+        self.world.run_for(MINUTE)
+    }
+
+    fn stop(&mut self, archives: &[usize]) -> Outcome {
+        archives.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
+        self.world.run_for(MINUTE)
+    }
+
+    fn remove(&mut self, archives: &[usize]) -> Outcome {
+        let ids = Vec::from_iter(archives.iter().map(|&n| self.world.machines[n].id()));
+        self.world.ledger.removed.extend(&ids);
+        archives.iter().try_for_each(|&archive| self.world.stop(archive, false))?;
+        let targets = ids.into_iter().map(|machine| Trust { machine, tips: [].into() }).collect();
+        self.sign(|signer, roster| _ = roster.remove(signer, targets).unwrap())
+    }
+
+    fn admit(&mut self, count: usize, offer: Offer) -> Outcome<Range<usize>> {
+        let first = self.world.machines.len();
+        let keys = Vec::from_iter(
+            (0..count).map(|_| MachineKey::generate(&mut cast::entropy(&mut self.world.dice))),
+        );
+        let request = |(key, n): (&MachineKey, usize)| {
+            let request = Request::new(
+                key,
+                Role::Archive,
+                &format!("new-{n}"),
+                Some(&format!("new-{n}:1")),
+                None,
+                None,
+            );
+            request.unwrap().offering(key, offer).unwrap()
+        };
+        let requests = Vec::from_iter(keys.iter().zip(first..).map(request));
+        self.sign(|signer, roster| _ = roster.admit(signer, &requests, false).unwrap())?;
+        for (key, n) in keys.into_iter().zip(first..) {
+            let (roster, config) =
+                (self.world.machines[ADMIN].roster.clone(), Config::for_role(Role::Archive));
+            let (signer, dice) = (Signer::new(key, roster.mesh()), &mut self.world.dice);
+            let mut machine = Machine::new(format!("new-{n}"), Role::Archive, signer, config, roster, dice);
+            machine.line = Line::new(1, 1 << 24, 1 << 24);
+            self.world.machines.push(machine);
+            self.world.start(n);
+        }
+        self.world.run_for(MINUTE).map(|()| first..first + count)
+    }
+
+    fn skip(&mut self, time: Duration) -> Outcome {
+        for archive in self.running_archives() {
+            self.world.call(self.world.process(archive).unwrap(), |engine, _| engine.let_days_pass(time));
+        }
+        self.world.run_for(MINUTE)
+    }
+
+    fn alerts(&mut self, machine: usize) -> BTreeMap<String, String> {
+        self.world.status_of(machine).alerts.into_iter().map(|it| (it.code, it.message)).collect()
+    }
+}
+
+fn copies(holders: &Holders) -> BTreeSet<usize> {
+    holders.values().map(BTreeSet::len).collect()
+}
+
+fn some(archives: &BTreeSet<usize>, count: usize) -> Vec<usize> {
+    archives.iter().copied().take(count).collect()
+}
+
+#[test]
+fn new_data_goes_to_its_keepers_across_the_sites_and_a_new_archive_moves_no_history() -> Outcome {
+    let archives = (0..9).map(|n| (Some(format!("site-{}", n % 3)), offer(AMPLE_ROOM))).collect();
+    let mut mesh = Mesh::on(Terms { copies: Some(6), archives }, 8)?;
+    let (old, _newest) = (mesh.write()?, mesh.write()?);
+    let before = mesh.holders();
+    for (id, gateway) in old.iter().zip(mesh.gateways.clone()) {
+        let keepers = mesh.keepers(gateway);
+        assert_eq!(before[id], keepers);
+        assert!((0..3).all(|site| keepers.iter().filter(|&n| n % 3 == site).count() == 2));
+    }
+    let new = mesh.admit(1, offer(10 * AMPLE_ROOM))?.start;
+    let later = mesh.write()?;
+    let after = mesh.holders();
+    assert!(old.iter().all(|id| after[id] == before[id]) && later.iter().any(|id| after[id].contains(&new)));
+    assert_eq!(mesh.alerts(ADMIN), [].into());
+    Ok(())
+}
+
+#[test]
+fn many_archives_together_repair_one_that_is_removed_wiped_or_dark_for_two_weeks() -> Outcome {
+    let mut mesh = Mesh::of(4, 10, 16)?;
+    mesh.write()?;
+    mesh.write()?;
+    let before = mesh.holders();
+    mesh.remove(&[1])?;
+    let after = mesh.holders();
+    let repairers = BTreeSet::from_iter(after.iter().flat_map(|(id, on)| on - &before[id]));
+    assert!(copies(&after) == [4].into() && repairers.len() >= 3, "{after:?}");
+
+    mesh.world.stop(2, true)?;
+    mesh.world.machines[2].disk = MemDisk::new();
+    mesh.world.start(2);
+    mesh.world.run_for(MINUTE)?;
+    assert_eq!(mesh.holders(), after);
+
+    mesh.stop(&[4])?;
+    mesh.skip(13 * DAY)?;
+    assert_eq!(copies(&mesh.holders()), [3, 4].into());
+    mesh.skip(DAY)?;
+    assert_eq!(copies(&mesh.holders()), [4].into());
+    Ok(())
+}
+
+#[test]
+fn fewer_than_three_live_copies_are_repaired_to_three_at_once_unless_sleepers_have_the_rest() -> Outcome {
+    for sleeps in [false, true] {
+        let archives = vec![(None, Offer { sleeps, ..offer(AMPLE_ROOM) }); 12];
+        let mut mesh = Mesh::on(Terms { copies: Some(4), archives }, 1)?;
+        let id = mesh.write()?[0];
+        mesh.stop(&some(&mesh.holders()[&id], 2))?;
+        if sleeps {
+            assert_eq!(copies(&mesh.holders()), [2].into());
+            assert_eq!(Vec::from_iter(mesh.alerts(ADMIN).into_keys()), ["below_three"]);
+            mesh.skip(DAY)?;
+        }
+        assert_eq!(copies(&mesh.holders()), [3].into());
+        assert_eq!(Vec::from_iter(mesh.alerts(ADMIN).into_keys()), ["holders_dark"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dark_keeper_is_passed_over_after_a_day_and_catches_up_all_the_same() -> Outcome {
+    let mut mesh = Mesh::of(5, 9, 1)?;
+    let dark = some(&mesh.keepers(mesh.gateways.start), 1);
+    mesh.stop(&dark)?;
+    mesh.write()?;
+    mesh.skip(DAY / 2)?;
+    assert_eq!(copies(&mesh.holders()), [4].into());
+    mesh.skip(DAY / 2)?;
+    assert_eq!(copies(&mesh.holders()), [5].into());
+    mesh.world.start(dark[0]);
+    mesh.world.run_for(MINUTE)?;
+    assert_eq!(copies(&mesh.holders()), [6].into());
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_does_not_take_its_turn_in_danger_is_soon_passed_over() -> Outcome {
+    let mut mesh = Mesh::of(3, 8, 1)?;
+    let id = mesh.write()?[0];
+    let (holders, producer) = (mesh.holders()[&id].clone(), mesh.world.machines[mesh.gateways.start].id());
+    let shares = mesh.world.call(mesh.world.process(1).unwrap(), |it, _| it.shares().clone());
+    let others = mesh.running_archives().into_iter().filter(|n| !holders.contains(n));
+    let next = others.min_by_key(|&n| shares.rank(producer, mesh.world.machines[n].id())).unwrap();
+    mesh.world.network.severed = holders.iter().map(|&it| (it.min(next), it.max(next))).collect();
+    mesh.world.cut(|here, there| here == next && holders.contains(&there));
+    mesh.stop(&some(&holders, 1))?;
+    mesh.world.run_for(MINUTE)?;
+    assert!(copies(&mesh.holders()) == [3].into() && !mesh.holders()[&id].contains(&next));
+    Ok(())
+}
+
+#[test]
+fn a_draining_archive_is_replaced_and_takes_nothing_new() -> Outcome {
+    let mut mesh = Mesh::of(4, 7, 6)?;
+    let old = mesh.write()?;
+    let leaving = some(&mesh.holders()[&old[0]], 1)[0];
+    let id = mesh.world.machines[leaving].id();
+    mesh.sign(|signer, roster| _ = roster.drain(signer, id, true).unwrap())?;
+    // A gateway hears of the drain as it visits.
+    mesh.gateways.clone().try_for_each(|gateway| mesh.world.nudge(gateway))?;
+    mesh.world.run_for(5 * MINUTE)?;
+    let new = mesh.write()?;
+    let holders = mesh.holders();
+    assert!(holders.values().all(|on| on.iter().filter(|&&n| n != leaving).count() == 4));
+    assert!(holders[&old[0]].contains(&leaving) && new.iter().all(|id| !holders[id].contains(&leaving)));
+    assert_eq!(mesh.world.status_of(ADMIN).shares.unwrap().short, 0);
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_is_too_small_keeps_to_its_room_and_is_healthy_even_after_a_restart() -> Outcome {
+    const ROOM: u64 = 300_000;
+    for object_bytes in [30_000, 400_000] {
+        let mut archives = vec![(None, Offer::default()); 4];
+        archives[3].1 = offer(ROOM);
+        let (mut mesh, small) = (Mesh::on(Terms { copies: None, archives }, 1)?, 4);
+        for _ in 0..900_000 / object_bytes {
+            mesh.save(mesh.gateways.start, object_bytes)?;
+            mesh.world.run_for(MINUTE / 6)?;
+        }
+        for _life in 0..2 {
+            mesh.world.run_for(12 * MINUTE)?;
+            assert!(mesh.holders().values().all(|on| on.is_superset(&[1, 2, 3].into())));
+            let (status, others) = (mesh.world.status_of(small), mesh.world.status_of(1));
+            assert!(status.objects.held * object_bytes as u64 <= ROOM);
+            assert_eq!(
+                (status.state, &status.unsure, &status.objects.digest),
+                (State::Ready, &None, &others.objects.digest)
+            );
+            assert_eq!((mesh.alerts(small), mesh.alerts(ADMIN)), Default::default());
+            mesh.world.stop(small, false)?;
+            mesh.world.start(small);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mesh_that_fills_up_says_so_in_time_and_every_object_still_gets_three_copies() -> Outcome {
+    let mut mesh = Mesh::on(Terms { copies: Some(3), archives: vec![(None, offer(1_000_000)); 6] }, 1)?;
+    let mut was_low_at = None;
+    for saved in 1..=50 {
+        mesh.save(mesh.gateways.start, 30_000)?;
+        mesh.world.run_for(MINUTE / 6)?;
+        was_low_at = was_low_at.or(mesh.alerts(ADMIN).contains_key("room_low").then_some(saved));
+    }
+    mesh.world.run_for(MINUTE)?;
+    let holders = mesh.holders();
+    assert!(holders.len() == 50 && copies(&holders).first() == Some(&3), "{holders:?}");
+    assert!(was_low_at.is_some_and(|saved| (38..48).contains(&saved)), "{was_low_at:?}");
+    assert_eq!(mesh.world.status_of(ADMIN).shares.unwrap().full_in_days, Some(0));
+    Ok(())
+}
+
+#[test]
+fn a_stolen_admins_archives_are_named_and_leave_three_copies_to_the_seasoned() -> Outcome {
+    let mut mesh = Mesh::of(5, 6, 4)?;
+    mesh.write()?;
+    mesh.skip(31 * DAY)?;
+    let thiefs = mesh.admit(5, Offer { is_fast: true, ..offer(AMPLE_ROOM << 20) })?;
+    mesh.sign(|signer, roster| _ = roster.set_copies(signer, Some(3)).unwrap())?;
+    mesh.skip(29 * DAY)?;
+    // The wait outlasts a restart.
+    (1..=6).try_for_each(|archive| mesh.world.stop(archive, false).map(|()| mesh.world.start(archive)))?;
+    mesh.world.run_for(MINUTE)?;
+    mesh.write()?;
+    assert!(mesh.holders().values().all(|on| on.iter().filter(|n| !thiefs.contains(n)).count() >= 3));
+    let alert = &mesh.alerts(ADMIN)["shares_changing"];
+    assert!(
+        alert.contains("3 copies") && thiefs.clone().all(|n| alert.contains(&format!("new-{n}"))),
+        "{alert}"
+    );
+    mesh.skip(2 * DAY)?;
+    assert_eq!((mesh.alerts(ADMIN), mesh.world.status_of(1).shares.unwrap().copies), ([].into(), Some(3)));
+    Ok(())
+}
+
+#[test]
+fn a_number_that_is_set_in_a_mesh_with_data_waits_for_thirty_days_and_deletes_nothing() -> Outcome {
+    let mut mesh = Mesh::on(Terms { copies: None, archives: vec![(None, offer(AMPLE_ROOM)); 7] }, 1)?;
+    mesh.write()?;
+    mesh.sign(|signer, roster| _ = roster.set_copies(signer, Some(3)).unwrap())?;
+    mesh.skip(29 * DAY)?;
+    mesh.write()?;
+    assert!(copies(&mesh.holders()) == [7].into() && mesh.alerts(ADMIN).contains_key("shares_changing"));
+    mesh.skip(DAY)?;
+    let id = mesh.write()?[0];
+    let mut holders = mesh.holders();
+    assert_eq!((holders.remove(&id).unwrap().len(), copies(&holders)), (3, [7].into()));
+    Ok(())
+}
+
+#[test]
+fn after_a_mass_loss_repairs_stop_at_four_copies_for_thirty_days() -> Outcome {
+    let mut mesh = Mesh::of(6, 12, 1)?;
+    let (old, _newest) = (mesh.write()?[0], mesh.write()?);
+    mesh.remove(&some(&mesh.holders()[&old], 3))?;
+    assert!(mesh.holders()[&old].len() == 4 && mesh.alerts(ADMIN).contains_key("shares_changing"));
+    mesh.skip(30 * DAY)?;
+    assert!(mesh.holders()[&old].len() == 6 && mesh.alerts(ADMIN).is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_liar_that_claims_the_future_is_named_and_keeps_nothing_from_the_keepers() -> Outcome {
+    let mut mesh = Mesh::on(Terms { copies: Some(5), archives: vec![(None, offer(5_000_000)); 8] }, 1)?;
+    let liar = *mesh.keepers(mesh.gateways.start).last().unwrap();
+    mesh.world.ledger.liars.insert(mesh.world.machines[liar].id());
+    mesh.world.liar = Some(Liar::telling(liar, Lie::InflatesClaims));
+    mesh.write()?;
+    assert!(mesh.alerts(ADMIN)["overclaim"].ends_with(&mesh.world.machines[liar].name));
+    let new = mesh.admit(1, offer(AMPLE_ROOM))?.start;
+    let id = mesh.write()?[0];
+    let holders = mesh.holders();
+    assert!(holders[&id].contains(&new) && holders[&id].iter().filter(|&&n| n != liar).count() >= 5);
+    Ok(())
+}
+
+#[test]
+fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -> Outcome {
+    let mut mesh = Mesh::of(3, 6, 1)?;
+    let gateway = mesh.gateways.start;
+    mesh.write()?;
+    let keepers = mesh.keepers(gateway);
+    let others = Vec::from_iter((1..=6).filter(|n| !keepers.contains(n)));
+    mesh.world.take_image(gateway);
+    mesh.stop(&others)?;
+    let short_side = mesh.write()?[0];
+
+    mesh.stop(&some(&keepers, 3))?;
+    others.iter().for_each(|&archive| mesh.world.start(archive));
+    mesh.world.replace_disk(gateway)?;
+    // Enough archives must answer for the gateway to send at all, so one keeper returns, with an empty disk.
+    let wiped = some(&keepers, 1)[0];
+    mesh.world.machines[wiped].disk = MemDisk::new();
+    mesh.world.start(wiped);
+    let long_side = [mesh.write()?[0], mesh.write()?[0], mesh.write()?[0]];
+    assert!(mesh.holders()[&long_side[0]].len() >= 3);
+
+    keepers.iter().for_each(|&archive| mesh.world.start(archive));
+    mesh.world.run_for(5 * MINUTE)?;
+    let holders = mesh.holders();
+    assert_eq!(holders[&short_side], holders[&long_side[0]]);
+    assert!((0..=6).all(|machine| mesh.world.status_of(machine).objects.known == 5));
+    Ok(())
+}
