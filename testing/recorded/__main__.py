@@ -23,6 +23,7 @@ def parse_options() -> argparse.Namespace:
     option("--seconds", type=float, default=90, help="of load and faults")
     option("--gateways", type=int, default=14, help="at the start; 13 at least")
     option("--archives", type=int, default=7, help="7 at least")
+    option("--copies", type=int, help="have the archives keep shares, with this many copies of each object")
     option("--laptops", type=int, default=3, help="those that are not stolen; 3 at least")
     option("--packets", action="store_true", help="real packets, on radios that lose some; needs root")
     option("--mild", action="store_true", help="only the command line, and the faults that a short run recovers from")

@@ -20,6 +20,7 @@ class Evidence(Protocol):
     hidings: dict[str, list[Event]]
     roles: dict[str, str]
     phases: dict[str, float]
+    copies: int | None  # If the archives keep shares.
 
     def check(self, ids: str, holds: object, what: str, event: Event | None = None, **more: object) -> None: ...
 

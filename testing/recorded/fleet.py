@@ -212,6 +212,7 @@ class Fleet:
     def __init__(self, root, record, program, links):
         self.root, self.record, self.program, self.links, self.machines = root, record, program, links, {}
         self.shim, self.slow, self.signers = shim.build(root / "shim.so"), {}, {}
+        self.offer: list[str] = []  # What each archive declares.
         address = links.add("outside")
         with links.inside("outside"):
             self.outside = Outside(address, record)
@@ -223,6 +224,7 @@ class Fleet:
 
     def enrol(self, admin, machines, *flags):
         requests = {m: ["--address", m.config["listen"]] if "listen" in m.config else [] for m in machines}
+        requests = {m: words + self.offer * (m.role == "archive") for m, words in requests.items()}
         enrol(admin, machines[0].role, requests, self.root / f"{machines[0].name}.ticket", *flags)
         for m in machines:
             m.configure()

@@ -103,6 +103,7 @@ class Judge:
                     self.cuts[name, before["key"]].append(w)
         self.by_id = {w["id"]: w for w in self.of["write"] if w["id"]}
         self.archives = list(self.of["mesh"][0]["roles"].values()).count("archive")
+        self.copies = self.of["mesh"][0].get("copies")
         confirm_writes(self)
 
     def covers(self, confirm, w):
@@ -488,7 +489,7 @@ class Judge:
                 self.check(
                     "P23", event["code"] == (3 if event["damage"] else 0), "`verify` is wrong about a folder", event
                 )
-        for event in self.of["refill"]:
+        for event in [] if self.copies else self.of["refill"]:  # A share is judged by the disks at the end.
             if not any(f["kind"] in ("rot", "hollow") for f in self.faults[event["who"]]) and not self.struck(
                 event["who"], event["t0"], event["t1"]
             ):
@@ -522,7 +523,7 @@ class Judge:
                 self.check("B3 B16", copies, "a replicated object is lost", w)
                 self.check(
                     "P19 B4 P15 P28",
-                    copies in (0, self.archives),
+                    not 0 < copies < min(self.copies or self.archives, self.archives),
                     "an archive lacks a replicated object at the end",
                     w,
                     lacking=[d["who"] for d in ends if id not in held["end", d["who"]]],

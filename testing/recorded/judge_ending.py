@@ -13,6 +13,10 @@ def ending(evidence: Evidence) -> None:
 
 
 def _disks(evidence: Evidence, kept: set[str]) -> None:
+    if evidence.copies:
+        copies = Counter(id for disk in last_disks(evidence) for id in disk["held"])
+        short = sorted(id for id in kept if copies[id] < min(evidence.copies, len(last_disks(evidence))))
+        return evidence.check("B4 P19", not short, "an object lacks some of its copies at the end", short=short[:3])
     for disk in last_disks(evidence):
         lacks = sorted(kept.difference(disk["held"]))
         evidence.check("B4 P19", not lacks, "an archive lacks what another holds at the end", disk, lacks=lacks[:3])
@@ -21,11 +25,14 @@ def _disks(evidence: Evidence, kept: set[str]) -> None:
 def _counts(evidence: Evidence, kept: set[str]) -> None:
     statuses = [status for status in evidence.of["status"] if status.get("occasion") == "last" and "roster" in status]
     generations = Counter(status["roster"]["generation"] for status in statuses)
+    owed = {disk["who"]: len(disk["held"]) for disk in last_disks(evidence) if evidence.copies}
     for status in statuses:
         counts = status["objects"]
         is_common = status["roster"]["generation"] == generations.most_common(1)[0][0]
         evidence.check("B5 P21", is_common, "members differ on the generation of keys", status)
         is_whole = evidence.roles[status["who"]] != "archive" or counts["held"] == len(kept)
+        if status["who"] in owed:  # A share grows afterwards, when other archives go dark.
+            is_whole = counts["held"] <= owed[status["who"]]
         is_right = counts["known"] == len(kept) and is_whole
         evidence.check("B4 P21", is_right, "a member counts other objects than the disks hold", status, kept=len(kept))
     removed = {event["target"] for event in evidence.of["admin"] if event.get("target") and event["code"] == 0}
@@ -34,10 +41,11 @@ def _counts(evidence: Evidence, kept: set[str]) -> None:
 
 
 def _listings(evidence: Evidence, kept: set[str]) -> None:
+    shares = {disk["who"]: set(disk["held"]) for disk in last_disks(evidence) if evidence.copies}
     for listing in evidence.of["list"]:
         if listing.get("occasion") == "last":
             copied = {line[1] for line in listing["lines"]}.difference(listing["uncopied"])
-            wrong = sorted(copied ^ kept)
+            wrong = sorted(copied - shares[listing["who"]] if listing["who"] in shares else copied ^ kept)
             what = "a healed mesh lists other objects than the disks hold"
             evidence.check("B4 P33", not wrong, what, listing, wrong=wrong[:3])
 
@@ -66,7 +74,7 @@ def _later_survivors(evidence: Evidence, name: str, got: Event, read: Event, kep
 def _rescues(evidence: Evidence, kept: set[str]) -> None:
     """The Python reader, with the phrase and one archive's folder, gives back every object as it was written."""
     for disk in (disk for disk in last_disks(evidence) if "recovered" in disk):
-        for id in kept:
+        for id in disk["held"] if evidence.copies else kept:
             found, known = disk["recovered"].get(id), evidence.by_id.get(id)
             name = KEY.sub("", found["name"]) if found else ""
             writes = [known] if known else evidence.writes.get(name, [])

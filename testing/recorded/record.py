@@ -15,7 +15,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 from ..fleet.disks import sh, spoil
@@ -151,6 +151,7 @@ class Run:
             "mesh",
             seed=self.options.seed,
             on=sorted(self.on),
+            copies=self.options.copies,
             roles={m.name: m.role for m in self.m.values()},
             losers=[m.name for m in self.losers],
         )
@@ -158,7 +159,10 @@ class Run:
         self.phrase = ada.call("init", "--json", "--name", "ada", must=True).lines()[0]["recovery_phrase"]
         (fleet.root / "phrase").write_text(self.phrase)
         ada.configure()
+        fleet.offer = ["--room", "1TB"] if self.options.copies else []
         fleet.enrol(ada, self.archives)
+        if self.options.copies:
+            ada.call("copies", str(self.options.copies), "--yes", "--sync-timeout", "0s", must=True)
         each(Machine.start, self.archives)
         ada.start()
         fleet.enrol(ada, [ben], "--admin")
@@ -806,7 +810,8 @@ class Run:
         laptops = {"dan": self.fleet.root / "loot"}
         if "zoe" in self.m and occasion == "end":  # That one was stolen while it ran, and has run since.
             laptops["zoe"] = self.m["zoe"].dir
-        how = "open" if occasion == "end" and m in [self.archives[0], *self.losers] else "count"
+        is_opened = self.options.copies or m in [self.archives[0], *self.losers]
+        how = "open" if occasion == "end" and is_opened else "count"
         with self.whole_folder(m) as folder:
             found = subprocess.run(
                 [sys.executable, "-m", "testing.recorded.disks", folder, self.phrase, how]
@@ -836,6 +841,7 @@ class Run:
             time.sleep(1)
             t0, all_ = self.record.now(), each(self.do.status, machines)
             pairs = [(m, s) for m, s in zip(machines, all_) if "roster" in s]
+            of_archives = [s for m, s in pairs if m.role == "archive"]
             is_calm = (
                 len(pairs) == len(machines)
                 and len({(s["roster"]["digest"], s["objects"]["digest"]) for _, s in pairs}) == 1
@@ -847,7 +853,11 @@ class Run:
                     and s["access"]["to_erase"]
                     for m, s in pairs
                 )
-                and len({s["objects"]["held"] for m, s in pairs if m.role == "archive"}) == 1
+                and (
+                    not any(s.get("shares", {"short": 1})["short"] > s["objects"]["below_three"] for s in of_archives)
+                    if self.options.copies
+                    else len({s["objects"]["held"] for s in of_archives}) == 1
+                )
                 and (occasion != "written off" or not any(s["alerts"] for m, s in pairs if m.runs))
             )
             if is_calm or time.monotonic() > deadline:
@@ -999,6 +1009,8 @@ class Run:
         # A large object whose batch never came is not held, so its loss is no damage.
         large = set().union(*each(lambda a: self.examine(a, "end", self.record.now()), self.archives))
         source = dice.choice(self.archives)
+        if self.options.copies:
+            return self.rescue_from_all(source)
         for damage in [None, *dice.choices(["flip", "zeros", "short", "gone"], k=0 if self.options.mild else 3)]:
             source.copy_to(copy := root / "rescue")
             paths = [
@@ -1035,6 +1047,17 @@ class Run:
                 was, source.dir = source.dir, copy
                 self.record.add("verify", who=source.name, **source.call("verify", limit=120).facts, **facts)
                 source.dir = was
+        self.record.add("phase", phase="done")
+
+    def rescue_from_all(self, source: Machine) -> None:
+        """No one archive has everything, if they keep shares."""
+        root = self.fleet.root
+        with ExitStack() as stack:
+            folders = [f"--from={stack.enter_context(self.whole_folder(it))}" for it in self.archives]
+            words = ["recover", "read", "--phrase-file", root / "phrase", *folders, "-o", root / "rescued"]
+            facts = source.call(*words, limit=300).facts
+        files = self.do.files_in(root / "rescued")
+        self.record.add("folder", who=source.name, way="recover read", prefix="", files=files, damage=None, **facts)
         self.record.add("phase", phase="done")
 
 

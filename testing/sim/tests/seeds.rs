@@ -137,3 +137,21 @@ fn a_certain_read_has_all_that_was_announced_across_splits_lost_disks_a_liar_and
     }
     assert!(announced > 100 && certain_reads > 200, "{announced} announced, {certain_reads} certain");
 }
+
+#[test]
+fn archives_that_keep_shares_keep_every_promise() {
+    for seed in 0..40 {
+        if let Err(violation) = blindmesh_sim::run_shares(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --shares --replay {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_read_from_archives_that_keep_shares_has_all_that_was_announced() {
+    let reads = (0..6).map(|seed| match blindmesh_sim::run_reads_of_shares(seed, false) {
+        Ok(tally) => tally.user_reads,
+        Err(violation) => panic!("seed {seed}: {violation}\nreplay it with --shares --reads --replay {seed}"),
+    });
+    assert!(reads.sum::<u64>() > 0);
+}

@@ -202,3 +202,17 @@ fn a_pin_only_warns_of_an_object_whose_one_copy_is_gone() -> Result {
     assert_eq!(analyst.output(analyst.plain_command(["get", "--stale", "gateway-0/level"]))?, b"replicated");
     Ok(())
 }
+
+#[test]
+fn a_live_archive_of_five_is_not_removed_while_another_is_dead() -> Result {
+    let mesh = Mesh::running(0, 5)?;
+    let admin = &mesh["analyst-0"];
+    mesh["archive-4"].kill();
+    wait_for(admin, "the death to be noticed", |it| it.holders.live == 4)?;
+    let refusal = admin.remove("archive-0", &["--not-stolen", "--sync-timeout", "2s"]).unwrap_err();
+    assert!(refusal.to_string().contains("archive-4"), "{refusal}");
+    for archive in ["archive-4", "archive-0"] {
+        admin.remove(archive, &["--not-stolen", "--sync-timeout", "1m"])?;
+    }
+    Ok(())
+}

@@ -6,6 +6,7 @@ mod mesh;
 mod repair;
 mod returning;
 mod rot;
+mod shares;
 mod signers;
 mod uplinks;
 

@@ -51,7 +51,10 @@ impl Stamps {
 impl Holder {
     pub fn on_fetched(&mut self, cx: &Cx, batch: BatchRef) {
         let share = u64::MAX / (cx.roster.archives().len() as u64).max(1);
-        if affinity(batch.producer, cx.me()) <= share.saturating_mul(STAMPERS) {
+        // An archive that keeps a share fetches of few producers, and few others do.
+        if cx.shares.is_partial(cx.me())
+            || affinity(batch.producer, cx.me()) <= share.saturating_mul(STAMPERS)
+        {
             self.stamps.add(cx, batch);
         }
     }

@@ -13,7 +13,6 @@ mod tab;
 
 pub use self::lifecycle::first_of_the_commonest;
 pub(crate) use self::tab::{Expense, GRACE_BYTES};
-use blindmesh_roster::Roster;
 use blindmesh_seal::MachineId;
 pub(crate) use callers::Callers;
 pub(crate) use conn::{Conn, Conns, Peer};
@@ -23,6 +22,7 @@ pub use hedge::{Penalties, UsualWait};
 pub(crate) use lifecycle::{expire, replaced_by, role_of};
 pub(crate) use sightings::Sightings;
 
+use crate::cx::Cx;
 use crate::statement::prefix;
 
 /// Ranks the archives for one producer, lowest first, the same way on every machine.
@@ -38,11 +38,12 @@ pub fn affinity(producer: MachineId, archive: MachineId) -> u64 {
 /// Ranks the archives that a producer would turn to if it lost `first`, lowest first. Those at another site
 /// come first, since a site may be lost whole. The best are the *standbys*.
 pub(crate) fn succession(
-    roster: &Roster,
+    cx: &Cx,
     producer: MachineId,
     first: MachineId,
     archive: MachineId,
-) -> (bool, u64) {
-    let site = |id| roster.machine(id).and_then(|machine| machine.site.as_deref());
-    (site(first).is_some() && site(first) == site(archive), affinity(producer, archive))
+) -> (bool, bool, u64) {
+    let site = |id| cx.roster.machine(id).and_then(|machine| machine.site.as_deref());
+    let shares_site = site(first).is_some() && site(first) == site(archive);
+    (!cx.shares.is_keeper(producer, archive), shares_site, cx.shares.rank(producer, archive))
 }

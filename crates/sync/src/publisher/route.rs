@@ -15,7 +15,7 @@ use super::referral::Referral;
 use super::watch::Backoff;
 use crate::cx::Cx;
 use crate::limits::{COPIES, DIAL_STAGGER, GATEWAY_BACKOFF, JUNIORS_PER_SYNC, SENIOR_ADDRESSES, STANDBYS};
-use crate::peers::{Penalties, affinity, role_of, succession};
+use crate::peers::{Penalties, role_of, succession};
 use crate::{ConnId, Now};
 
 /// This many failures in a row are retried at once. They are what a storm looks like.
@@ -97,8 +97,8 @@ impl Route {
     /// Lower is better.
     fn rank(&self, cx: &Cx, archive: MachineId) -> impl Ord + use<> {
         let place = match self.home.or(self.penalties.worst()) {
-            Some(last) => succession(cx.roster, cx.me(), last, archive),
-            None => (false, affinity(cx.me(), archive)),
+            Some(last) => succession(cx, cx.me(), last, archive),
+            None => (false, false, cx.shares.rank(cx.me(), archive)),
         };
         let is_out = !is_archive(cx, archive);
         let penalty = (cx.conns.tabs.is_shunned(archive), self.penalties.left(archive, cx.now));
@@ -109,7 +109,7 @@ impl Route {
     fn may_have_start_of_upload(&self, cx: &Cx, archive: MachineId) -> bool {
         let Some(home) = self.home.filter(|&home| home != archive) else { return true };
         let others = cx.roster.archives().filter(|it| it.id != home && it.address.is_some());
-        let rank = |id| (!self.referral.names(id), succession(cx.roster, cx.me(), home, id));
+        let rank = |id| (!self.referral.names(id), succession(cx, cx.me(), home, id));
         others.filter(|other| rank(other.id) < rank(archive)).count() < STANDBYS
     }
 

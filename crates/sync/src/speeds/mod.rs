@@ -84,7 +84,7 @@ impl Speeds {
         if thin.is_empty() && thin_bytes_per_s.is_none() {
             return None;
         }
-        fast.sort_by_key(|&(archive, _)| succession(cx.roster, gateway, cx.me(), archive));
+        fast.sort_by_key(|&(archive, _)| succession(cx, gateway, cx.me(), archive));
         let ourselves = thin_bytes_per_s.is_none().then(|| cx.me());
         let named = ourselves.into_iter().chain(fast.into_iter().map(|(archive, _)| archive));
         Some(Message::Refer { archives: named.take(COPIES).map(key_prefix).collect(), thin_bytes_per_s })

@@ -39,7 +39,7 @@ fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> 
     let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
     let mut dialable: Vec<_> = cx.conns.archives().filter(|(_, conn)| listens(conn.peer)).collect();
     dialable.sort_by_cached_key(|(_, conn)| {
-        (conn.is_being_checked(), conn.is_thin, succession(cx.roster, gateway, cx.me(), conn.peer))
+        (conn.is_being_checked(), conn.is_thin, succession(cx, gateway, cx.me(), conn.peer))
     });
     dialable.truncate(STANDBYS);
     if let Contents::Small { .. } = contents {

@@ -402,3 +402,36 @@ fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -
     assert!((0..=6).all(|machine| mesh.world.status_of(machine).objects.known == 5));
     Ok(())
 }
+
+#[test]
+fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_lazy_laptop_is_told() -> Outcome
+{
+    let mut mesh = Mesh::on(Terms { copies: None, archives: vec![Default::default(); 5] }, 1)?;
+    let gateway = mesh.gateways.start;
+    mesh.write()?;
+    mesh.world.take_image(gateway);
+    mesh.stop(&[ADMIN, 4, 5])?;
+    let id = mesh.write()?[0];
+    let scarce = *mesh.world.ledger.replicated.last().unwrap();
+
+    mesh.stop(&[1, 2, 3])?;
+    mesh.world.machines[3].disk = MemDisk::new();
+    (3..=5).for_each(|archive| mesh.world.start(archive));
+    mesh.world.replace_disk(gateway)?;
+    mesh.write()?;
+    assert_eq!(mesh.world.ledger.replicated.last().unwrap().positions(), scarce.positions());
+
+    // No disk has room for the other side.
+    for archive in 1..=5 {
+        mesh.world.start(archive);
+        let disk = &mesh.world.machines[archive].disk;
+        disk.set_capacity(Some(disk.files().iter().map(|(_, len)| len).sum::<u64>() + 30_000));
+        mesh.world.drive(mesh.world.process(archive).unwrap(), |engine, now| engine.set_room(now, 0))?;
+    }
+    mesh.world.start(ADMIN);
+    mesh.world.run_for(MINUTE)?;
+    let counted = mesh.world.call(mesh.world.process(1).unwrap(), |engine, now| engine.copies(now, &scarce));
+    assert_eq!((mesh.holders()[&id].len(), counted), (2, 2));
+    assert!(mesh.alerts(ADMIN)["archive_below_three"].contains("archive-0"));
+    Ok(())
+}
