@@ -45,6 +45,11 @@ impl Store {
         self.quota_left.is_none_or(|left| bytes < left)
     }
 
+    /// Whether the quota is used up, or has kept a large object out.
+    pub fn has_met_its_quota(&self) -> bool {
+        !self.is_within_quota(self.unfit.values().copied().max().unwrap_or(0))
+    }
+
     fn has_room(&self, bytes: u64) -> bool {
         // A disk that cannot say is left to refuse the write itself.
         self.owners_disk

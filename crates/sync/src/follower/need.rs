@@ -73,10 +73,7 @@ impl<'a> Ours<'a> {
         if !gaps.is_empty() {
             ours.iter().for_each(|our| gaps.remove(our.positions()));
         }
-        match self.wanted {
-            Some(wanted) => &gaps & wanted,
-            None => gaps,
-        }
+        self.wanted_of(gaps)
     }
 
     /// How many of these positions we have. Each side of a fork counts.
@@ -94,7 +91,7 @@ impl<'a> Ours<'a> {
         let mut start = run.start;
         if self.wanted.is_some() && reached > start {
             // Where we have nothing, there is no other side.
-            start = start.max(self.positions().get(&(reached - 1))?.start);
+            start = start.max(self.taken().get(&(reached - 1))?.start);
         }
         let step = (run.end - reached).max(1);
         (reached > start).then(|| Need::Fork(reached.saturating_sub(step).max(start)..reached))
@@ -106,15 +103,23 @@ impl<'a> Ours<'a> {
         parts.last().map_or(run.end, |(_, positions)| positions.start)
     }
 
-    fn positions(self) -> RangeSet<u64> {
-        self.runs().iter().map(Run::positions).collect()
+    /// The positions that we want, and at which we have something.
+    fn taken(self) -> RangeSet<u64> {
+        self.wanted_of(self.runs().iter().map(Run::positions).collect())
+    }
+
+    fn wanted_of(self, positions: RangeSet<u64>) -> RangeSet<u64> {
+        match self.wanted {
+            Some(wanted) => &positions & wanted,
+            None => positions,
+        }
     }
 
     /// Where one archive has more sides of a fork than we have, and we have any: each of its runs that could be one that we lack.
     /// [`fork`](Self::fork) cannot tell, if such a run ends beyond our share.
     pub fn unknown_sides(self, runs: &[Run]) -> Vec<(Run, Need)> {
         let lacking = Layers::at_most(runs).without(&Layers::at_most(self.runs()));
-        let lacking = &RangeSet::from_iter(lacking.bands().map(|band| band.positions())) & &self.positions();
+        let lacking = &RangeSet::from_iter(lacking.bands().map(|band| band.positions())) & &self.taken();
         let Some(&Range { start, end }) = lacking.last() else { return Vec::new() };
         let unknown =
             runs.iter().filter(|run| run.positions().contains(&(end - 1)) && self.reached(run) >= end);

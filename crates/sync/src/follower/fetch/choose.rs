@@ -237,7 +237,7 @@ impl Fetcher {
                 return Some(Choice { copies: sources.len(), need, sources });
             }
         }
-        let guess = guess_a_side(cx, producer, &claims);
+        let guess = guess_a_side(cx, view, producer, &claims);
         if guess.is_none() {
             self.settle_claims(producer);
         }
@@ -332,11 +332,11 @@ impl Fetcher {
 }
 
 /// Whoever holds a position takes every side of a fork there, since those that do not hold it count its copies by position.
-fn guess_a_side(cx: &mut Cx, producer: MachineId, claims: &[(ConnId, Run)]) -> Option<Choice> {
+fn guess_a_side(cx: &mut Cx, view: &View, producer: MachineId, claims: &[(ConnId, Run)]) -> Option<Choice> {
     let mut guesses = Vec::new();
     for claimed in claims.chunk_by(|a, b| a.0 == b.0).filter(|claimed| claimed.len() > 1 && is_partial(cx)) {
         let sides =
-            Ours::of(cx, producer).unknown_sides(&Vec::from_iter(claimed.iter().map(|&(_, run)| run)));
+            view.share.ours(cx, producer).unknown_sides(&Vec::from_iter(claimed.iter().map(|&(_, run)| run)));
         guesses.extend(sides.into_iter().map(|(run, need)| ((claimed[0].0, run), need)));
     }
     if guesses.is_empty() {

@@ -103,8 +103,9 @@ impl Memory {
         let Saved { age, copies, archives: known, lost, dark_for, .. } = &mut self.saved;
         let age = *age;
 
-        // An archive that holds nothing has nothing to protect. While all keep everything, a declaration wins no place.
-        let wait = if cx.store.stored_bytes() == 0 { Duration::ZERO } else { PROBATION };
+        // An archive that holds nothing has nothing to protect. One that has lost this file must not set about fetching everything.
+        let wait = if cx.store.stored_bytes() == 0 || known.is_empty() { Duration::ZERO } else { PROBATION };
+        // While all keep everything, a declaration wins no place.
         let wait_to_declare = if copies.in_force.is_some() { wait } else { Duration::ZERO };
         copies.observe(cx.roster.copies(), age, wait);
 

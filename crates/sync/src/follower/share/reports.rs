@@ -88,7 +88,7 @@ impl Reports {
             _ if !cx.has_room() => Fullness::Brimful,
             Some(room) if used_bytes >= room - room / KEPT_FREE => Fullness::Full,
             // Without shares it would wait for ever for what it cannot take.
-            _ if memory.copies().is_none() && has_met_too_large_an_object(cx) => Fullness::Full,
+            _ if memory.copies().is_none() && cx.store.has_met_its_quota() => Fullness::Full,
             _ => Fullness::Open,
         };
         let (bytes_a_day, copies, notices) = (memory.growth(used_bytes), memory.copies(), memory.notices(cx));
@@ -121,10 +121,6 @@ impl Reports {
 
 fn listens(cx: &Cx, machine: MachineId) -> bool {
     cx.shares.archive(machine).is_some_and(|it| it.listens)
-}
-
-fn has_met_too_large_an_object(cx: &Cx) -> bool {
-    cx.store.unfit().any(|(_, bytes)| !cx.store.is_within_quota(bytes))
 }
 
 fn is_news(fill: &Fill, told: &Fill, age: Duration) -> bool {
