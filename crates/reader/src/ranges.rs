@@ -94,8 +94,12 @@ impl Ranges {
 
     /// Sends the queries that reads are waiting for.
     pub async fn run(self: &Arc<Self>) {
-        let plan =
-            |lot| in_queries(lot).into_iter().map(|wanted| self.clone().fetch_together(wanted)).collect();
+        let plan = |lot| {
+            in_queries(lot, self.network.roster().copies().is_some())
+                .into_iter()
+                .map(|wanted| self.clone().fetch_together(wanted))
+                .collect()
+        };
         self.wanted.serve(|| coalesce::PAUSE, plan).await;
     }
 
@@ -201,8 +205,11 @@ impl Ranges {
         let Some(batch) = wanted.lock().values().next().map(|((object, _), _)| object.batch) else {
             return Some(false);
         };
-        let (archives, count, mut is_coming) =
-            (|| self.network.sources(Some(&batch)), wanted.lock().len(), None);
+        let archives = || {
+            let next = wanted.lock().values().next().map_or(batch, |((object, _), _)| object.batch);
+            self.network.sources(Some(&next))
+        };
+        let (count, mut is_coming) = (wanted.lock().len(), None);
         let ask = |archive| {
             let (wanted, asked_at) = (wanted.lock(), Instant::now());
             let slots = Vec::from_iter(wanted.keys().copied());
@@ -234,13 +241,16 @@ impl Ranges {
     }
 }
 
-/// Cuts a lot into what one query can ask for.
-fn in_queries(lot: Vec<Wanted>) -> Vec<Vec<Wanted>> {
-    let (mut queries, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+/// Cuts a lot into what one query can ask for. If archives keep shares, each producer has holders of its own.
+fn in_queries(mut lot: Vec<Wanted>, keep_shares: bool) -> Vec<Vec<Wanted>> {
+    let holders = |wanted: &Wanted| keep_shares.then_some(wanted.0.0.batch.producer);
+    lot.sort_by_key(holders);
+    let (mut queries, mut bytes) = (Vec::<Vec<Wanted>>::new(), 0);
     for wanted in lot.into_iter().filter(|(_, answer)| !answer.is_closed()) {
         let len = wanted.0.1.end - wanted.0.1.start;
         bytes += len;
-        match queries.last_mut().filter(|last| last.len() < QUERY_RANGES && bytes <= QUERY_RANGE_BYTES) {
+        let last = queries.last_mut().filter(|last| holders(&last[0]) == holders(&wanted));
+        match last.filter(|last| last.len() < QUERY_RANGES && bytes <= QUERY_RANGE_BYTES) {
             Some(last) => last.push(wanted),
             None => {
                 queries.push(vec![wanted]);

@@ -179,13 +179,18 @@ impl Capsules {
             self.open_capsules(kept.into_values().collect(), effort, &mut wanted, &mut seeds);
             capsules.retain(|capsule, _| seeds.get(*capsule).is_none());
         }
-        let missing = Vec::from_iter(capsules);
+        // If archives keep shares, each producer has holders of its own.
+        let keep_shares = self.network.roster().copies().is_some();
+        let holders = |(_, batch): &(CapsuleId, BatchRef)| keep_shares.then_some(batch.producer);
+        let mut missing = Vec::from_iter(capsules.clone());
+        missing.sort_by_key(holders);
         let fetch = |lot: &'_ [(CapsuleId, BatchRef)]| {
-            let newest = lot.last().map(|(_, newest)| *newest);
-            let archives = move || self.network.sources(newest.as_ref());
-            self.fetch_from(archives, lot.iter().map(|(capsule, _)| *capsule).collect(), effort)
+            let archives =
+                |next: Option<CapsuleId>| self.network.sources(next.and_then(|it| capsules.get(&it)));
+            self.fetch_from_holders(archives, lot.iter().map(|(capsule, _)| *capsule).collect(), effort)
         };
-        let fetches: Vec<_> = missing.chunks(QUERY_CAPSULES).map(fetch).collect();
+        let by_holders = missing.chunk_by(|a, b| holders(a) == holders(b));
+        let fetches: Vec<_> = by_holders.flat_map(|all| all.chunks(QUERY_CAPSULES)).map(fetch).collect();
         let mut fetched = stream::iter(fetches).buffer_unordered(PARALLEL_QUERIES);
         while let Some(mut more) = fetched.next().await {
             seeds.opened.append(&mut more.opened);
@@ -216,9 +221,23 @@ impl Capsules {
         capsules: Vec<CapsuleId>,
         effort: Effort<'_>,
     ) -> Seeds {
+        self.fetch_from_holders(|_| archives(), capsules, effort).await
+    }
+
+    /// The same, where `holders_of` ranks the archives for a capsule that is still wanted.
+    async fn fetch_from_holders(
+        &self,
+        holders_of: impl Fn(Option<CapsuleId>) -> Vec<MachineId>,
+        capsules: Vec<CapsuleId>,
+        effort: Effort<'_>,
+    ) -> Seeds {
         self.keyring.refresh();
         let wanted: Mutex<Wanted> = Mutex::new(capsules.into_iter().map(|capsule| (capsule, 0)).collect());
         let mut seeds = Seeds::default();
+        let archives = || {
+            let next = wanted.lock().keys().last().copied();
+            holders_of(next)
+        };
         let ask =
             |archive| self.network.ask(archive, Query::Capsules(wanted.lock().keys().copied().collect()));
         let judge = |reply| match reply {

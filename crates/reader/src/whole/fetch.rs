@@ -261,7 +261,20 @@ impl Fetcher {
                 }
                 Sources::Any { holders, roll } => {
                     let last = BatchRef { producer, first: positions.end - 1, count: 1, id: run.tip };
-                    let rank = |it: &MachineId| (!holders.contains(it), !roll.answered.contains(it));
+                    // If archives keep shares, few have these batches, and those that signed for them may have left.
+                    let is_claimed_by = |archive| {
+                        self.network
+                            .claimed(archive, producer)
+                            .iter()
+                            .any(|it| it.positions().contains(&last.first))
+                    };
+                    let archives = Vec::from_iter(self.network.roster().archives().map(|it| it.id));
+                    let likely = Vec::from_iter(
+                        archives.into_iter().filter(|&it| holders.contains(&it) || is_claimed_by(it)),
+                    );
+                    let is_best = |it| holders.contains(&it) && roll.answered.contains(&it);
+                    let rank =
+                        |it: &MachineId| (!likely.contains(it), !is_best(*it), !roll.answered.contains(it));
                     self.await_batches(&last, || self.ask_each_once(&query, &useless, rank)).await
                 }
             };
@@ -310,11 +323,11 @@ impl Fetcher {
     }
 
     /// Asks the archives in order of `rank`, but for the `useless`, until one gives batches.
-    async fn ask_each_once(
+    async fn ask_each_once<K: Ord>(
         &self,
         query: &Query,
         useless: &BTreeSet<MachineId>,
-        rank: impl Fn(&MachineId) -> (bool, bool),
+        rank: impl Fn(&MachineId) -> K,
     ) -> Heard {
         let (tried, mut heard, mut put_off) = (Mutex::new(useless.clone()), Heard::Nothing, Vec::new());
         let untried = || {

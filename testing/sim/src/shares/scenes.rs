@@ -435,3 +435,22 @@ fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_laz
     assert!(mesh.alerts(ADMIN)["archive_below_three"].contains("archive-0"));
     Ok(())
 }
+
+#[test]
+fn a_laptop_knows_a_whole_log_though_its_keepers_have_left_one_by_one() -> Outcome {
+    let mut mesh = Mesh::of(3, 9, 1)?;
+    let gateway = mesh.gateways.start;
+    for _ in 0..6 {
+        mesh.write()?;
+        let held = |mesh: &Mesh, archive| mesh.world.objects_on(archive, true).len();
+        let oldest = mesh.keepers(gateway).into_iter().max_by_key(|&it| held(&mesh, it)).unwrap();
+        let disk = &mesh.world.machines[oldest].disk;
+        disk.set_capacity(Some(disk.files().iter().map(|(_, len)| len).sum::<u64>() + 50_000));
+        mesh.world.run_for(MINUTE)?;
+    }
+    mesh.write()?;
+    let producer = mesh.world.machines[gateway].id();
+    let runs = mesh.world.call(mesh.world.process(ADMIN).unwrap(), |engine, _| engine.runs_of(producer));
+    assert_eq!(BTreeSet::from_iter(runs.iter().flat_map(|run| run.positions())).len(), 7);
+    Ok(())
+}

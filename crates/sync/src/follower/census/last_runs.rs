@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Layers, Run};
 use minicbor::{Decode, Encode};
+use rangemap::RangeSet;
 
 use super::Snapshot;
 use crate::cx::Cx;
+use crate::follower::need::depths;
 use crate::follower::{Claims, producers};
 use crate::wire::Summary;
 
@@ -43,6 +45,10 @@ impl Snapshot<'_> {
     /// A producer's runs that two archives claim, and those that two did and that nothing has taken the place of.
     pub fn last_runs(&self, producer: MachineId) -> Vec<Run> {
         let mut runs = agreed(self.claims, producer);
+        if self.roster.copies().is_some() {
+            runs.extend(staggered(self.claims, producer, &runs));
+            runs.sort_unstable();
+        }
         let Some(before) = self.lost.last_runs.runs.get(&producer).filter(|before| **before != runs) else {
             return runs;
         };
@@ -76,4 +82,17 @@ fn agreed(claims: &Claims, producer: MachineId) -> Vec<Run> {
         longer.any(|(other, others)| other.end > run.end && other.base == run.base && by.is_disjoint(others))
     };
     claimers.iter().filter(|(run, by)| !lags(run, by)).map(|(&run, _)| run).collect()
+}
+
+/// Keepers come and go one at a time, so no two of a stretch's holders need have the same run. These are the runs that
+/// reach beyond the `agreed` ones, and whose every position another archive claims too.
+fn staggered(claims: &Claims, producer: MachineId, agreed: &[Run]) -> Vec<Run> {
+    let lists = || claims.iter().filter(|(_, it)| !it.is_discounted).map(|(_, it)| it.first_hand(producer));
+    let positions = |runs: &[Run]| RangeSet::from_iter(runs.iter().map(Run::positions));
+    let claimed = depths(0..u64::MAX, lists().flat_map(positions)).into_iter();
+    let seconded = RangeSet::from_iter(claimed.filter(|&(_, by)| by >= WITNESSES).map(|(at, _)| at));
+    let is_within = |run: &Run, set: &RangeSet<u64>| set.gaps(&run.positions()).next().is_none();
+    let covered = positions(agreed);
+    let runs = lists().flatten().filter(|run| is_within(run, &seconded) && !is_within(run, &covered));
+    Vec::from_iter(BTreeSet::from_iter(runs.copied()))
 }
