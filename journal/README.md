@@ -30,6 +30,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
+| [Shares](shares.md) | Who keeps what, who repairs it, and what a thief or a liar can do about that |
 | [The roster at a start](start-check.md) | Three findings, and why the dials stay |
 | [Couriers](couriers.md) | A stick in place of the first hop |
 

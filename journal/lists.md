@@ -63,4 +63,4 @@ A restatement ends both.
 so nothing could be read, and the newcomer could never catch up. The vote had counted every archive in reach as sure. It now counts those on no list as unsure, and the old list serves until a fifth starts.
 Only the moment of a vote changes, on which the model's safety does not rest. Odd lists, and those of five or fewer, vote as before.
 
-**A hand-over of five cannot end beside a dead archive,** since a small list needs every answer, and a forced one every archive that stays. `remove` of a live one should refuse then. That is open, as H137.
+**A hand-over of five cannot end beside a dead archive,** since a small list needs every answer, and a forced one every archive that stays. So `remove` of a live one refuses then. At first it asked only whether a write could be announced in the old list, and let the removal through.

@@ -1,4 +1,4 @@
-//! Which archives keep which producer's batches. "Shares" in `docs/DESIGN.md` gives the rules.
+//! Which archives keep which producer's batches. `docs/SHARES.md` gives the rules.
 //!
 //! `order` ranks the archives for each producer, and `line` picks from that order within the limits.
 //! Nothing here depends on who is dark at the moment.

@@ -1,0 +1,71 @@
+# Shares
+
+[SHARES.md](../docs/SHARES.md) has the rules. This page has why they are so.
+
+## The problem
+
+Every archive received and kept everything. At 16.8 GB a day, an 8 TB disk at somebody's home is full in 16 months, and it then counted as dark. Ten years of a national network are 514 TB.
+More archives gave no more room, and made each write dearer.
+
+## Which rule places the copies
+
+`experiments/model/shares_model.py` plays ten years at six copies, with cameras at 100 times a gauge, disks of 0.5 to 60 TB, and uplinks of 5 to 1,000 Mbit/s. Each cell gives 420 gateways on 30 archives (the median of five seeds), and then 20,000 on 200 (one seed).
+A *pure* rule follows the roster alone, even past a full disk. A *sticky* one leaves old data where it is, and only repairs. A *volume* is 20 GB of one log. *Usable* is six datasets over the raw room, when writes stop fitting. *Moved* is in datasets.
+
+| Rule | Fullest over mean | Usable, % | Moved | Real copies | Longest list, runs | Repair of the largest, days |
+|---|---|---|---|---|---|---|
+| Pure, by producers | 5.5, 2.7 | 13, 26 | 5.6, 5.0 | 7.9, 8.2 | 411, 3,350 | 7, 9 |
+| The same, deleting | 7.2, 3.0 | 13, 32 | 7.3, 6.7 | 6.0, 6.0 | 272, 1,542 | 13, 9 |
+| Pure, by volumes | 1.9, 1.5 | 39, 46 | 5.7, 5.0 | 7.8, 8.2 | 847, 5,793 | 6, 1 |
+| The same, deleting | 1.6, 1.3 | 58, 73 | 7.7, 6.6 | 6.0, 6.0 | 804, 3,307 | 8, 1 |
+| Sticky, by volumes | 1.3, 1.2 | 76, 93 | 3.3, 2.2 | 6.2, 6.1 | 948, 8,691 | 5, 1 |
+| **Sticky, by stretches** | 1.3, 1.2 | 77, 93 | 3.2, 2.3 | 6.2, 6.1 | 605, 7,440 | 3, 1 |
+
+- Pure rules, such as Ceph's CRUSH, overfill small disks, and must delete to stay at K. Deletion is a thief's weapon, needs a compactor, and would save the chosen rule 3%.
+- Volumes, as in SeaweedFS, need a new field in batches, and gain nothing. Placing single batches would put about a million runs in a have-list.
+- Weighting by free room adds 40% to 70% to the longest list, and slows storms.
+- With 118 homes and two rented machines there are 6.5 copies, and 7.8 if nobody waits for homes that are off for the night.
+- Old archives fill first. At about 80% the model's storms drained at about half of the rate or less in the larger fleets, and one repair took 18 days. So the alert comes at 70%.
+- Erasure coding could cut old data to about two copies, but needs deletion, and a shard has no hash that its producer has signed.
+
+The model has monthly steps, one shared view, no liars and no forks. Its rates of failure are guesses.
+
+## Decisions made while building it
+
+**What is new.** A keeper must fetch every new batch whatever others claim, and must not fetch history. Positions do not say which is which: eras and priorities put logs far apart, and the newest reading overtakes a backlog.
+So a keeper writes down what was old when it became one, and wants the rest. "All that anybody claims" would let one liar claim the future. So it takes three claims.
+The last batch of each log is left out, because the first archive shows that to a wiped card, and a new keeper would have nothing to show.
+
+**One function.** `Share::wanted` gives the positions, and `Ours::gaps` and `Ours::fork` take them. Fetching, `ready`, `sync`, the refill and the alert `no_progress` all asked those two already, so none has a rule of its own.
+
+**Repair has no messages.** Everybody works out the same line, and the first few step forward. Keepers that lack a stretch stand first, so data on its way to them needs no special case. Three things did:
+
+- A stand-in at a keeper's site pushes that keeper back in the line, by the limit on sites. Another archive would then repair what the keeper is about to fetch anyway. So what the keepers could end is left to them for two minutes.
+- After its own outage an archive meets the others one by one, and for a moment everything looks scarce. So it acts only on what two reviews in a row have found.
+- A new archive has never had the list of one that is dark. If that one is near the top of the order, it stands ahead, as if it had the stretch.
+
+**Passing over.** The design passed over an archive that has a day's work queued, which takes a report of queues in bytes, and claims have no sizes. Instead one more archive steps forward each day, and the slow one goes on. They overlap only by what the slow one fetches.
+In danger, a latecomer could begin in the middle of a stretch so as not to overlap. That was dropped on paper: each fetched piece makes two stretches with new middles, and runs would multiply.
+
+**Forks.** The design had holders ask each other for the batch at the end of every overlap. No question is needed. Of two runs that overlap, one ends inside the other, and the holder of the longer finds the fork in its own index.
+It takes the short side, and its list then shows two runs over those positions. The other holder cannot tell which of them it lacks, if both end beyond its share, so it guesses, and an answer with nothing new is held against nobody.
+
+**Time.** No record has a date that can be believed, so each archive times the 30 days itself. Laptops run too seldom for that, and take the union of the archives' notices. Gateways take the roster at its word, since that only steers an upload.
+
+**Which alerts.** An alert for every unseasoned archive would never end, at two admissions a month. So it comes only if they will take over a tenth of the places. The brake on repairs takes three lost archives, since in a mesh of eight each removal is over a tenth.
+`below_three` does not wait for sleepers, though repair does: a laptop that starts at night has never heard a sleeper's list, so it could not agree with the archives.
+
+## What the simulator found
+
+`--shares` plays the usual faults on meshes with small archives. Its first 200 seeds found three faults, all in what I had thought was simple:
+
+| Seed | What happened | Now |
+|---|---|---|
+| 90 | An archive with no room left had rotted, and showed `damaged` for good. | Others replace the copy, and that ends the alert. |
+| 112 | The other side of a fork was too large for the room that was left, and the archive was never ready. | Forks go by what is wanted too. |
+| 190 | An archive had lost its file of waits, took K for a new change, and set about fetching everything for 30 days. | With no memory, it takes the roster at its word. |
+
+## A scarce side of a fork
+
+`ls` took any claim over a batch's positions for a copy, unless this node had both sides. It now places each claim as the census does. A lazy laptop has no batches to do that with. It could ask for the tips, but could not tell a fork from a twin without the batches' lists.
+The holders already know, so they say so, with the bit for `below_three` among the faults that they pass on.
