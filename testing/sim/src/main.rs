@@ -51,6 +51,9 @@ struct Args {
     /// Have the archives keep shares, and make some of them too small. It goes with `--reads` too.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums"])]
     shares: bool,
+    /// Play the usual faults among 7 to 14 archives.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
+    crowd: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -78,6 +81,8 @@ impl Args {
             blindmesh_sim::run_shares(seed, verbose)
         } else if self.reads {
             blindmesh_sim::run_reads(seed, verbose)
+        } else if self.crowd {
+            blindmesh_sim::run_crowd(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {

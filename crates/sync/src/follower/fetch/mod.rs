@@ -175,6 +175,10 @@ impl Fetcher {
         self.scope.mirrors(cx, producer)
     }
 
+    pub(super) fn set_share(&mut self, producers: BTreeSet<MachineId>) {
+        self.scope.share = producers;
+    }
+
     pub(super) fn change_scope(&mut self, cx: &mut Cx, change: impl FnOnce(&mut Scope, &Roster)) {
         change(&mut self.scope, cx.roster);
         self.pending.retain(|&producer, _| self.scope.mirrors(cx, producer));
@@ -212,6 +216,9 @@ impl Fetcher {
     }
 
     pub fn reconsider_claims_of(&mut self, cx: &mut Cx, claims: &Claims, producer: MachineId) {
+        if !self.mirrors(cx, producer) {
+            return;
+        }
         let archives: Vec<_> = claims.live_runs(producer).map(|(archive, _)| archive).collect();
         archives.into_iter().for_each(|archive| self.consider_claim(cx, claims, archive, producer));
         self.consider_offer(cx, claims, producer);

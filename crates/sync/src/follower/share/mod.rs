@@ -10,7 +10,7 @@ mod repair;
 mod reports;
 mod stretches;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -28,6 +28,7 @@ use super::need::Ours;
 use super::{Claims, producers};
 use crate::cx::Cx;
 use crate::limits::COPIES;
+use crate::news::News;
 use crate::shares::Archive;
 use crate::wire::Fullness;
 use crate::{Now, Shares};
@@ -72,6 +73,11 @@ impl Share {
         is_partial(cx).then(|| self.wanted.get(&producer).unwrap_or(&NOTHING))
     }
 
+    /// The producers of which anything is wanted.
+    pub fn producers(&self) -> BTreeSet<MachineId> {
+        self.wanted.keys().copied().collect()
+    }
+
     /// What we have of a producer, beside what we want of it.
     pub(super) fn ours<'a>(&'a self, cx: &'a Cx, producer: MachineId) -> Ours<'a> {
         Ours::of(cx, producer).wanting(self.wanted(cx, producer))
@@ -112,14 +118,14 @@ impl Share {
     }
 
     /// Works out afresh what this archive wants, if that is due. Gives the producers of which it now wants something else.
-    pub fn review(&mut self, cx: &mut Cx, claims: &Claims) -> Vec<MachineId> {
+    pub fn review(&mut self, cx: &mut Cx, claims: &Claims) -> Option<Vec<MachineId>> {
         let has_heard_all = || claims.iter().all(|(_, it)| it.is_live || it.is_dark(cx.now));
         if cx.role != Role::Archive || cx.now < self.next_review || self.reviews == 0 && !has_heard_all() {
-            return Vec::new();
+            return None;
         }
         // With no other archive's list, all history would pass for new.
         if !cx.has_quorum || claims.live() < cx.roster.archives().len().min(COPIES - 1) {
-            return Vec::new();
+            return None;
         }
         let runs: usize = claims.iter().map(|(_, it)| it.list.total_runs()).sum();
         self.next_review = cx.now + REVIEW_EVERY + REVIEW_PAUSE_PER_RUN * runs.try_into().unwrap_or(u32::MAX);
@@ -139,7 +145,7 @@ impl Share {
         }
         cx.save_state_if_changed(KEPT_FILE, &self.old);
         let before = std::mem::replace(&mut self.wanted, wanted);
-        self.wanted.iter().filter(|&(id, now)| before.get(id) != Some(now)).map(|(&id, _)| id).collect()
+        Some(self.wanted.iter().filter(|&(id, now)| before.get(id) != Some(now)).map(|(&id, _)| id).collect())
     }
 
     fn choose(
@@ -159,6 +165,10 @@ impl Share {
         let target = self.memory.target();
         let scene = Scene { cx, claims, reports: &self.reports, memory: &self.memory, producer, target };
         if let Some(repair) = scene.plan(self.repairs.remove(&producer), stretches) {
+            // Other archives' lists may be a heartbeat old. They have until the next review to say what they have.
+            if repair.has_new_turn() {
+                cx.tell(News::AskAbout(producer));
+            }
             wanted.extend(repair.ours().iter().cloned());
             self.repairs.insert(producer, repair);
         }

@@ -42,6 +42,10 @@ impl Repair {
     pub fn ours(&self) -> &RangeSet<u64> {
         &self.ours
     }
+
+    pub fn has_new_turn(&self) -> bool {
+        self.turn != self.ours
+    }
 }
 
 /// The oldest positions that still lack copies, and how often the line has moved up for them.
