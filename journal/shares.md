@@ -50,6 +50,8 @@ In danger, a latecomer could begin in the middle of a stretch so as not to overl
 **Forks.** The design had holders ask each other for the batch at the end of every overlap. No question is needed. Of two runs that overlap, one ends inside the other, and the holder of the longer finds the fork in its own index.
 It takes the short side, and its list then shows two runs over those positions. The other holder cannot tell which of them it lacks, if both end beyond its share, so it guesses, and an answer with nothing new is held against nobody.
 
+**Allowances.** I first let a repair go uncharged, since its source had been allowed to take it. But a liar takes what it likes, and with a stolen gateway could have filled every disk. So only what three archives claim is free.
+
 **Time.** No record has a date that can be believed, so each archive times the 30 days itself. Laptops run too seldom for that, and take the union of the archives' notices. Gateways take the roster at its word, since that only steers an upload.
 
 **Which alerts.** An alert for every unseasoned archive would never end, at two admissions a month. So it comes only if they will take over a tenth of the places. The brake on repairs takes three lost archives, since in a mesh of eight each removal is over a tenth.
@@ -57,12 +59,13 @@ It takes the short side, and its list then shows two runs over those positions. 
 
 ## What the simulator found
 
-`--shares` plays the usual faults on meshes with small archives. Its first 200 seeds found three faults, all in what I had thought was simple:
+`--shares` plays the usual faults on meshes with small archives. It found these, all in what I had thought was simple:
 
 | Seed | What happened | Now |
 |---|---|---|
 | 90 | An archive with no room left had rotted, and showed `damaged` for good. | Others replace the copy, and that ends the alert. |
 | 112 | The other side of a fork was too large for the room that was left, and the archive was never ready. | Forks go by what is wanted too. |
+| 22, later | A small keeper had no room for one large object, and was still open. So it held its place in the line for a day. | Such an archive is full. |
 | 190 | An archive had lost its file of waits, took K for a new change, and set about fetching everything for 30 days. | With no memory, it takes the roster at its word. |
 
 ## A scarce side of a fork

@@ -44,9 +44,9 @@ impl Follower {
         // What was replicated is always taken, or it could not be repaired. History is free. What is new
         // is charged all the same, or a producer could spend its allowance at each archive in turn.
         let was_replicated = || self.claims.was_replicated(cx, batch);
-        // A repair costs no more than its source was allowed to take.
+        // Its keepers have charged for what we only repair.
         let is_repair = self.share.is_repairing(cx, batch.producer(), batch.first());
-        if is_repair || self.claims.is_history(cx, batch) || (!self.is_caught_up && was_replicated()) {
+        if self.claims.is_history(cx, batch) || (is_repair || !self.is_caught_up) && was_replicated() {
             return Some(cost);
         }
         let fits = self.allowances.fits(cx, batch.producer(), size);

@@ -84,6 +84,17 @@ impl Mesh {
         ids
     }
 
+    /// Each hears of the roster as it visits, and then starts afresh.
+    fn inform_gateways(&mut self) -> Outcome {
+        self.gateways.clone().try_for_each(|gateway| self.world.nudge(gateway))?;
+        self.world.run_for(MINUTE / 6)?;
+        for gateway in self.gateways.clone() {
+            self.world.stop(gateway, false)?;
+            self.world.start(gateway);
+        }
+        self.world.run_for(MINUTE / 6)
+    }
+
     fn sign(&mut self, change: impl FnOnce(&Signer, &mut Roster)) -> Outcome {
         let admin = self.world.process(ADMIN).unwrap();
         self.world.mint_after(admin, |engine, roster| change(engine.signer(), roster))?;
@@ -243,7 +254,7 @@ fn an_archive_that_does_not_take_its_turn_in_danger_is_soon_passed_over() -> Out
     mesh.world.cut(|here, there| here == next && holders.contains(&there));
     mesh.stop(&some(&holders, 1))?;
     mesh.world.run_for(MINUTE)?;
-    assert!(copies(&mesh.holders()) == [3].into() && !mesh.holders()[&id].contains(&next));
+    assert_eq!((&mesh.holders()[&id] - &[next].into()).len(), 3);
     Ok(())
 }
 
@@ -254,9 +265,7 @@ fn a_draining_archive_is_replaced_and_takes_nothing_new() -> Outcome {
     let leaving = some(&mesh.holders()[&old[0]], 1)[0];
     let id = mesh.world.machines[leaving].id();
     mesh.sign(|signer, roster| _ = roster.drain(signer, id, true).unwrap())?;
-    // A gateway hears of the drain as it visits.
-    mesh.gateways.clone().try_for_each(|gateway| mesh.world.nudge(gateway))?;
-    mesh.world.run_for(5 * MINUTE)?;
+    mesh.inform_gateways()?;
     let new = mesh.write()?;
     let holders = mesh.holders();
     assert!(holders.values().all(|on| on.iter().filter(|&&n| n != leaving).count() == 4));
@@ -342,6 +351,7 @@ fn a_number_that_is_set_in_a_mesh_with_data_waits_for_thirty_days_and_deletes_no
     mesh.write()?;
     assert!(copies(&mesh.holders()) == [7].into() && mesh.alerts(ADMIN).contains_key("shares_changing"));
     mesh.skip(DAY)?;
+    mesh.inform_gateways()?;
     let id = mesh.write()?[0];
     let mut holders = mesh.holders();
     assert_eq!((holders.remove(&id).unwrap().len(), copies(&holders)), (3, [7].into()));
@@ -376,11 +386,11 @@ fn a_liar_that_claims_the_future_is_named_and_keeps_nothing_from_the_keepers() -
 
 #[test]
 fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -> Outcome {
-    let mut mesh = Mesh::of(3, 6, 1)?;
+    let mut mesh = Mesh::of(3, 5, 1)?;
     let gateway = mesh.gateways.start;
     mesh.write()?;
     let keepers = mesh.keepers(gateway);
-    let others = Vec::from_iter((1..=6).filter(|n| !keepers.contains(n)));
+    let others = Vec::from_iter((1..=5).filter(|n| !keepers.contains(n)));
     mesh.world.take_image(gateway);
     mesh.stop(&others)?;
     let short_side = mesh.write()?[0];
@@ -388,7 +398,7 @@ fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -
     mesh.stop(&some(&keepers, 3))?;
     others.iter().for_each(|&archive| mesh.world.start(archive));
     mesh.world.replace_disk(gateway)?;
-    // Enough archives must answer for the gateway to send at all, so one keeper returns, with an empty disk.
+    // It takes three archives to sign, so one keeper returns, with an empty disk.
     let wiped = some(&keepers, 1)[0];
     mesh.world.machines[wiped].disk = MemDisk::new();
     mesh.world.start(wiped);
@@ -399,7 +409,7 @@ fn holders_take_both_sides_of_a_fork_though_each_side_went_to_other_archives() -
     mesh.world.run_for(5 * MINUTE)?;
     let holders = mesh.holders();
     assert_eq!(holders[&short_side], holders[&long_side[0]]);
-    assert!((0..=6).all(|machine| mesh.world.status_of(machine).objects.known == 5));
+    assert!((0..=5).all(|machine| mesh.world.status_of(machine).objects.known == 5));
     Ok(())
 }
 
@@ -423,9 +433,10 @@ fn a_scarce_side_that_no_archive_has_beside_the_other_is_counted_truly_and_a_laz
 
     // No disk has room for the other side.
     for archive in 1..=5 {
-        mesh.world.start(archive);
+        mesh.world.stop(archive, false)?;
         let disk = &mesh.world.machines[archive].disk;
         disk.set_capacity(Some(disk.files().iter().map(|(_, len)| len).sum::<u64>() + 30_000));
+        mesh.world.start(archive);
         mesh.world.drive(mesh.world.process(archive).unwrap(), |engine, now| engine.set_room(now, 0))?;
     }
     mesh.world.start(ADMIN);

@@ -37,7 +37,7 @@ const FILE: &str = "shares";
 pub(super) struct Memory {
     saved: Saved,
     reviewed_at: Now,
-    saved_at: Now,
+    saved_at_age: Duration,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -92,7 +92,7 @@ impl Memory {
         if let Some((then_s, now_s)) = saved.clock_s.zip((cx.config.clock)()) {
             saved.age += Duration::from_secs(now_s.saturating_sub(then_s).into());
         }
-        Self { saved, reviewed_at: cx.now, saved_at: cx.now }
+        Self { saved_at_age: saved.age, saved, reviewed_at: cx.now }
     }
 
     /// Takes in the archives as the roster and their reports describe them, and changes them to what is in force here.
@@ -136,8 +136,8 @@ impl Memory {
         lost.retain(|id, at| known.contains_key(id) || age < *at + PROBATION);
 
         let has_changed = (&before.0, &before.1, before.2) != (&*copies, &*known, lost.len());
-        if has_changed || cx.now >= self.saved_at + SAVE_EVERY {
-            (self.saved.clock_s, self.saved_at) = ((cx.config.clock)(), cx.now);
+        if has_changed || age >= self.saved_at_age + SAVE_EVERY {
+            (self.saved.clock_s, self.saved_at_age) = ((cx.config.clock)(), age);
             cx.save_state(FILE, &self.saved);
         }
     }

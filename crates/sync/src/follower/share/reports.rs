@@ -87,8 +87,8 @@ impl Reports {
         let fullness = match room {
             _ if !cx.has_room() => Fullness::Brimful,
             Some(room) if used_bytes >= room - room / KEPT_FREE => Fullness::Full,
-            // Without shares it would wait for ever for what it cannot take.
-            _ if memory.copies().is_none() && cx.store.has_met_its_quota() => Fullness::Full,
+            // Otherwise it would keep its place in the line for what it cannot take.
+            _ if cx.store.has_met_its_quota() => Fullness::Full,
             _ => Fullness::Open,
         };
         let (bytes_a_day, copies, notices) = (memory.growth(used_bytes), memory.copies(), memory.notices(cx));
