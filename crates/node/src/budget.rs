@@ -2,6 +2,8 @@
 //!
 //! The count is of TCP payload, both ways. A carrier also counts packet headers, which add about 5%.
 //!
+//! Bulky files stop early, and leave a *reserve* for the small ones.
+//!
 //! The month is that of this machine's clock, until two archives agree on another. From then on it is theirs.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -27,6 +29,9 @@ const SAVE_EVERY: Duration = Duration::from_secs(3600);
 const SAVES_PER_BUDGET: u64 = 100;
 /// How often a spent budget that waits for the archives' next month asks another of them.
 const DOUBT_EVERY: Duration = Duration::from_secs(24 * 3600);
+/// The reserve is at least this share of the budget, since a flood brings more readings than the days before it.
+const LEAST_RESERVE_SHARE: u64 = 5;
+const DAYS_IN_MONTH: u64 = 31;
 const FILE: &str = "spending.json";
 /// A clock before this has not been set. A board that boots into 1970 has not been given a new budget.
 const FIRST_MONTH: &str = "2025-01";
@@ -43,6 +48,12 @@ pub struct Spending {
     /// How many bytes smaller compression made what was saved.
     #[serde(default)]
     pub spared: u64,
+    /// How much of what was spent went on files of low priority.
+    #[serde(default)]
+    pub spent_on_bulky: u64,
+    /// What all else cost in the month before.
+    #[serde(default)]
+    pub needed_last_month: u64,
     /// Whether the month is the archives', since this machine's clock was found to be wrong.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_archives: bool,
@@ -57,6 +68,27 @@ impl Spending {
         self.budget.is_some_and(|budget| self.spent >= budget)
     }
 
+    /// How much may have been spent before bulky files stop. What that leaves is half as much again as the rest of the
+    /// month needs, at this month's pace or the last's. It goes by whole days, so that they do not stop and go all day.
+    fn bulky_limit(&self, now: SystemTime) -> Option<u64> {
+        let budget = self.budget?;
+        // A clock that has the wrong month tells no day either, so most of the month may be left.
+        let day = day_of(now).filter(|_| month_of(now) == self.month);
+        let (days_gone, days_left) =
+            day.map_or((DAYS_IN_MONTH / 2, DAYS_IN_MONTH), |day| (day, DAYS_IN_MONTH + 1 - day));
+        let daily = (self.needed() / days_gone).max(self.needed_last_month / DAYS_IN_MONTH);
+        let reserve = (daily.saturating_mul(3 * days_left) / 2).max(budget / LEAST_RESERVE_SHARE);
+        Some(budget.saturating_sub(reserve))
+    }
+
+    fn needed(&self) -> u64 {
+        self.spent.saturating_sub(self.spent_on_bulky)
+    }
+
+    fn renew(&mut self) {
+        (self.needed_last_month, self.spent, self.spent_on_bulky, self.spared) = (self.needed(), 0, 0, 0);
+    }
+
     /// Whether only the word of an archive, or of one more, can renew the budget.
     fn waits_for_archives(&self) -> bool {
         self.is_exhausted() && (self.by_archives || self.disputed.is_some())
@@ -65,7 +97,8 @@ impl Spending {
     /// An earlier month starts afresh too, or one wrong reading of 2099 would silence a gateway for good.
     fn add(&mut self, month: String, bytes: u64) {
         if !self.by_archives && month != self.month && month.as_str() >= FIRST_MONTH {
-            (self.month, self.spent, self.spared) = (month, 0, 0);
+            self.month = month;
+            self.renew();
         }
         self.spent = self.spent.saturating_add(bytes);
     }
@@ -82,7 +115,7 @@ impl Spending {
         match self.disputed.take() {
             Some((first, said)) if first != archive && said == month => {
                 if month > self.month {
-                    (self.spent, self.spared) = (0, 0);
+                    self.renew();
                 }
                 (self.month, self.by_archives) = (month, true);
                 false
@@ -109,6 +142,8 @@ struct Account {
     spending: Spending,
     /// The meter's total when it was last read.
     counted_bytes: u64,
+    /// The same for the engine's count of what it has sent of bulky files.
+    counted_bulky_bytes: u64,
     /// When another archive was last asked for the month though there was no news, since the start.
     asked_at: Option<Instant>,
 }
@@ -132,7 +167,12 @@ impl Budget {
         // A count that cannot be read starts again, which must not stop a gateway.
         let json = std::fs::read(cx.folder.data_dir().join(FILE)).unwrap_or_default();
         let spending: Spending = serde_json::from_slice(&json).unwrap_or_default();
-        let account = Mutex::new(Account { spending: spending.clone(), counted_bytes: 0, asked_at: None });
+        let account = Mutex::new(Account {
+            spending: spending.clone(),
+            counted_bytes: 0,
+            counted_bulky_bytes: 0,
+            asked_at: None,
+        });
         Self {
             meter: OnceLock::new(),
             account,
@@ -160,6 +200,13 @@ impl Budget {
         spending.add(month_of(SystemTime::now()), total - *counted_bytes);
         *counted_bytes = total;
         (spending.clone(), total)
+    }
+
+    /// Takes the engine's total.
+    pub fn count_bulky(&self, total: u64) {
+        let Account { spending, counted_bulky_bytes, .. } = &mut *self.account.lock();
+        let new_bytes = total - std::mem::replace(counted_bulky_bytes, total);
+        spending.spent_on_bulky = spending.spent_on_bulky.saturating_add(new_bytes);
     }
 
     pub fn link_status(&self, refused: u64) -> LinkStatus {
@@ -243,16 +290,25 @@ impl Budget {
     fn enforce(&self, driver: &Arc<Driver>) -> Spending {
         // The count is read under the engine's lock, so that an old one undoes nothing that a connection has found.
         driver.with_engine(|engine, now| {
+            self.count_bulky(engine.bulky_bytes_sent());
             let (spending, total) = self.count();
             let Spending { spent, budget, spared, .. } = spending;
             if let Some((meter, budget)) = self.meter.get().zip(budget) {
                 meter.set_spent_at(total.saturating_add(budget.saturating_sub(spent)));
             }
-            engine.set_link_costs(LinkCosts { spent, budget, spared });
+            // What the engine has sent may have yet to reach the meter.
+            let used = spent.max(spending.spent_on_bulky);
+            let bulky_room = spending.bulky_limit(SystemTime::now()).map(|limit| limit.saturating_sub(used));
+            engine.set_link_costs(LinkCosts { spent, budget, spared, bulky_room });
             engine.set_frugal(now, spending.is_exhausted());
             spending
         })
     }
+}
+
+fn day_of(time: SystemTime) -> Option<u64> {
+    let date = humantime::format_rfc3339_seconds(time.max(SystemTime::UNIX_EPOCH)).to_string();
+    date.get("2027-01-".len().."2027-01-31".len())?.parse().ok()
 }
 
 fn month_of(time: SystemTime) -> String {

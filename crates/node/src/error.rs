@@ -62,6 +62,14 @@ pub enum Error {
         "this machine's monthly budget is spent, so it cannot catch up: raise --monthly-budget, or wait for the month to end"
     )]
     BudgetSpent,
+    #[error(
+        "bulky files wait, since the rest of this month's budget is kept for small ones: use a courier, or raise `monthly-budget`"
+    )]
+    BudgetKept,
+    #[error(
+        "the setting `hold-back` keeps some files from the link: they leave with a courier, or once no pattern holds anything back"
+    )]
+    HeldBack,
     #[error("only an archive can have a cold store: leave out --cold-store on this machine")]
     ColdStoreOffArchive,
     #[error(

@@ -108,7 +108,7 @@ impl Known {
         if batch.producer() != self.me {
             return Ok(BTreeSet::new());
         }
-        let shift = self.driver.with_engine(|engine, _| engine.outbox_shift());
+        let shift = self.driver.with_engine(|engine, _| engine.outbox_shift(batch.priority()));
         let positions = batch.first().saturating_sub_signed(shift)..batch.end().saturating_sub_signed(shift);
         let is_listed = |at: &u64| self.from_outbox.iter().any(|run| run.contains(at));
         let mut listed: BTreeSet<_> =

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use blindmesh_store::{Disk, Error, Holdings, Outbox, QueuedIo, Result};
+use blindmesh_store::{Disk, Error, Holdings, Outbox, Outboxes, QueuedIo, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cold::Bucket;
@@ -20,7 +20,7 @@ const COLD_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct LocalStore {
     disk: Arc<dyn Disk>,
     queued_io: QueuedIo,
-    outbox: Option<Arc<Outbox>>,
+    outboxes: Option<Arc<Outboxes>>,
     bucket: Bucket,
     driver: Arc<Driver>,
 }
@@ -29,11 +29,11 @@ impl LocalStore {
     pub fn new(
         disk: Arc<dyn Disk>,
         queued_io: QueuedIo,
-        outbox: Option<Arc<Outbox>>,
+        outboxes: Option<Arc<Outboxes>>,
         bucket: Bucket,
         driver: Arc<Driver>,
     ) -> Self {
-        Self { disk, queued_io, outbox, bucket, driver }
+        Self { disk, queued_io, outboxes, bucket, driver }
     }
 
     /// The data folder, with its bucket if it has one. Any use of it may block.
@@ -46,12 +46,17 @@ impl LocalStore {
     }
 
     /// An archive has none.
-    pub fn outbox(&self) -> Option<&Arc<Outbox>> {
-        self.outbox.as_ref()
+    pub fn outboxes(&self) -> Option<&Arc<Outboxes>> {
+        self.outboxes.as_ref()
+    }
+
+    /// The sum of a count over them.
+    pub fn count_in_outboxes(&self, count: fn(&Outbox) -> u64) -> u64 {
+        self.outboxes().map_or(0, |all| all.total(count))
     }
 
     pub fn walk_outbox(&self, positions: Range<u64>) -> Option<OutboxWalk> {
-        Some(OutboxWalk::new(self.outbox.clone()?, positions))
+        Some(OutboxWalk::new(self.outboxes()?.iter(), positions))
     }
 
     /// Looks at the store under the engine's lock. Every connection waits meanwhile, so be brief.

@@ -108,7 +108,7 @@ impl Store for ReaderHost {
     }
 
     fn outbox(&self) -> Option<Arc<Outbox>> {
-        self.store.outbox().cloned()
+        self.store.outboxes().map(|all| all.normal().clone())
     }
 
     fn keeps_all(&self) -> bool {

@@ -34,22 +34,25 @@ pub struct Verified {
 
 /// Reading the outbox checks it. What is lost there counts as damage for as long as it is unreleased.
 pub(crate) async fn outbox(
-    walk: Option<OutboxWalk>,
+    store: &LocalStore,
+    positions: std::ops::Range<u64>,
     tasks: &Tasks,
     mut progress: impl FnMut(Verified),
 ) -> Result<Verified> {
-    let Some(mut walk) = walk else { return Ok(Verified::default()) };
-    walk.outbox().forget_read_ahead();
+    let Some(outboxes) = store.outboxes() else { return Ok(Verified::default()) };
+    outboxes.iter().for_each(|outbox| outbox.forget_read_ahead());
+    let mut walk = OutboxWalk::new(outboxes.iter(), positions);
     let mut checked = 0;
     while let Some(cut) = walk.next().await? {
         checked += cut.draft.items.len() as u64;
-        if let CutBodies::Large(file) = cut.bodies {
-            let outbox = walk.outbox().clone();
+        if let CutBodies::Large(file) = cut.bodies
+            && let Some(outbox) = outboxes.at(cut.draft.first).cloned()
+        {
             if_intact(tasks.long_job(move || read_all(&outbox, &file)).await)?;
         }
-        progress(Verified { checked, damaged: walk.outbox().lost_unreleased() });
+        progress(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) });
     }
-    Ok(Verified { checked, damaged: walk.outbox().lost_unreleased() })
+    Ok(Verified { checked, damaged: outboxes.total(Outbox::lost_unreleased) })
 }
 
 /// Has the next read of each file in a folder come from the medium. The kernel's copy shows only what was meant to be written.

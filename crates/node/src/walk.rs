@@ -2,6 +2,7 @@
 //!
 //! The engine's lock is let go between steps, so a long listing holds up no connection.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -33,8 +34,8 @@ struct ProducerWalk {
 
 /// The objects that were unreleased when it began, less any that are released before it gets to them.
 pub(crate) struct OutboxWalk {
-    outbox: Arc<Outbox>,
-    positions: Range<u64>,
+    /// What is left of each outbox.
+    left: VecDeque<(Arc<Outbox>, Range<u64>)>,
 }
 
 impl StoreWalk {
@@ -85,23 +86,29 @@ impl ProducerWalk {
 }
 
 impl OutboxWalk {
-    pub fn new(outbox: Arc<Outbox>, positions: Range<u64>) -> Self {
-        Self { positions: positions.start..positions.end.min(outbox.end()), outbox }
-    }
-
-    pub fn outbox(&self) -> &Arc<Outbox> {
-        &self.outbox
+    pub fn new<'a>(outboxes: impl IntoIterator<Item = &'a Arc<Outbox>>, positions: Range<u64>) -> Self {
+        let of = |outbox: &Arc<Outbox>| {
+            (
+                outbox.clone(),
+                positions.start.max(outbox.priority().first_position())..positions.end.min(outbox.end()),
+            )
+        };
+        Self { left: outboxes.into_iter().map(of).collect() }
     }
 
     pub async fn next(&mut self) -> Result<Option<Cut>> {
-        if self.positions.is_empty() {
-            return Ok(None);
+        while let Some((outbox, positions)) = self.left.front_mut() {
+            let (outbox, Range { start, end }) = (outbox.clone(), positions.clone());
+            if start < end
+                && let Some(cut) = blocking(move || outbox.cut(start, usize::MAX)).await?
+                && cut.draft.first < end
+            {
+                positions.start = cut.positions().end;
+                return Ok(Some(cut.ending_by(end)));
+            }
+            self.left.pop_front();
         }
-        let (outbox, from) = (self.outbox.clone(), self.positions.start);
-        let (cut, end) = (blocking(move || outbox.cut(from, usize::MAX)).await?, self.positions.end);
-        let cut = cut.filter(|cut| cut.draft.first < end).map(|cut| cut.ending_by(end));
-        self.positions.start = cut.as_ref().map_or(u64::MAX, |cut| cut.positions().end);
-        Ok(cut)
+        Ok(None)
     }
 }
 

@@ -443,6 +443,7 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
         Described { id: item.id, size: size.unwrap_or_default(), label }
     });
     Arrival {
+        lead: batch.ordinal().cast_signed() - batch.first().cast_signed(),
         batch: batch.reference(),
         prev: batch.prev(),
         era: batch.era(),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, name_before_aside};
+use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, Priority, name_before_aside};
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
@@ -286,7 +286,7 @@ impl<'a> Choice<'a> {
         for doubt in known.about(&last.key.name) {
             doubts.extend(match doubt {
                 Doubt::Absent(absent)
-                    if absent.precedes((last.producer(), last.position()))
+                    if absent.precedes(last, |end| self.is_after_other_log(end))?
                         || self.is_proved_later_than(&absent)? =>
                 {
                     let is_ruled_out = self.follows(&absent)?;
@@ -310,15 +310,30 @@ impl<'a> Choice<'a> {
         let dots = Vec::from_iter(last.dot.iter().chain(last.details.unsent_dots.iter().flatten()).copied());
         let past = history.past_of(dots.iter().copied(), Follow::All);
         let reaches = |dot: Dot| history.reaches(&past, dot) || dots.iter().any(|it| it.includes(dot));
-        Ok(named.iter().all(|named| {
+        for named in named {
             let lost = named.object;
-            let is_behind = lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX);
+            let is_behind = if Priority::at(lost.position) == Priority::at(last.position()) {
+                lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX)
+            } else {
+                !lost.is_exact && !self.is_after_other_log(lost.position + 1)?
+            };
             // A disk that cannot tell which life had saved the object names a later one.
             let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
-            let is_on_its_disk = || reaches(itself) || last.dot.is_some_and(leads_to_it);
-            named.news.iter().any(|&news| reaches(news)) || !is_behind && is_on_its_disk()
-        }))
+            let is_on_its_disk = || reaches(itself) || !lost.is_exact && last.dot.is_some_and(leads_to_it);
+            let has_heard = named.news.iter().any(|&news| reaches(news));
+            if !has_heard && (is_behind || !is_on_its_disk()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether ordinals show that its disk saved it after all that another log has before `end`.
+    fn is_after_other_log(&self, end: u64) -> Result<bool> {
+        let Parts { last, snapshot, .. } = &self.parts;
+        let after = snapshot.ordinal_after(last.producer(), end)?;
+        Ok(after.and_then(|after| last.ordinal().checked_sub(after)).is_some_and(|by| by < ONE_OUTBOX))
     }
 
     /// Positions say nothing across forks and disks, but lives do. What a hole held was saved before the batch that

@@ -99,15 +99,14 @@ impl Search {
         let (from, mut last_place, mut page) = (self.below.take(), None, Vec::new());
         let visit = |object: Object| {
             // Forks share a place, and the next page begins below it.
-            let place = Some((object.key.rank, object.position()));
+            let place = Some((object.key.rank, object.ordinal()));
             if page.len() >= VERSIONS_PER_PAGE && place != last_place {
                 self.below = last_place;
                 return Ok(false);
             }
             last_place = place;
-            let renamed = self
-                .renamed
-                .take_if(|it| (it.key.rank, it.position()) == (object.key.rank, object.position()));
+            let renamed =
+                self.renamed.take_if(|it| (it.key.rank, it.ordinal()) == (object.key.rank, object.ordinal()));
             // The rows that stand in may have had this name before, and are listed once.
             let is_listed = self.picker.picks(&object, visibility) && Some(object.key.id) != self.stand_in;
             for object in is_listed.then_some(object).into_iter().chain(renamed) {
@@ -116,7 +115,7 @@ impl Search {
             Ok(true)
         };
         match from {
-            Some((rank, position)) => snapshot.versions_below(&self.name, rank, position, visit)?,
+            Some((rank, ordinal)) => snapshot.versions_below(&self.name, rank, ordinal, visit)?,
             None => snapshot.versions(&self.name, visit)?,
         }
         Ok((self, page))

@@ -1,6 +1,7 @@
 //! How soon an object is to cross the radio. A producer keeps a log for each priority.
 
 use std::fmt;
+use std::ops::{Index, IndexMut};
 
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,9 @@ impl Priority {
     /// The most urgent first. Each is at the index that is its number.
     pub const ALL: [Self; 4] = [Self::High, Self::Normal, Self::Low, Self::HeldBack];
 
+    /// The last of those.
+    pub const LEAST_URGENT: Self = Self::ALL[Self::ALL.len() - 1];
+
     /// The least position that its log can have.
     pub const fn first_position(self) -> u64 {
         let log = match self {
@@ -53,6 +57,11 @@ impl Priority {
     /// A number that only a later release knows counts as normal.
     pub(crate) fn from_number(number: u8) -> Self {
         Self::ALL.get(usize::from(number)).copied().unwrap_or_default()
+    }
+
+    /// Whether it leaves the end of a month's budget to the others.
+    pub fn spares_budget(self) -> bool {
+        self > Self::Normal
     }
 
     /// Whether it is the priority that need not be written down.
@@ -92,5 +101,45 @@ impl<'b, C> Decode<'b, C> for Priority {
 
     fn nil() -> Option<Self> {
         Some(Self::Normal)
+    }
+}
+
+/// A value for each priority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PerPriority<T>([T; Priority::ALL.len()]);
+
+impl<T> PerPriority<T> {
+    /// The most urgent first.
+    pub const fn new(values: [T; Priority::ALL.len()]) -> Self {
+        Self(values)
+    }
+
+    /// Works out each value.
+    pub fn from_fn(value: impl FnMut(Priority) -> T) -> Self {
+        Self(Priority::ALL.map(value))
+    }
+
+    /// The most urgent first.
+    pub fn values(&self) -> std::slice::Iter<'_, T> {
+        self.0.iter()
+    }
+
+    /// The same, to be changed.
+    pub fn values_mut(&mut self) -> std::slice::IterMut<'_, T> {
+        self.0.iter_mut()
+    }
+}
+
+impl<T> Index<Priority> for PerPriority<T> {
+    type Output = T;
+
+    fn index(&self, priority: Priority) -> &T {
+        &self.0[priority as usize]
+    }
+}
+
+impl<T> IndexMut<Priority> for PerPriority<T> {
+    fn index_mut(&mut self, priority: Priority) -> &mut T {
+        &mut self.0[priority as usize]
     }
 }

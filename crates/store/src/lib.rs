@@ -59,7 +59,7 @@ pub use error::{Error, Result};
 pub use index::{IndexLocation, LendThread};
 pub use large::{LargeFile, LargeWriter, VerifiedFile};
 pub use layers::{Band, Layers};
-pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Saved, SavedBody, SetAside};
+pub use outbox::{Cut, CutBodies, Outbox, OutboxCursor, Outboxes, Saved, SavedBody, SetAside};
 pub use run::{Run, Shelf};
 pub use store::files;
 #[cfg(feature = "testing")]

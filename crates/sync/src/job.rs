@@ -44,7 +44,7 @@ pub(crate) enum Outcome {
     Reread(RereadOutcome),
     /// The bodies, if they match the batch.
     Salvaged(Batch, Option<Bodies>),
-    Publisher(publisher::Finished),
+    Publisher(blindmesh_seal::Priority, publisher::Finished),
     Quorum(crate::quorum::Finished),
 }
 

@@ -74,6 +74,9 @@ pub struct Objects {
     pub digest: String,
     pub held: u64,
     pub unreplicated: u64,
+    /// Those of the unreplicated that a setting keeps from the link.
+    #[serde(default)]
+    pub held_back: u64,
     pub below_three: u64,
     pub suspect: u64,
     /// Written off on this node, and so in none of the other counts.

@@ -127,7 +127,8 @@ impl Ring {
         if role != Role::Archive {
             self.outboxes.insert(who, Arc::new(Outbox::open(disk, mesh, &mut self.entropy).unwrap()));
         }
-        let (signer, outbox) = (CAST.signers[who].clone(), self.outboxes.get(&who).cloned());
+        let (signer, outbox) =
+            (CAST.signers[who].clone(), self.outboxes.get(&who).map(|it| Arc::new(it.clone().into())));
         let entropy = Box::new(SeededEntropy::new([100 + who as u8; 32]));
         let engine = Engine::new(config, signer, self.roster.clone(), store, outbox, entropy, self.now);
         self.engines.insert(who, engine);

@@ -114,8 +114,15 @@ impl Machine {
             .inspect(Outbox::recover_trail)
             .map(Arc::new);
         let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
-        let engine =
-            Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
+        let engine = Engine::new(
+            config,
+            signer,
+            roster,
+            store,
+            outbox.clone().map(|it| Arc::new(it.into())),
+            Box::new(entropy(dice)),
+            Now::ZERO,
+        );
         self.life += 1;
         self.node = Some(Node {
             engine,

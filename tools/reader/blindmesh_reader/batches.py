@@ -58,7 +58,7 @@ class Head:
         require(flags < FLAGS_BELOW[self.version] and (self.version == 2 or flags & 24 != 16), "malformed")
         self.producer = fields.take(32)
         self.first, self.count = fields.uint(64), fields.uint(16)
-        self.end = self.first + self.count
+        self.end, self.ordinal = self.first + self.count, self.first
         require(1 <= self.count <= 1024 and self.end <= 2**62, "out-of-bounds")
         return flags
 
@@ -69,8 +69,8 @@ class Head:
         self.era = _era(fields, flags)
         self.outbox_start = self.first - fields.varint() if flags & 32 else None
         require((self.outbox_start or 0) >= 0, "out-of-bounds")
-        if flags & 64:
-            _skip_optional_fields(fields)
+        if flags & 64 and (lead := _whole_varint(_optional_fields(fields).get(4, b""))) is not None:
+            self.ordinal = (self.first + lead) % 2**61
 
 
 def read_head(mesh: bytes, data: bytes) -> Head:
@@ -123,7 +123,7 @@ def _stretches(fields: Fields) -> list[tuple[int, int]]:
 
 def _maybe_missed(fields: Fields) -> tuple[int, int, int] | None:
     is_there = fields.uint(8)
-    require(is_there < 2, "malformed")
+    require(is_there in (0, 1, 3), "malformed")
     return _missed(fields) if is_there else None
 
 
@@ -184,16 +184,24 @@ class Batch(Head):
         return chains[capsule]
 
 
-def _skip_optional_fields(fields: Fields) -> None:
+def _optional_fields(fields: Fields) -> dict[int, bytes]:
     length = fields.varint()
     require(1 <= length <= 1024, "out-of-bounds")
     optional, last = Fields(fields.take(length)), -1
+    found = {}
     while len(optional.taken()) < length:
         number = optional.varint()
         require(number > last, "malformed")
         require(number % 2 == 0, "unknown-version")
-        optional.take(optional.varint())
+        found[number] = optional.take(optional.varint())
         last = number
+    return found
+
+
+def _whole_varint(value: bytes) -> int | None:
+    """The number, if these bytes are one in its shortest form."""
+    is_one = 1 <= len(value) <= 9 and all(byte >= 128 for byte in value[:-1]) and value[-1] < 128
+    return Fields(value).varint() if is_one and (value[-1] > 0 or len(value) == 1) else None
 
 
 def _era(fields, flags):

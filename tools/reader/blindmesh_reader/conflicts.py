@@ -22,7 +22,7 @@ class History:
         }
         batches = [batch for batch in batches if batch.has_life]
         self._after = {batch.capsule[:8]: chains[batch.capsule].after for batch in batches if batch.capsule in chains}
-        self._starts = [(batch.first, batch.capsule[:8]) for batch in batches]
+        self._starts = [(batch.ordinal, batch.capsule[:8]) for batch in batches]
         self._last_dots = {it.id: (it.capsule[:8], it.first_link + len(it.items), False) for it in proved}
         saved = defaultdict(set)
         for batch in (batch for batch in proved if batch.has_life):
@@ -51,11 +51,14 @@ class History:
             return
         slack = {it.id: it.first_link - it.first for it in batches}
         gone_on_from = {it.prev for it in batches if it.prev in slack and slack[it.prev] != slack[it.id]}
-        replaced, least = [], 2**64
+        replaced, least = [], defaultdict(lambda: 2**64)
         for link, same_link in groupby(objects, key=lambda it: it[0]):
             same_link = list(same_link)
-            replaced += [(link, id, batch) for _, position, id, batch in same_link if least <= position]
-            least = min(least, *(position for _, position, _, _ in same_link))
+            replaced += [
+                (link, id, batch) for _, position, id, batch in same_link if least[_log_of(position)] <= position
+            ]
+            for _, position, _, _ in same_link:
+                least[_log_of(position)] = min(least[_log_of(position)], position)
         self._replaced |= {(life, link + 1) for link, _, _ in replaced}
         if any(id in whole_files or batch in gone_on_from for _, id, batch in replaced):
             self._split_at[life] = min(replaced[-1][0], self._split_at.get(life, 2**16))
@@ -168,3 +171,7 @@ def _is_same(one, other):
         return False
     pairs = [(ours.part.after, theirs.part.after), (ours.digest, theirs.digest)]
     return any(a is not None and a == b for a, b in pairs)
+
+
+def _log_of(position: int) -> int:
+    return position >> 56 if position >> 56 <= 3 else 0

@@ -100,7 +100,9 @@ class Places:
                     return it
                 if not it.hidden:
                     label = it.label._replace(name=end.label.name)
-                    return replace(it, label=label, position=end.position, era=end.era, dot=end.dot)
+                    return replace(
+                        it, label=label, position=end.position, ordinal=end.ordinal, era=end.era, dot=end.dot
+                    )
         return None
 
     def overlap(self, end: Part, shown: Part) -> str | None:

@@ -129,6 +129,7 @@ fn print_objects(status: &Status) -> io::Result<()> {
     let below_three = if is_running { objects.below_three } else { 0 };
     let rest = [
         (objects.unreplicated, "not yet replicated"),
+        (objects.held_back, "of those held back"),
         (below_three, "below three copies"),
         (objects.suspect, "suspect"),
     ];

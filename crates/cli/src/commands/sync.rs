@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use blindmesh_node::{Fault, Node, Role, State, Status};
+use blindmesh_node::{Fault, Node, Priority, Role, State, Status};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, status};
@@ -20,10 +20,10 @@ pub struct Args {
     /// Give up waiting after this long. A running node goes on trying
     #[arg(long, value_name = "TIME", value_parser = settings::duration)]
     pub timeout: Option<Duration>,
-    /// Set by `put --wait`.
+    /// Set by `put --wait`, to the least urgent priority of what it saved.
     #[arg(skip)]
     #[serde(default)]
-    pub follows_write: bool,
+    pub follows_write: Option<Priority>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +57,12 @@ impl Args {
         })?;
         drop(spinner);
         status::print(&status, context.json)?;
+        if status.objects.held_back > 0 {
+            let objects = count(status.objects.held_back, "object");
+            output::remark(format!(
+                "Held back, and so only on this machine: {objects}. `export` gives them to a courier."
+            ))?;
+        }
         // A sync does not wait for what can no longer be sent.
         ensure!(
             !status.has_alert(Fault::SavedLost),
@@ -109,22 +115,23 @@ impl Call for Args {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let timeout = self.timeout.unwrap_or(Duration::MAX);
         let sync = async {
-            if self.follows_write && node.role() == Role::Analyst {
+            if self.follows_write.is_some() && node.role() == Role::Analyst {
                 // A laptop's write is safe before the laptop has caught up, for which it gives frozen archives a while.
                 tokio::select! {
                     replicated = node.replicate() => replicated?,
                     announced = node.is_announced() => announced.map(drop)?,
                 }
                 Ok(node.status())
-            } else if self.follows_write {
-                node.replicate().await.map(|()| node.status())
+            } else if let Some(down_to) = self.follows_write {
+                node.replicate_down_to(down_to).await.map(|()| node.status())
             } else {
                 node.sync_and_report().await
             }
         };
         // A sync that ends in time has left the data safe, even if the time runs out before that is announced.
         let announcing = async {
-            let in_time = tokio::time::timeout(timeout, node.is_announced()).await;
+            let down_to = self.follows_write.unwrap_or(Priority::LEAST_URGENT);
+            let in_time = tokio::time::timeout(timeout, node.is_announced_down_to(down_to)).await;
             anyhow::Ok(in_time.unwrap_or(Ok(false))?)
         };
         let syncing = async {

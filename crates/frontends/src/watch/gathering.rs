@@ -71,13 +71,12 @@ impl Cursor {
         self.held =
             held.contains(&position).then_some(Held { parts: so_far.parts + 1, written_ns, ..so_far });
         self.mark = piece.after;
-        self.unsent_from =
-            if self.unsent_until.is_some() { self.unsent_from.min(position) } else { position };
+        self.note_unsent(position);
         self.origin = if piece.from.len == 0 { Origin::Marked } else { self.origin };
         self.is_announced = self.name == Some(name);
         self.is_arriving &= !self.is_announced;
         self.forerunner = None;
-        (self.saved, self.unsent_until) = (piece.to, Some(position + 1));
+        self.saved = piece.to;
     }
 }
 

@@ -1,9 +1,10 @@
 //! Noticing that parts which were saved are no longer in the outbox, while their files may still be here.
 
 use std::io;
+use std::ops::Range;
 
 use blindmesh_node::OutboxMarks;
-use blindmesh_seal::ONE_OUTBOX;
+use blindmesh_seal::{ONE_OUTBOX, Priority};
 
 use super::cursors::{Cursor, Cursors, Losses};
 
@@ -17,19 +18,45 @@ impl Losses {
     }
 }
 
+impl Cursor {
+    /// The stretch of each log in which it may have parts that are not replicated.
+    pub fn unsent(&self) -> impl Iterator<Item = Range<u64>> {
+        let first = self.unsent_until.map(|end| self.unsent_from..end);
+        first.into_iter().chain(self.also_unsent.iter().flatten().cloned())
+    }
+
+    pub fn note_unsent(&mut self, position: u64) {
+        let (same_log, mut others): (Vec<_>, Vec<_>) =
+            self.unsent().partition(|stretch| Priority::at(stretch.end) == Priority::at(position));
+        others.push(same_log.first().map_or(position, |stretch| stretch.start.min(position))..position + 1);
+        self.set_unsent(others);
+    }
+
+    fn set_unsent(&mut self, mut stretches: Vec<Range<u64>>) {
+        let first = stretches.pop();
+        (self.unsent_from, self.unsent_until) =
+            first.map_or((self.unsent_from, None), |it| (it.start, Some(it.end)));
+        self.also_unsent = (!stretches.is_empty()).then(|| stretches.into());
+    }
+}
+
 /// Starts over on the files whose last part this outbox never had.
 ///
 /// A folder that is copied while its node runs can get later cursors than its outbox. This must be done
 /// before anything more is saved, which would hide it.
 pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
-    let possible = outbox.released.saturating_sub(ONE_OUTBOX)..=outbox.end;
+    let is_possible = |end| {
+        outbox.around(end).is_some_and(|it| (it.start.saturating_sub(ONE_OUTBOX)..=it.end).contains(&end))
+    };
     // Held objects that were gathered meanwhile have given their positions to others.
     let held = outbox.maybe_held_from.unwrap_or(outbox.end)..outbox.end;
-    let is_gathered = |cursor: &Cursor, end: u64| end > held.start && cursor.held_among(&held).is_none();
-    let is_ahead = |cursor: &Cursor| {
-        cursor.unsent_until.is_some_and(|end| !possible.contains(&end) || is_gathered(cursor, end))
+    let is_gathered = |cursor: &Cursor, end: u64| {
+        Priority::at(end).is_normal() && end > held.start && cursor.held_among(&held).is_none()
     };
-    if cursors.update_unsent(u64::MAX, is_ahead, Cursor::start_over) > 0 {
+    let is_ahead = |cursor: &Cursor| {
+        cursor.unsent().any(|Range { end, .. }| !is_possible(end) || is_gathered(cursor, end))
+    };
+    if cursors.update_unsent(|_| true, is_ahead, Cursor::start_over) > 0 {
         cursors.sync_soon();
     }
     let (now, before) = (Losses::of(outbox), cursors.losses());
@@ -48,13 +75,16 @@ pub fn check_at_start(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<
 pub fn check(cursors: &mut Cursors, outbox: OutboxMarks) -> io::Result<()> {
     let (now, before) = (Losses::of(outbox), cursors.losses());
     if now.for_good() > before.for_good() || now.lost > before.lost {
-        cursors.update_unsent(u64::MAX, |_| true, Cursor::start_over);
+        cursors.update_unsent(|_| true, |_| true, Cursor::start_over);
     }
     // The count falls when what could not be read can be again, and the next loss must still be noticed.
     if now != before {
         cursors.set_losses(now)?;
     }
-    let note_replicated = |it: &mut Cursor| (it.unsent_until, it.earlier.may_be_unsent) = (None, false);
-    cursors.update_unsent(outbox.released, |_| true, note_replicated);
+    let note_replicated = |it: &mut Cursor| {
+        it.set_unsent(it.unsent().filter(|stretch| !outbox.is_released_through(stretch.end)).collect());
+        it.earlier.may_be_unsent &= it.unsent_until.is_some();
+    };
+    cursors.update_unsent(|end| outbox.is_released_through(end), |_| true, note_replicated);
     Ok(())
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use blindmesh_seal::{BatchRef, MachineId, RecordId, saturating_usize};
+use blindmesh_seal::{BatchRef, MachineId, Priority, RecordId, saturating_usize};
 use blindmesh_store::{Disk, LargeWriter, QueuedIo};
 use blindmesh_sync::courier::{Entry, Found, Proof, Scanner};
 use blindmesh_sync::limits::COURIER_ENTRY_BYTES;
@@ -69,7 +69,9 @@ impl CourierDir {
     pub fn drop_before(&self, producer: MachineId, position: u64) -> Result<()> {
         let is_spent = |name: &String| {
             parse(name).is_some_and(|(of, end)| {
-                of == producer && (end <= position || end > blindmesh_seal::LOSS_LOG)
+                of == producer
+                    && (end <= position && Priority::at(end) == Priority::at(position)
+                        || end > blindmesh_seal::LOSS_LOG)
             })
         };
         let mut spent = self.names()?.into_iter().filter(is_spent);

@@ -45,9 +45,9 @@ impl Courier {
             saver.gather().await;
         }
         let heads = self.dir.run(CourierDir::heads_of_receipts).await?;
-        let count_lost = || self.store.outbox().map_or(0, |outbox| outbox.lost_not_written_off());
+        let count_lost = || self.store.count_in_outboxes(Outbox::lost_not_written_off);
         let lost_before = count_lost();
-        let (cursor, letter) =
+        let (cursors, letter) =
             self.unless_embargoed(|engine, now| (engine.begin_export(now), engine.letter(&heads))).await?;
         let mut export = Export { courier: self, file, done: Exported::default() };
         // Twice, since nothing else in the file matters as much.
@@ -62,7 +62,9 @@ impl Courier {
         export.write(&letter).await?;
         export.write_proofs().await?;
         export.write_frontiers().await?;
-        export.write_outbox(cursor, enough_bytes).await?;
+        for cursor in cursors {
+            export.write_outbox(cursor, enough_bytes).await?;
+        }
         let lost = count_lost();
         if lost > 0 || lost_before > 0 {
             // This export may be what has found them, or read them after all, and then the first letter's alarm is out of date.
@@ -123,10 +125,12 @@ impl Export<'_> {
     }
 
     async fn write_outbox(&mut self, mut cursor: OutboxCursor, enough_bytes: u64) -> Result<()> {
-        let Some(outbox) = self.courier.store.outbox() else { return Ok(()) };
+        let Some(outbox) = self.courier.store.outboxes().and_then(|all| all.at(cursor.position)) else {
+            return Ok(());
+        };
         self.write_strays(outbox, enough_bytes).await?;
-        for end in self.courier.driver.with_engine(|engine, _| engine.export_ends()) {
-            let mut walk = OutboxWalk::new(outbox.clone(), cursor.position..end);
+        for end in self.courier.driver.with_engine(|engine, _| engine.export_ends(outbox.priority())) {
+            let mut walk = OutboxWalk::new([outbox], cursor.position..end);
             while self.done.bytes < enough_bytes
                 && let Some(cut) = walk.next().await?
             {

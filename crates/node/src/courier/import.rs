@@ -68,14 +68,14 @@ impl Import {
 
     /// If the disk fails, the gateway only adds a run.
     async fn join_a_run(&mut self) {
-        let outbox = self.courier.store.outbox().filter(|_| !self.crowded_ends.is_empty()).cloned();
-        if let Some(outbox) = outbox
-            && let Ok(settled) = blocking(move || outbox.settle()).await
-        {
-            self.courier
-                .driver
-                .with_engine(|engine, now| engine.join_one_of(now, &self.crowded_ends, settled));
-        }
+        let Some(outboxes) = self.courier.store.outboxes().filter(|_| !self.crowded_ends.is_empty()).cloned()
+        else {
+            return;
+        };
+        let settle =
+            move || Vec::from_iter(outboxes.iter().filter_map(|it| Some(it.settle().ok()?.position)));
+        let settled = blocking(settle).await;
+        self.courier.driver.with_engine(|engine, now| engine.join_one_of(now, &self.crowded_ends, &settled));
     }
 
     async fn take_entries(&mut self) -> Result<()> {
@@ -122,7 +122,10 @@ impl Import {
         let author = letter.is_signed().then(|| self.courier.driver.name_of(letter.author));
         self.tally.note_letter(author, records() - before, taken);
         if letter.is_signed() {
-            self.courier.dir.run(move |dir| dir.drop_before(letter.author, letter.waiting.start)).await?;
+            for (author, start) in Vec::from_iter(letter.all_waiting().map(|log| (letter.author, log.start)))
+            {
+                self.courier.dir.run(move |dir| dir.drop_before(author, start)).await?;
+            }
         }
         Ok(())
     }

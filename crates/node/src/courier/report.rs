@@ -91,7 +91,10 @@ impl Tally {
             Found::Damage(bytes) if self.damage.len() < LISTED_DAMAGE => self.damage.push(bytes.clone()),
             Found::Damage(_) => self.unlisted_damage += 1,
             Found::Entry(Entry::Letter(letter)) => {
-                self.expected = letter.waiting.end.saturating_sub(letter.waiting.start);
+                self.expected = letter
+                    .all_waiting()
+                    .map(|log| log.end.saturating_sub(log.start))
+                    .fold(0, u64::saturating_add);
             }
             Found::Entry(Entry::End { objects }) => (self.expected, self.has_end) = (*objects, true),
             Found::Entry(_) => {}

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use blindmesh_store::Outbox;
+use blindmesh_seal::{PerPriority, Priority};
+use blindmesh_store::{Outbox, Outboxes};
 
-/// How far the outbox has come, and what it has lost on the way.
+/// How far the outboxes have come, and what they have lost on the way. Positions are those of the normal one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct OutboxMarks {
     /// Each object before this position is replicated, or is counted in `lost`.
@@ -19,6 +20,17 @@ pub struct OutboxMarks {
     pub held_count: u64,
     /// See [`Outbox::maybe_held_from`].
     pub maybe_held_from: Option<u64>,
+    /// The other outboxes that there are.
+    pub others: PerPriority<Option<Unreleased>>,
+}
+
+/// What one outbox still has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unreleased {
+    /// Each of its objects before this position is replicated, or is counted as lost.
+    pub start: u64,
+    /// The position that its next object will get.
+    pub end: u64,
 }
 
 impl OutboxMarks {
@@ -34,7 +46,32 @@ impl OutboxMarks {
             unread,
             held_count: held.end - held.start,
             maybe_held_from: outbox.maybe_held_from(),
+            others: PerPriority::default(),
         }
+    }
+
+    /// The same, with those of the other priorities.
+    pub fn of_all(outboxes: &Outboxes) -> Self {
+        let mut all = Self::of(outboxes.normal());
+        for outbox in outboxes.iter().filter(|outbox| !outbox.priority().is_normal()) {
+            let Self { released, end, lost, unread, .. } = Self::of(outbox);
+            all.others[outbox.priority()] = Some(Unreleased { start: released, end });
+            (all.lost, all.unread) = (all.lost + lost, all.unread + unread);
+        }
+        all
+    }
+
+    /// What is left in the outbox that would have this position, if there is one.
+    pub fn around(&self, position: u64) -> Option<Unreleased> {
+        match Priority::at(position) {
+            Priority::Normal => Some(Unreleased { start: self.released, end: self.end }),
+            log => self.others[log],
+        }
+    }
+
+    /// Whether each object of its log before this position is replicated, or is counted in `lost`.
+    pub fn is_released_through(&self, end: u64) -> bool {
+        self.around(end).is_some_and(|unreleased| end <= unreleased.start)
     }
 
     /// The positions of the objects that are held.

@@ -15,7 +15,7 @@ use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
 pub use held::Gatherer;
-pub use marks::OutboxMarks;
+pub use marks::{OutboxMarks, Unreleased};
 pub use saver::{Saver, Saving, Tally, Unsaved};
 pub use upload::Upload;
 
@@ -53,7 +53,7 @@ pub struct Saved {
     pub size: u64,
     /// Nanoseconds since 1970. It is only information: no order rests on it.
     pub time_ns: u64,
-    /// Where it is in this machine's log.
+    /// Where it is in this machine's logs. [`Priority::at`] says in which.
     pub position: u64,
 }
 

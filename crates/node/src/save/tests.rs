@@ -37,7 +37,7 @@ async fn save_many(node: &Node, count: u32) -> Vec<Saved> {
 
 async fn capsules(node: &Node) -> BTreeSet<CapsuleId> {
     let (mut walk, mut capsules) =
-        (OutboxWalk::new(node.saver().unwrap().outbox().clone(), 0..u64::MAX), BTreeSet::new());
+        (OutboxWalk::new([node.saver().unwrap().outbox()], 0..u64::MAX), BTreeSet::new());
     while let Some(cut) = walk.next().await.unwrap() {
         capsules.insert(cut.capsule.id());
     }

@@ -117,7 +117,7 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(size);
         }
-        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority: _ } = meta;
+        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority } = meta;
         let label = Label {
             name,
             time_ns: now_ns(),
@@ -142,8 +142,9 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
+        let priority = saver.priority_of(priority, &label.name, sealed.item.size);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved })
+        Ok(Unsaved { sealed, body, saved, priority })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

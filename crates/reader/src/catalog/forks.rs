@@ -1,13 +1,13 @@
 //! Finding that a running process was copied, as a snapshot does, from what its life has published.
 //!
-//! One process gives each link to one object, and gives later positions later links. The only exception is rows that it
+//! One process gives each link to one object, and gives later positions of each log later links. The only exception is rows that it
 //! held and then *replaced*: an image of its disk may yet send those. But no batch of that life goes on from them.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
-use blindmesh_seal::{BatchId, CHAIN_LINKS, Life};
-use rusqlite::{Connection, params};
+use blindmesh_seal::{BatchId, CHAIN_LINKS, Life, Priority};
+use rusqlite::{Connection, OptionalExtension, params};
 
 use super::hashes::{self, Entry};
 use super::{Arrival, eras};
@@ -26,9 +26,14 @@ struct Stretch {
     positions: Range<u64>,
     links: Range<u32>,
     rows_from: u64,
+    lead: i64,
 }
 
 impl Stretch {
+    fn log(&self) -> Priority {
+        Priority::at(self.positions.start)
+    }
+
     /// Two batches have the same only if no link was used up between them.
     fn slack(&self) -> i128 {
         i128::from(self.links.start) - i128::from(self.positions.start)
@@ -52,7 +57,9 @@ pub(super) fn review(
     unwritten: &[Entry],
 ) -> Result<()> {
     let Some((life, link)) = arrival.link.filter(|_| story.split_at != Some(0)) else { return Ok(()) };
-    story.is_tangled = story.is_tangled || !fits_between_neighbours(db, producer, arrival, (life, link))?;
+    story.is_tangled = story.is_tangled
+        || shares_a_link(db, producer, arrival, (life, link))?
+        || !fits_between_neighbours(db, producer, arrival, (life, link))?;
     if !story.is_tangled {
         return Ok(());
     }
@@ -75,7 +82,9 @@ pub(super) fn review(
     let is_twin =
         |pair: &[Stretch]| pair[1].links.start < pair[0].links.end && pair[0].slack() != pair[1].slack();
     let has_shifted = story.split_at.is_none() && all.windows(2).any(is_twin);
-    let replaced = if has_shifted { Vec::new() } else { replaced_among(&all) };
+    all.sort_by_key(Stretch::log);
+    let logs = all.chunk_by(|one, next| one.log() == next.log());
+    let replaced = Vec::from_iter(logs.filter(|_| !has_shifted).flat_map(replaced_among));
 
     let followed: HashMap<_, _> = replaced.iter().map(|(stretch, _)| (stretch.id, stretch.slack())).collect();
     let goes_on =
@@ -85,11 +94,28 @@ pub(super) fn review(
     story.copied_at =
         replaced.iter().map(|(stretch, from)| stretch.link_at(*from)).min().filter(|_| is_copied);
     story.replaced = Vec::from_iter(replaced.iter().filter_map(|&(stretch, from)| {
-        let (positions, links) = (from..stretch.positions.end, stretch.link_at(from)..stretch.links.end);
-        Some(Replaced { life, era: eras::era_from(stretch.era)?, positions, links })
+        let [start, end] = [from, stretch.positions.end].map(|it| it.saturating_add_signed(stretch.lead));
+        let (ordinals, links) = (start..end, stretch.link_at(from)..stretch.links.end);
+        Some(Replaced { life, era: eras::era_from(stretch.era)?, ordinals, links })
     }));
     story.replaced.dedup_by(|later, earlier| earlier.absorbs(later));
     Ok(())
+}
+
+/// Whether another batch of a life that was in order has any of this one's links. It may be of another log.
+fn shares_a_link(
+    db: &Connection,
+    producer: i64,
+    arrival: &Arrival,
+    (life, link): (Life, u32),
+) -> Result<bool> {
+    let mut select = db.prepare_cached(
+        "SELECT link + count FROM batches INDEXED BY batches_by_link
+        WHERE producer = ? AND life = ? AND is_open AND link < ? AND id != ? ORDER BY link DESC LIMIT 1",
+    )?;
+    let params =
+        params![producer, life.cast_signed(), link + arrival.batch.count, arrival.batch.id.as_bytes()];
+    Ok(select.query_row(params, |row| row.get::<_, u32>(0)).optional()?.is_some_and(|end| link < end))
 }
 
 /// Whether a batch leaves a life that was in order still so. That is all that most ever cost, however they arrive.
@@ -100,9 +126,10 @@ fn fits_between_neighbours(
     (life, link): (Life, u32),
 ) -> Result<bool> {
     let (batch, key) = (&arrival.batch, (producer, life, arrival.batch.first));
-    let before = stretches(db, key, "< ?3 ORDER BY first DESC", 1)?;
+    let mut before = stretches(db, key, "< ?3 ORDER BY first DESC", 1)?;
     let mut after = stretches(db, key, ">= ?3 ORDER BY first", 2)?;
-    after.retain(|it| it.id != short(batch.id));
+    before.retain(|it| it.log() == Priority::at(batch.first));
+    after.retain(|it| it.id != short(batch.id) && it.log() == Priority::at(batch.first));
     Ok(before.iter().all(|it| it.positions.end <= batch.first && it.links.end <= link)
         && after.iter().all(|it| batch.end() <= it.positions.start && link + batch.count <= it.links.start))
 }
@@ -115,7 +142,7 @@ fn stretches(
     most: usize,
 ) -> Result<Vec<Stretch>> {
     let mut select = db.prepare_cached(&format!(
-        "SELECT number, id, prev, era, first, first + count, link, link + count, rows_from
+        "SELECT number, id, prev, era, first, first + count, link, link + count, rows_from, lead
         FROM batches INDEXED BY batches_by_life WHERE producer = ?1 AND life = ?2 AND is_open AND first {first} LIMIT ?4"
     ))?;
     let stretches = select.query_map(params![producer, life.cast_signed(), position, most], |row| {
@@ -127,6 +154,7 @@ fn stretches(
             positions: row.get(4)?..row.get(5)?,
             links: row.get(6)?..row.get(7)?,
             rows_from: row.get(8)?,
+            lead: row.get(9)?,
         })
     })?;
     Ok(stretches.collect::<Result<_, _>>()?)

@@ -106,7 +106,12 @@ fn empty() -> Result<Connection> {
 fn insert(db: &Connection, rows: &Rows) -> Result<BatchRef> {
     let [first, count, major, minor, position, item] = rows.numbers;
     let batch = BatchRef { producer: PRODUCER, first: first as u64, count: count as u32, id: BATCH };
-    let key = Key { name: rows.name.to_owned(), rank: Rank { tier: 1, major, minor }, position, id: OBJECT };
+    let key = Key {
+        name: rows.name.to_owned(),
+        rank: Rank { tier: 1, major, minor },
+        ordinal: position,
+        id: OBJECT,
+    };
     let dot = lives::dot_at(Some((0, 0)), position.wrapping_sub(first).cast_unsigned());
     let details = [rows.details, &checksum(&key, &batch, dot, rows.details)].concat();
     execute(

@@ -27,7 +27,7 @@ pub(super) fn note_batch(
     let is_new = known.is_none();
     let mut story = known.unwrap_or_default();
     story.note_capsule(arrival.capsule, Some(&arrival.after[..]).filter(|after| !after.is_empty()));
-    story.note_batch(era.id, arrival.batch.positions(), link + arrival.batch.count);
+    story.note_batch(era.id, arrival.ordinals(), link + arrival.batch.count);
     // A thief can claim any link, and cannot make an object open under one that was used before the theft.
     if arrival.is_open() {
         forks::review(db, producer, arrival, &mut story, unwritten)?;
@@ -35,12 +35,10 @@ pub(super) fn note_batch(
     if story.places.len() > 1 {
         // A disk that shifts its positions may have signed the same objects again, in another era and elsewhere.
         let mut update = db.prepare_cached(
-            "UPDATE batches SET may_have_twins = TRUE
-            WHERE producer = ? AND first >= ? AND first < ? AND life = ? AND NOT may_have_twins",
+            "UPDATE batches INDEXED BY batches_by_life SET may_have_twins = TRUE
+            WHERE producer = ? AND life = ? AND is_open AND NOT may_have_twins",
         )?;
-        for (_, positions) in &story.places {
-            update.execute(params![producer, positions.start, positions.end, life.cast_signed()])?;
-        }
+        update.execute(params![producer, life.cast_signed()])?;
     }
     let mut insert = db.prepare_cached("INSERT OR REPLACE INTO lives VALUES (?, ?, ?)")?;
     insert.execute(params![producer, life.cast_signed(), encode(life, &story)])?;

@@ -20,16 +20,16 @@ pub(crate) struct Span {
     pub name: String,
     /// See [`Rank::of_span`].
     pub rank: Rank,
-    /// The least and greatest of their positions.
+    /// The least and greatest of their ordinals.
     pub first: u64,
     pub last: u64,
 }
 
 impl Span {
-    /// Whether an object lies within its ranks and positions. It may be of another file.
+    /// Whether an object lies within its ranks and ordinals. It may be of another file.
     pub fn covers(&self, object: &Object) -> bool {
         object.key.rank.of_span() == self.rank
-            && (self.rank.era().is_none() || (self.first..=self.last).contains(&object.position()))
+            && (self.rank.era().is_none() || (self.first..=self.last).contains(&object.ordinal()))
     }
 }
 
@@ -37,7 +37,7 @@ impl Span {
 pub(super) fn note(db: &Connection, key: &Key, details: &Details) -> Result<()> {
     let Some(part) = details.part else { return Ok(()) };
     let (file, name, Rank { tier, major, minor }) = (part.file.cast_signed(), &key.name, key.rank.of_span());
-    let span = params![file, name, tier, major, minor, key.position];
+    let span = params![file, name, tier, major, minor, key.ordinal];
     let widen = "UPDATE spans SET first = min(first, ?6), last = max(last, ?6)
         WHERE file = ?1 AND name = ?2 AND tier = ?3 AND major = ?4 AND minor = ?5";
     let is_new = db.prepare_cached(widen)?.execute(span)? == 0;
@@ -105,8 +105,8 @@ impl Snapshot<'_> {
         Ok(files.collect::<Result<_, _>>()?)
     }
 
-    /// Those of them that have this name in this era, and had not gone on under another by this position.
-    pub fn keepers_that_stayed(&self, name: &str, rank: Rank, position: u64) -> Result<Vec<u64>> {
+    /// Those of them that have this name in this era, and had not gone on under another by this ordinal.
+    pub fn keepers_that_stayed(&self, name: &str, rank: Rank, ordinal: u64) -> Result<Vec<u64>> {
         let mut select = self.db.prepare_cached(
             "SELECT k.file FROM keepers k CROSS JOIN spans s
             ON (s.file, s.name, s.tier, s.major, s.minor) = (k.file, ?1, ?2, ?3, ?4)
@@ -115,7 +115,7 @@ impl Snapshot<'_> {
                 AND (o.tier, o.major, o.minor) = (?2, ?3, ?4) AND o.last > s.last AND o.last <= ?5
             )",
         )?;
-        let params = params![name, rank.tier, rank.major, rank.minor, position, name.split('/').next()];
+        let params = params![name, rank.tier, rank.major, rank.minor, ordinal, name.split('/').next()];
         let files = select.query_map(params, |row| row.get(0).map(i64::cast_unsigned))?;
         Ok(files.collect::<Result<_, _>>()?)
     }
@@ -132,13 +132,13 @@ impl Snapshot<'_> {
         &self,
         name: &str,
         Rank { tier, major, minor }: Rank,
-        position: u64,
+        ordinal: u64,
     ) -> Result<Option<u64>> {
         let select =
-            "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, position) > (?, ?, ?, ?)
-            ORDER BY tier, major, minor, position";
+            "SELECT file FROM unknowns WHERE name = ? AND (tier, major, minor, ordinal) > (?, ?, ?, ?)
+            ORDER BY tier, major, minor, ordinal";
         let (mut select, place) =
-            (self.db.prepare_cached(select)?, params![name, tier, major, minor, position]);
+            (self.db.prepare_cached(select)?, params![name, tier, major, minor, ordinal]);
         Ok(select.query_row(place, |row| row.get(0).map(i64::cast_unsigned)).optional()?)
     }
 

@@ -52,7 +52,7 @@ impl Files<'_> {
         let (mut ends, mut files) = (self.last_of_each_era(name)?, BTreeSet::new());
         // A rotation that keeps fifty files takes each through fifty names. What precedes a trusted object is trusted too.
         for last in &ends {
-            files.extend(self.snapshot.keepers_that_stayed(name, last.key.rank, last.position())?);
+            files.extend(self.snapshot.keepers_that_stayed(name, last.key.rank, last.ordinal())?);
         }
         let keepers =
             if self.snapshot.has_overwriters(name)? { self.snapshot.keepers(name)? } else { Vec::new() };

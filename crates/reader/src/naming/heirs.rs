@@ -212,8 +212,8 @@ impl Files<'_> {
     /// Whether this part is among the last that its era has.
     fn was_live(&self, end: &Object) -> Result<bool> {
         let eras = self.snapshot.history(end.producer())?.outside(&Past::empty(Follow::All));
-        let Some(positions) = end.era().and_then(|era| eras.get(&era)) else { return Ok(false) };
-        let followers = positions.end.saturating_sub(end.position());
+        let Some(ordinals) = end.era().and_then(|era| eras.get(&era)) else { return Ok(false) };
+        let followers = ordinals.end.saturating_sub(end.ordinal());
         Ok(followers <= LAST_OBJECTS || followers <= LAST_OBJECTS_IF_GROWN && self.had_grown(end)?)
     }
 }

@@ -54,7 +54,7 @@ impl Files<'_> {
     /// The first trusted object of a name that ranks above this.
     pub fn first_above(&self, name: &str, rank: Rank) -> Result<Option<Object>> {
         let mut found = None;
-        self.snapshot.scan(&Key { rank, position: i64::MAX, ..Key::before(name) }, |it| {
+        self.snapshot.scan(&Key { rank, ordinal: i64::MAX, ..Key::before(name) }, |it| {
             let is_named = it.key.name == name;
             found = Some(it).filter(|it| is_named && self.is_trusted(it));
             Ok(is_named && found.is_none())
@@ -64,7 +64,7 @@ impl Files<'_> {
 
     /// Visits the trusted objects of a name from the start of a span to its end, for as long as `visit` says.
     pub fn each_in(&self, span: &Span, mut visit: impl FnMut(Object) -> Result<bool>) -> Result<()> {
-        let from = Key { rank: span.rank, position: span.first.cast_signed(), ..Key::before(&span.name) };
+        let from = Key { rank: span.rank, ordinal: span.first.cast_signed(), ..Key::before(&span.name) };
         self.snapshot.scan(&from, |it| {
             if it.key.name != span.name || !span.covers(&it) {
                 return Ok(false);
@@ -141,18 +141,18 @@ impl Files<'_> {
         let history = self.snapshot.history(start.producer())?;
         let is_other = |it: &Object| self.is_trusted(it) && is_wanted(it);
         let (name, mut found) = (&start.key.name, None);
-        self.snapshot.versions_below(name, start.key.rank, start.position(), |other| {
+        self.snapshot.versions_below(name, start.key.rank, start.ordinal(), |other| {
             found = Some(other).filter(|it| is_other(it) && is_later(start, it, &history));
             Ok(found.is_none())
         })?;
         let own_dot = found.as_ref().filter(|it| it.producer() == start.producer()).and_then(|it| it.dot);
         let (mut known, past) =
             (history.past_of(own_dot, Follow::All), history.past_of(start.dot, Follow::All));
-        for (era, positions) in history.between(&known, &past).into_iter().rev() {
+        for (era, ordinals) in history.between(&known, &past).into_iter().rev() {
             let rank = Rank { major: era.number.into(), minor: era.tag.into(), ..start.key.rank };
-            let end = if rank == start.key.rank { start.position() } else { positions.end };
+            let end = if rank == start.key.rank { start.ordinal() } else { ordinals.end };
             self.snapshot.versions_below(name, rank, end, |other| {
-                let is_within = other.key.rank == rank && positions.start <= other.position();
+                let is_within = other.key.rank == rank && ordinals.start <= other.ordinal();
                 if let Some(dot) = other.dot.filter(|_| is_within && is_other(&other))
                     && history.covers(&past, dot)
                     && !history.covers(&known, dot)
@@ -181,7 +181,7 @@ impl Files<'_> {
 
 /// `history` must be their machine's, if they have the same.
 fn is_later(one: &Object, other: &Object, history: &History) -> bool {
-    let ranks_above = (one.key.rank, one.position()) > (other.key.rank, other.position());
+    let ranks_above = (one.key.rank, one.ordinal()) > (other.key.rank, other.ordinal());
     let (greater, lesser) = if ranks_above { (one, other) } else { (other, one) };
     let is_reversed = one.producer() == other.producer()
         && lesser.dot != greater.dot

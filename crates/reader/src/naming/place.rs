@@ -106,7 +106,7 @@ impl Files<'_> {
     pub fn later_ends(&self, end: &Object) -> Result<Vec<Object>> {
         let Some(file) = end.key_of_file() else { return Ok(Vec::new()) };
         let (mut spans, mut ends) = (self.snapshot.spans_of(file)?, Vec::<Object>::new());
-        spans.retain(|it| it.rank != end.key.rank || it.last > end.position());
+        spans.retain(|it| it.rank != end.key.rank || it.last > end.ordinal());
         spans.sort_unstable_by_key(|it| Reverse((it.rank, it.last)));
         for span in spans {
             let Some(other) = self.last_in(&span)? else { continue };
@@ -181,7 +181,7 @@ impl Files<'_> {
                 && next.marks.zip(part.marks).is_none_or(|(next, part)| next.before == part.after);
             // Each renaming leaves an empty part at one offset, and the last of them is wanted.
             let is_empty = it.details.size == 0 && it.part_end() == Some(next.offset);
-            let place = |it: &Object| (it.key.rank, it.position());
+            let place = |it: &Object| (it.key.rank, it.ordinal());
             let is_better = rows.as_ref().is_none_or(|known| is_empty && place(known) < place(&it));
             if is_before && is_better && self.is_trusted(&it) {
                 if self.visibility.is_retracted(&it) {

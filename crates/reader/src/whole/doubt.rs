@@ -5,12 +5,13 @@ use std::fmt::{self, Display};
 use std::ops::Range;
 
 use blindmesh_roster::{Roster, StationName};
-use blindmesh_seal::{MachineId, ONE_OUTBOX};
+use blindmesh_seal::{MachineId, ONE_OUTBOX, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::{Certainty, Roll};
 
 use super::accounts::Named;
-use crate::{Conflict, Flaw};
+use crate::catalog::Object;
+use crate::{Conflict, Flaw, Result};
 
 /// How many archives, or doubts, a message spells out.
 const SPELLED_OUT: usize = 6;
@@ -90,7 +91,7 @@ pub struct Absent {
 struct Span {
     /// From the first that is absent to the last.
     positions: Range<u64>,
-    /// Where an outbox begins that came after this one.
+    /// Where the ordinals begin of a disk that came after this one.
     next_outbox: Option<u64>,
 }
 
@@ -302,13 +303,25 @@ impl Absent {
         (self.objects > 0).then_some(Doubt::Absent(self))
     }
 
-    /// Whether their places show that all were written before the object at this one, but for those that are named.
-    pub(crate) fn precedes(&self, (producer, position): (MachineId, u64)) -> bool {
-        let is_before = |Span { positions, next_outbox }: &Span| {
-            self.is_located && positions.end <= position && position - positions.start < ONE_OUTBOX
-                || next_outbox.is_some_and(|start| (start..start + ONE_OUTBOX).contains(&position))
-        };
-        self.successors.contains(&producer) || producer == self.producer && self.spans.iter().all(is_before)
+    /// Whether their places show that all were written before this object, but for those that are named.
+    /// `is_after` says whether it comes after all that another log has before some position.
+    pub(crate) fn precedes(&self, object: &Object, is_after: impl Fn(u64) -> Result<bool>) -> Result<bool> {
+        if object.producer() != self.producer {
+            return Ok(self.successors.contains(&object.producer()));
+        }
+        for Span { positions, next_outbox } in &self.spans {
+            let is_of_later_disk =
+                next_outbox.is_some_and(|start| (start..start + ONE_OUTBOX).contains(&object.ordinal()));
+            let is_later = if Priority::at(positions.start) == Priority::at(object.position()) {
+                positions.end <= object.position() && object.position() - positions.start < ONE_OUTBOX
+            } else {
+                is_after(positions.end)?
+            };
+            if !(is_of_later_disk || self.is_located && is_later) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

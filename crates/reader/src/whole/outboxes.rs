@@ -1,10 +1,11 @@
 //! Which of a producer's runs are of one outbox.
 //!
 //! A batch says where its outbox began. For batches that are older than that, positions that are close are taken to be of one.
+//! A disk has an outbox for each priority, and those share one count of ordinals.
 
 use std::ops::Range;
 
-use blindmesh_seal::{EraId, ONE_OUTBOX};
+use blindmesh_seal::{EraId, ONE_OUTBOX, Priority};
 use blindmesh_store::Run;
 
 use super::holes::Log;
@@ -22,16 +23,27 @@ struct Outbox {
     /// From its start, if that is known, to the end of its last run.
     positions: Range<u64>,
     last: Run,
+    /// That of its last batch, if its producer has several logs.
+    ordinal: Option<u64>,
+}
+
+impl Outbox {
+    fn shares_disk_with(&self, other: &Self) -> bool {
+        let is_near =
+            self.ordinal.zip(other.ordinal).is_some_and(|(ours, theirs)| ours.abs_diff(theirs) < ONE_OUTBOX);
+        is_near && Priority::at(self.last.start) != Priority::at(other.last.start)
+    }
 }
 
 impl Outboxes {
     /// `runs` are in order of their starts.
     pub fn of(log: &impl Log, runs: &[Run]) -> Self {
-        let start_of = |run: &Run| {
-            let batches = log.batches_at(run.end - 1);
-            batches.iter().find(|batch| batch.id() == run.tip).and_then(|tip| tip.outbox_start())
-        };
-        Self::by(runs, start_of, |run| log.last_era(run))
+        let tip_of = |run: &Run| log.batches_at(run.end - 1).into_iter().find(|batch| batch.id() == run.tip);
+        let mut outboxes = Self::by(runs, |run| tip_of(run)?.outbox_start(), |run| log.last_era(run));
+        if runs.iter().any(|run| !Priority::at(run.start).is_normal()) {
+            outboxes.all.iter_mut().for_each(|it| it.ordinal = tip_of(&it.last).map(|tip| tip.ordinal()));
+        }
+        outboxes
     }
 
     /// `start_of` gives where the outbox of a run's last batch began, and `last_era` its era.
@@ -57,7 +69,7 @@ impl Outboxes {
                 // A run that names a batch before it has at least that one behind it.
                 let before = run.start.saturating_sub(run.base.is_some().into());
                 let start = start.map_or(before, |start| start.min(before));
-                all.push(Outbox { positions: start..run.end, last: run });
+                all.push(Outbox { positions: start..run.end, last: run, ordinal: None });
                 start
             };
             if reached < run.start {
@@ -79,10 +91,12 @@ impl Outboxes {
         self.index_of(one).is_some_and(|index| self.index_of(other) == Some(index))
     }
 
-    /// Where the outbox that signed last begins, if this position is of another that has a run.
+    /// About where the ordinals begin of the disk that signed last, if this position is of another that has a run.
     pub fn present_after(&self, position: u64) -> Option<u64> {
         let (index, present) = (self.index_of(position)?, self.present?);
-        (index != present).then(|| self.all[present].positions.start)
+        let is_present = index == present || self.all[index].shares_disk_with(&self.all[present]);
+        let Outbox { positions, ordinal, .. } = &self.all[present];
+        (!is_present).then(|| ordinal.map_or(positions.start, |last| last.saturating_sub(ONE_OUTBOX / 2)))
     }
 
     /// A loss at the end of a log begins where its last run ends.

@@ -39,6 +39,8 @@ pub struct Missed {
     pub position: u64,
     /// What its life had saved before it, at least.
     pub after: Dot,
+    /// Whether it had the very next link. Only a disk with several logs says so: there, positions do not show what came after it.
+    pub is_exact: bool,
 }
 
 impl Missed {
@@ -86,7 +88,7 @@ impl Missed {
         }
         let life = fields.u64()?;
         let end = fields.varint()?.try_into().or(Err(Error::OutOfBounds("link")))?;
-        Ok(Self { position, after: Dot { life, end, is_heard: false } })
+        Ok(Self { position, after: Dot { life, end, is_heard: false }, is_exact: false })
     }
 }
 
@@ -134,7 +136,7 @@ impl Account {
             }
         }
         for missed in [self.last_lost, self.last_unread] {
-            out.push(missed.is_some().into());
+            out.push(missed.map_or(0, |missed| if missed.is_exact { 3 } else { 1 }));
             missed.into_iter().for_each(|missed| missed.put(&mut out));
         }
         out
@@ -173,6 +175,7 @@ fn read_missed(fields: &mut Fields) -> Result<Option<Missed>, Error> {
     match fields.u8()? {
         0 => Ok(None),
         1 => Missed::read(fields).map(Some),
+        3 => Ok(Some(Missed { is_exact: true, ..Missed::read(fields)? })),
         _ => Err(Error::Malformed("account")),
     }
 }

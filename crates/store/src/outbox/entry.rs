@@ -5,12 +5,12 @@
 //! spacer   zeros between those two, so that no bad sector has both
 //! spent    zeros in place of a capsule that nothing needs, in a log that is set aside
 //! object   position (8) | capsule's offset (8) and length (4) | link (4) | id (32) | size (8)
-//!          | access record (32) | label's length (2) | label | body, unless it is large
+//!          | access record (32) | label's length (2) | ordinal (8), unless that is its position | label | body, unless it is large
 //! commit   the position after a group of objects (8)
 //! hold     the same, after a group that is held
 //! ```
 //!
-//! The top bit of a label's length is set unless the label is of version 1.
+//! The top bit of a label's length is set unless the label is of version 1. The next bit is set if an ordinal follows.
 //!
 //! The commit record is how a restart tells a last object that rotted from one that was never written.
 
@@ -34,6 +34,7 @@ pub const SPENT: u8 = 6;
 pub const SPACER_BYTES: usize = 4096;
 
 const NEW_LABEL: u16 = 1 << 15;
+const HAS_ORDINAL: u16 = 1 << 14;
 
 const OBJECT_FIELDS_BYTES: usize = 8 + 8 + 4 + 4 + 32 + 8 + AccessRecord::BYTES + 2;
 /// No object takes less of a log than this.
@@ -49,6 +50,7 @@ pub struct CapsulePlace {
 /// An object, as read back.
 pub struct Entry {
     pub position: u64,
+    pub ordinal: u64,
     pub capsule: CapsulePlace,
     pub link: u32,
     pub record: AccessRecord,
@@ -80,8 +82,14 @@ fn fits_a_batch(item: &OwnedItem, link: u32) -> bool {
         && link < MAX_LINKS
 }
 
-pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, body }: &Saved) -> Vec<u8> {
-    let mut out = Vec::with_capacity(OBJECT_FIELDS_BYTES + item.label.len() + body.inline().len());
+pub fn encode(
+    position: u64,
+    ordinal: u64,
+    capsule: CapsulePlace,
+    Saved { item, link, record, body }: &Saved,
+) -> Vec<u8> {
+    let mut out =
+        Vec::with_capacity(OBJECT_FIELDS_BYTES + size_of::<u64>() + item.label.len() + body.inline().len());
     out.put_u64_le(position);
     out.put_u64_le(capsule.offset);
     out.put_u32_le(capsule.len);
@@ -90,8 +98,12 @@ pub fn encode(position: u64, capsule: CapsulePlace, Saved { item, link, record, 
     out.put_u64_le(item.size);
     out.put_slice(record.as_bytes());
     let version = if item.label_version == LabelVersion::One { 0 } else { NEW_LABEL };
+    let has_ordinal = if ordinal == position { 0 } else { HAS_ORDINAL };
     #[expect(clippy::cast_possible_truncation, reason = "a longer label does not fit a batch")]
-    out.put_u16_le(item.label.len() as u16 | version);
+    out.put_u16_le(item.label.len() as u16 | version | has_ordinal);
+    if has_ordinal != 0 {
+        out.put_u64_le(ordinal);
+    }
     out.put_slice(&item.label);
     out.put_slice(body.inline());
     out
@@ -115,11 +127,15 @@ impl Entry {
         let record = AccessRecord::from_bytes(array(&mut fields));
         let label_len = fields.get_u16_le();
         let label_version = if label_len & NEW_LABEL == 0 { LabelVersion::One } else { LabelVersion::Two };
-        let body_at = OBJECT_FIELDS_BYTES + usize::from(label_len & !NEW_LABEL);
-        let label = payload.get(OBJECT_FIELDS_BYTES..body_at)?.to_vec();
-        payload.advance(body_at);
+        payload.advance(OBJECT_FIELDS_BYTES);
+        let ordinal = match label_len & HAS_ORDINAL {
+            0 => position,
+            _ => payload.try_get_u64_le().ok().filter(|&ordinal| ordinal < MAX_POSITION)?,
+        };
+        let label = payload.get(..usize::from(label_len & !(NEW_LABEL | HAS_ORDINAL)))?.to_vec();
+        payload.advance(label.len());
         let item = OwnedItem { id, size, label, label_version };
-        Some(Self { position, capsule, link, record, item, body: payload }).filter(Self::is_sendable)
+        Some(Self { position, ordinal, capsule, link, record, item, body: payload }).filter(Self::is_sendable)
     }
 
     /// What [`check`] asked when it was saved. Signing anything else would end the process.

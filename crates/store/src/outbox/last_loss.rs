@@ -1,23 +1,28 @@
 //! Which object was the last to be lost, and which the last to be unreadable. An image of this disk may give its position
 //! to another, and readers must not take that one for it.
 
-use blindmesh_seal::{Capsule, Dot, life_of};
+use blindmesh_seal::{Capsule, Dot, Missed, life_of};
 
 use super::Outbox;
 use super::entry::{self, Entry};
 use super::scan::Scan;
 
 impl Outbox {
-    /// The greatest position that has been lost, and what that object's life had saved before it, at least.
-    pub fn last_loss(&self) -> Option<(u64, Dot)> {
+    /// The object at the greatest position that has been lost.
+    pub fn last_loss(&self) -> Option<Missed> {
         self.notes.last_loss()
     }
 
     /// Must follow each loss, while its log is still here.
     pub(super) fn note_last_loss(&self) {
-        let noted = self.last_loss().map(|(position, _)| position);
+        let noted = self.last_loss().map(|it| it.position);
         let Some(position) = self.view.lock().last_lost().filter(|&it| Some(it) > noted) else { return };
-        let (newest, last) = (self.with_trail(|trail| trail.last_own()), self.saved_through(position));
+        if let Some(after) = self.just_before(position) {
+            self.notes.set_last_loss(Missed { position, after, is_exact: true }).ok();
+            return;
+        }
+        let (newest, last) =
+            (self.with_trail(|trail| trail.last_own(self.priority)), self.saved_through(position));
         // If its capsule has rotted too, the one before that is of a life that an image may share.
         let found = self.saved_before(position).filter(|it| last.is_none_or(|last| last.life == it.life));
         let before = match (last, found) {
@@ -30,12 +35,28 @@ impl Outbox {
             // Any life of this disk tells it from an image's. The wrong one only keeps the loss once the object has come.
             _ => found.or(last.or(newest).map(|dot| Dot { end: 0, ..dot })),
         };
-        if let Some(before) = before {
-            self.notes.set_last_loss(position, before).ok();
+        if let Some(after) = before {
+            self.notes.set_last_loss(Missed { position, after, is_exact: false }).ok();
         }
     }
 
-    /// The same for the last object that this process could not read, if its life is known for sure.
+    /// All that an object's life had saved before it, if the disk has several logs, and that is known.
+    fn just_before(&self, position: u64) -> Option<Dot> {
+        if !self.with_trail(|trail| trail.has_counted(0)) {
+            return None;
+        }
+        if let Ok(Some((entry, capsule))) =
+            Scan::starting_at(position).next_if(self, |it, _| it.position == position)
+        {
+            return Some(Dot::own(capsule.id(), entry.link));
+        }
+        // A note that a power cut left behind is of an earlier object, but then this one was never confirmed.
+        let last =
+            self.with_trail(|trail| trail.last_own(self.priority)).filter(|_| position + 1 == self.end())?;
+        Some(Dot { end: last.end.checked_sub(1)?, ..last })
+    }
+
+    /// The position of the last object that this process could not read, and what came before it, if its life is known for sure.
     pub fn last_unread(&self) -> Option<(u64, Dot)> {
         self.last_unread.lock().and_then(|(position, before)| Some((position, before?)))
     }
@@ -55,11 +76,12 @@ impl Outbox {
     /// Most unread objects do come, and under the wrong life one would be missed for good.
     fn sure_life_at(&self, position: u64) -> Option<Dot> {
         if position + 1 == self.end() {
-            return self.with_trail(|trail| trail.last_own());
+            return self.with_trail(|trail| trail.last_own(self.priority));
         }
         let (next, capsule) = self.next_to(position)?;
         match next.link {
-            0 => capsule.after().iter().rfind(|dot| !dot.is_heard).copied(),
+            // With other outboxes, the life before may have saved nothing here.
+            0 if next.ordinal == next.position => capsule.after().iter().rfind(|dot| !dot.is_heard).copied(),
             // A save that failed may have used up the links before it.
             _ => self.saved_before(position).filter(|dot| dot.life == life_of(capsule.id())),
         }
@@ -68,7 +90,7 @@ impl Outbox {
     /// What the disk's next save knew of the life that had saved this object, or will know.
     fn saved_through(&self, position: u64) -> Option<Dot> {
         if position + 1 == self.end() {
-            return self.with_trail(|trail| trail.last_own());
+            return self.with_trail(|trail| trail.last_own(self.priority));
         }
         let (next, capsule) = self.next_to(position)?;
         match next.link {

@@ -6,15 +6,17 @@
 use std::io;
 use std::sync::Arc;
 
+use blindmesh_seal::Priority;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::DIR;
 use super::staged::Temporary;
 use crate::{Disk, Error, File, Result};
 
-const PATH: &str = "outbox/cursor";
+const NAME: &str = "cursor";
 /// A name with a bad inode can be neither opened nor replaced. Once this file is there, the other is out of date.
-const STAND_IN: &str = "outbox/cursor.2";
+const STAND_IN: &str = "cursor.2";
 pub const PAGE_BYTES: usize = 4096;
 
 pub struct Pages {
@@ -26,8 +28,8 @@ pub struct Pages {
 
 impl Pages {
     /// A page that cannot be read is taken for blank, and the file is moved off its sectors if there is room.
-    pub fn open(disk: &Arc<dyn Disk>) -> Result<Self> {
-        let path = path_in_use(&**disk);
+    pub fn open(disk: &Arc<dyn Disk>, priority: Priority) -> Result<Self> {
+        let path = &path_in_use(&**disk, priority);
         let file = match disk.open(path).map_err(Error::from) {
             Err(Error::Missing) => Some(disk.create(path)?),
             Err(Error::Damaged) => None,
@@ -39,14 +41,21 @@ impl Pages {
         let file = match file {
             Some(file) if is_whole => file,
             Some(old) => write_anew(disk, path, &bytes).unwrap_or(old),
-            None => write_anew(disk, path, &bytes).or_else(|_| write_anew(disk, STAND_IN, &bytes))?,
+            None => write_anew(disk, path, &bytes)
+                .or_else(|_| write_anew(disk, &path_of(STAND_IN, priority), &bytes))?,
         };
         Ok(Self { file, has_sync_failed: Mutex::default(), bytes: Mutex::new(bytes) })
     }
 
+    /// The priority whose cursor has this name, if any has.
+    pub fn owner_of(name: &str) -> Option<Priority> {
+        let normal = [STAND_IN, NAME].into_iter().find(|normal| name.starts_with(normal))?;
+        Priority::ALL.into_iter().find(|priority| priority.file_name(normal) == name)
+    }
+
     /// Whether [`open`](Self::open) would have to give up a page.
-    pub fn is_unreadable(disk: &dyn Disk) -> bool {
-        match disk.open(path_in_use(disk)).map_err(Error::from) {
+    pub fn is_unreadable(disk: &dyn Disk, priority: Priority) -> bool {
+        match disk.open(&path_in_use(disk, priority)).map_err(Error::from) {
             Ok(file) => (0..2).any(|index| read_page(&*file, index).is_none()),
             Err(error) => matches!(error, Error::Damaged),
         }
@@ -77,9 +86,13 @@ impl Pages {
     }
 }
 
-fn path_in_use(disk: &dyn Disk) -> &'static str {
-    let names = disk.list(super::DIR).unwrap_or_default();
-    if names.iter().any(|name| format!("{}/{name}", super::DIR) == STAND_IN) { STAND_IN } else { PATH }
+fn path_of(name: &str, priority: Priority) -> String {
+    format!("{DIR}/{}", priority.file_name(name))
+}
+
+fn path_in_use(disk: &dyn Disk, priority: Priority) -> String {
+    let has_stand_in = disk.list(DIR).unwrap_or_default().contains(&priority.file_name(STAND_IN));
+    path_of(if has_stand_in { STAND_IN } else { NAME }, priority)
 }
 
 fn read_page(file: &dyn File, index: usize) -> Option<Vec<u8>> {

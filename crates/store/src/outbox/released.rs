@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use blindmesh_seal::Priority;
+
 use super::cursor::Checkpoint;
 use crate::Disk;
 
@@ -17,10 +19,11 @@ pub struct Released {
 
 impl Released {
     /// Also gives the furthest checkpoint that is named, up to the outbox's `end`. Positions beyond that will be given out again.
-    pub fn open(disk: Arc<dyn Disk>, end: u64) -> (Self, Option<Checkpoint>) {
+    pub fn open(disk: Arc<dyn Disk>, priority: Priority, end: u64) -> (Self, Option<Checkpoint>) {
         disk.create_dir(DIR).ok();
         let names = disk.list(DIR).unwrap_or_default();
         let named = names.iter().filter_map(|name| Some((parse(name)?, format!("{DIR}/{name}"))));
+        let named = named.filter(|&((position, _), _)| Priority::at(position) == priority);
         let furthest = named.clone().filter(|&((position, _), _)| position <= end).max();
         for (_, path) in named.filter(|it| Some(it) != furthest.as_ref()) {
             disk.remove(&path).ok();

@@ -31,7 +31,7 @@ impl Outbox {
 
     /// Finishes with those that an earlier process left.
     pub(super) fn erase_spent(&self) -> Result<()> {
-        let names = self.disk.list(DIR)?;
+        let names = super::names::list(&*self.disk, self.priority)?;
         for name in names.iter().filter_map(|name| LogName::parse(name.strip_prefix(PREFIX)?)) {
             match Log::open_at(&*self.disk, &path(name), name) {
                 Ok(log) if !self.may_have_another_name(&log, &names) && self.disk.sync_dir(DIR).is_ok() => {

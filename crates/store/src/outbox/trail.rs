@@ -3,7 +3,7 @@
 //! Every entry is a true statement about the past, so it stays true when the disk is copied or restored. Forgetting
 //! one can make a read warn, and can never keep it from warning.
 
-use blindmesh_seal::{Dot, Life, MAX_DOTS, life_of};
+use blindmesh_seal::{Dot, Life, MAX_DOTS, MAX_POSITION, PerPriority, Priority, life_of};
 use bytes::{Buf, BufMut};
 
 use super::{Cut, Outbox};
@@ -12,7 +12,8 @@ use super::{Cut, Outbox};
 pub const MAX_NEWS: usize = 32;
 const DOT_BYTES: usize = 8 + 4;
 /// The digest, two counts and the dots. A life that has begun adds its own to those that it names.
-pub(super) const MAX_TRAIL_BYTES: usize = 4 + 2 + (MAX_DOTS + 1 + MAX_NEWS) * DOT_BYTES;
+pub(super) const MAX_TRAIL_BYTES: usize = 4 + 2 + (MAX_DOTS + 1 + MAX_NEWS) * DOT_BYTES + MAX_LOGS_BYTES;
+const MAX_LOGS_BYTES: usize = 8 + 8 + Priority::ALL.len() * (1 + DOT_BYTES);
 
 /// What a disk knows to have been saved, less what a replicated capsule already says.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +26,18 @@ pub struct Trail {
     shown: u32,
     /// The last life with an object that is not held. The outbox shows which that is, so it is not written down.
     last_unheld: Option<Life>,
+    /// `None` while all has been saved in the normal outbox.
+    logs: Option<Logs>,
+}
+
+/// What a disk with several outboxes keeps besides.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Logs {
+    /// Each outbox notes the trail along with its own saves. This tells which note is the latest.
+    revision: u64,
+    next_ordinal: u64,
+    /// The last object of each outbox.
+    lasts: PerPriority<Option<Dot>>,
 }
 
 impl Trail {
@@ -59,9 +72,37 @@ impl Trail {
         self.dots.len() < MAX_DOTS && self.dots.iter().all(|dot| dot.life != life)
     }
 
-    /// What this disk has saved in its latest life.
-    pub(super) fn last_own(&self) -> Option<Dot> {
-        self.dots.iter().rfind(|dot| !dot.is_heard).copied()
+    /// Whether this disk has several outboxes, and this is a note from after it gave out this ordinal.
+    pub fn has_counted(&self, ordinal: u64) -> bool {
+        self.logs.as_ref().is_some_and(|logs| ordinal < logs.next_ordinal)
+    }
+
+    /// What the life of an outbox's last object had saved by then.
+    pub(super) fn last_own(&self, priority: Priority) -> Option<Dot> {
+        match &self.logs {
+            Some(logs) => logs.lasts[priority],
+            None => self.dots.iter().rfind(|dot| !dot.is_heard).copied(),
+        }
+    }
+
+    /// The disk's last object is now this one.
+    pub(super) fn note_last(&mut self, priority: Priority, saved: Dot, ordinal: u64) {
+        if !priority.is_normal() && self.logs.is_none() {
+            let lasts = PerPriority::from_fn(|it| self.last_own(it).filter(|_| it.is_normal()));
+            self.logs = Some(Logs { lasts, ..Logs::default() });
+        }
+        if let Some(logs) = &mut self.logs {
+            (logs.lasts[priority], logs.next_ordinal) = (Some(saved), ordinal + 1);
+        }
+        self.note_saved(saved);
+    }
+
+    /// Takes an outbox's note in its place, unless that is older.
+    pub(super) fn catch_up(&mut self, noted: Self) {
+        let revision = |trail: &Self| trail.logs.as_ref().map(|logs| logs.revision);
+        if revision(&noted) >= revision(self) {
+            *self = noted;
+        }
     }
 
     /// These objects are in a batch that this disk has been shown.
@@ -112,16 +153,12 @@ impl Trail {
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.shown.to_le_bytes().to_vec();
-        for dots in [&self.dots, &self.news] {
-            #[expect(
-                clippy::cast_possible_truncation,
-                reason = "there are at most `MAX_DOTS` and one, or `MAX_NEWS`"
-            )]
-            bytes.put_u8(dots.len() as u8);
-            for dot in dots {
-                bytes.put_u64_le(dot.life);
-                bytes.put_u32_le(dot.end << 1 | u32::from(dot.is_heard));
-            }
+        encode_dots(&mut bytes, &self.dots);
+        encode_dots(&mut bytes, &self.news);
+        if let Some(logs) = &self.logs {
+            bytes.put_u64_le(logs.revision);
+            bytes.put_u64_le(logs.next_ordinal);
+            logs.lasts.values().for_each(|last| encode_dots(&mut bytes, last.as_slice()));
         }
         bytes
     }
@@ -129,7 +166,37 @@ impl Trail {
     pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
         let shown = bytes.try_get_u32_le().ok()?;
         let dots = decode_dots(&mut bytes, MAX_DOTS + 1)?;
-        Some(Self { shown, dots, news: decode_dots(&mut bytes, MAX_NEWS)?, last_unheld: None })
+        Some(Self {
+            shown,
+            dots,
+            news: decode_dots(&mut bytes, MAX_NEWS)?,
+            last_unheld: None,
+            logs: Logs::decode(bytes),
+        })
+    }
+}
+
+impl Logs {
+    fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let revision = bytes.try_get_u64_le().ok()?;
+        let next_ordinal = bytes.try_get_u64_le().ok().filter(|&next| next <= MAX_POSITION)?;
+        let mut lasts = PerPriority::default();
+        for last in lasts.values_mut() {
+            *last = decode_dots(&mut bytes, 1)?.pop();
+        }
+        Some(Self { revision, next_ordinal, lasts })
+    }
+}
+
+fn encode_dots(bytes: &mut Vec<u8>, dots: &[Dot]) {
+    #[expect(
+        clippy::cast_possible_truncation,
+        reason = "there are at most `MAX_DOTS` and one, or `MAX_NEWS`"
+    )]
+    bytes.put_u8(dots.len() as u8);
+    for dot in dots {
+        bytes.put_u64_le(dot.life);
+        bytes.put_u32_le(dot.end << 1 | u32::from(dot.is_heard));
     }
 }
 
@@ -148,6 +215,12 @@ impl Outbox {
         using(&mut self.trail.lock())
     }
 
+    /// The ordinal of the disk's next object. Ask the normal outbox.
+    pub(super) fn next_ordinal(&self) -> u64 {
+        let counted = self.trail.lock().logs.as_ref().map_or(0, |logs| logs.next_ordinal);
+        counted.max(self.end())
+    }
+
     /// What a new capsule is to name.
     pub fn begin_life(&self) -> Vec<Dot> {
         let held = self.held();
@@ -155,27 +228,50 @@ impl Outbox {
         // If that object cannot be read, its life is kept no longer than any other, and a read may warn.
         let before = held.start.checked_sub(1).filter(|_| is_holding).and_then(|at| self.cut(at, 0).ok()?);
         let mut trail = self.trail.lock();
-        trail.last_unheld = before.map(|cut| life_of(cut.capsule.id()));
+        // The lives since the last of this outbox may have saved only what is held back, and publish nothing for months.
+        let last_here = trail.last_own(self.priority).filter(|_| !is_holding).map(|dot| dot.life);
+        trail.last_unheld = before.map(|cut| life_of(cut.capsule.id())).or(last_here);
         trail.begin_life(is_holding)
     }
 
     /// Writes the trail down, with no fsync of its own.
     pub fn note_trail(&self) {
         let _one_at_a_time = self.noting_trail.lock();
-        let trail = self.trail.lock().clone();
+        let trail = self.with_trail(|trail| {
+            trail.logs.iter_mut().for_each(|logs| logs.revision = logs.revision.saturating_add(1));
+            trail.clone()
+        });
         // An older trail is true too, and the next start completes it.
         self.notes.set_trail(&trail).ok();
     }
 
     /// After a power cut the note may be behind. The last object, and its capsule, have the rest.
     pub fn recover_trail(&self) {
-        // If that object has rotted, the note is all there is.
-        let Ok(Some(Cut { draft, capsule, .. })) = self.cut(self.end().saturating_sub(1), 0) else { return };
+        self.last_cut().into_iter().for_each(|last| self.recover_trail_from(last));
+    }
+
+    /// `None` also if that object has rotted. The note is then all there is.
+    pub(super) fn last_cut(&self) -> Option<Cut> {
+        self.cut(self.end().saturating_sub(1), 0).ok()?
+    }
+
+    pub(super) fn recover_trail_from(&self, Cut { draft, capsule, .. }: Cut) {
         let mut trail = self.trail.lock();
+        if trail.logs.is_some()
+            && trail.last_own(self.priority) == Some(Dot::own(capsule.id(), draft.first_link + 1))
+        {
+            // The note has it, and has dropped its life if a later one of another outbox is replicated.
+            return;
+        }
         if !trail.has(Dot::own(capsule.id(), 0)) {
             capsule.after().iter().for_each(|&dot| trail.add(dot));
         }
-        trail.note_saved(Dot::own(capsule.id(), draft.first_link + 1));
+        let counted = trail.logs.as_ref().map_or(0, |logs| logs.next_ordinal.saturating_sub(1));
+        trail.note_last(
+            self.priority,
+            Dot::own(capsule.id(), draft.first_link + 1),
+            draft.ordinal().max(counted),
+        );
         drop(trail);
         // That object's log may go before anything else is saved.
         self.note_trail();
@@ -214,6 +310,7 @@ mod tests {
             trail.note_saved(own(life, 65_536));
             trail.hear(own(1000 + life, 1));
         }
+        Priority::ALL.into_iter().for_each(|priority| trail.note_last(priority, own(999, 65_536), 7));
         assert_eq!(trail.encode().len(), MAX_TRAIL_BYTES);
         assert_eq!(Trail::decode(&trail.encode()), Some(trail.clone()));
         let named = trail.begin_life(false);

@@ -179,6 +179,9 @@ faults! {
     BudgetSpent = 6, "budget_spent",
         "this month's budget for the link is spent, so no data is sent until next month",
         "Saving goes on. To send sooner, raise `monthly-budget` and restart the node.";
+    BudgetKept = 15, "budget_kept",
+        "bulky files are not being sent, since the rest of this month's budget is kept for small ones",
+        "Saving goes on, and sending them resumes next month at the latest. To send them sooner, use a courier, or raise `monthly-budget` and restart the node.";
     ColdStoreDown = 23, "cold_store_down",
         "objects cannot be moved to the bucket, or read from it",
         "Check the bucket and its credentials, or this disk if a file is named. Nothing is lost meanwhile.";

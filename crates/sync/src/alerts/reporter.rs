@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use blindmesh_store::Outbox;
+use blindmesh_seal::{PerPriority, Priority};
+use blindmesh_store::{Outbox, Outboxes};
 
 use super::Faults;
 use crate::Now;
@@ -27,12 +28,14 @@ pub struct LinkCosts {
     pub budget: Option<u64>,
     /// How much smaller compression made what was saved.
     pub spared: u64,
+    /// How much more the logs that spare the budget may send.
+    pub bulky_room: Option<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Reporter {
     costs: LinkCosts,
-    /// The outbox's end when it was last seen to grow, and when that was.
+    /// The sum of the outboxes' ends when that was last seen to grow, and when that was.
     last_save: Option<(u64, Now)>,
     has_saved_since_report: bool,
     /// The alerts that stood at the last visit.
@@ -49,9 +52,9 @@ impl Reporter {
     }
 
     /// Looks for new saves. A backlog from before the start counts as saved at the start.
-    pub fn watch(&mut self, now: Now, outbox: &Outbox) {
-        let end = outbox.end();
-        if self.last_save.map_or(outbox.pending() > 0, |(last, _)| last != end) {
+    pub fn watch(&mut self, now: Now, outboxes: &Outboxes) {
+        let end = outboxes.total(Outbox::end);
+        if self.last_save.map_or(outboxes.total(Outbox::pending) > 0, |(last, _)| last != end) {
             (self.last_save, self.has_saved_since_report) = (Some((end, now)), true);
         }
     }
@@ -73,39 +76,44 @@ impl Reporter {
         is_wanted
     }
 
-    /// The report for a visit, unless there is nothing to say. If objects are waiting, `waiting_from` is
-    /// the position in the log at which the outbox begins.
+    /// The report for a visit, unless there is nothing to say. For each log in which objects are waiting,
+    /// `waiting_from` has the position at which its outbox begins.
     pub fn report(
         &mut self,
         now: Now,
         faults: Faults,
-        outbox: &Outbox,
-        waiting_from: Option<u64>,
+        outboxes: &Outboxes,
+        waiting_from: PerPriority<Option<u64>>,
         alarm: Option<Alarm>,
     ) -> Option<Report> {
-        self.watch(now, outbox);
-        let report = Report { alarm, ..self.figures(now, outbox, waiting_from) };
+        self.watch(now, outboxes);
+        let report = Report { alarm, ..self.figures(now, outboxes, waiting_from) };
         let is_news =
             self.has_saved_since_report || report.spent_kb.abs_diff(self.told_kb) >= NOTABLE_SPENDING_KB;
         (self.has_saved_since_report, self.told) = (false, Some(faults));
-        let is_due = is_news || alarm.is_some() || report.backlog.is_some();
+        let is_due = is_news || alarm.is_some() || report.backlogs().next().is_some();
         if is_due {
             self.told_kb = report.spent_kb;
         }
         is_due.then_some(report)
     }
 
-    fn figures(&self, now: Now, outbox: &Outbox, waiting_from: Option<u64>) -> Report {
-        let backlog = waiting_from.map(|first| Backlog {
-            first,
-            objects: saturated(outbox.end() - outbox.cursor().position),
-            size_kb: kb(outbox.pending_bytes()),
-        });
+    fn figures(&self, now: Now, outboxes: &Outboxes, waiting_from: PerPriority<Option<u64>>) -> Report {
+        let backlog = |log: Priority| {
+            waiting_from[log].zip(outboxes.get(log)).map(|(first, outbox)| Backlog {
+                first,
+                objects: saturated(outbox.end() - outbox.cursor().position),
+                size_kb: kb(outbox.pending_bytes()),
+            })
+        };
         Report {
             saved_ago_s: self.last_save.map(|(_, at)| saturated(now.saturating_sub(at).as_secs())),
             spent_kb: kb(self.costs.spent),
             spared_kb: kb(self.costs.spared),
-            backlog,
+            backlog: backlog(Priority::Normal),
+            low: backlog(Priority::Low),
+            held_back: backlog(Priority::HeldBack),
+            high: backlog(Priority::High),
             budget_kb: self.costs.budget.map(kb),
             alarm: None,
         }
@@ -130,9 +138,9 @@ mod tests {
     use super::*;
     use crate::Fault;
 
-    fn empty_outbox() -> Outbox {
+    fn empty_outbox() -> Outboxes {
         let mesh = MeshId::from_bytes([1; 32]);
-        Outbox::open(Arc::new(MemDisk::new()), mesh, &mut SeededEntropy::new([1; 32])).unwrap()
+        Outboxes::open(Arc::new(MemDisk::new()), mesh, &mut SeededEntropy::new([1; 32])).unwrap()
     }
 
     #[test]
@@ -140,8 +148,9 @@ mod tests {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
         let (well, ill) = (Faults::default(), Faults::from_iter([Fault::WatchGone]));
         let alarm = Some(Alarm::sign(&crate::kit::signer(crate::kit::GATEWAYS[0]), 1, ill));
-        let told = [(well, None), (ill, alarm), (ill, alarm), (well, None)]
-            .map(|(faults, alarm)| reporter.report(Now::ZERO, faults, &outbox, None, alarm));
+        let told = [(well, None), (ill, alarm), (ill, alarm), (well, None)].map(|(faults, alarm)| {
+            reporter.report(Now::ZERO, faults, &outbox, PerPriority::default(), alarm)
+        });
         assert_eq!(
             told.map(|report| report.map(|report| report.alarm)),
             [None, Some(alarm), Some(alarm), None]
@@ -150,20 +159,21 @@ mod tests {
 
         let mut restarted = Reporter::default();
         restarted.set_costs(LinkCosts { spent: 11_000_000, ..LinkCosts::default() });
-        let spent =
-            [(); 2].map(|()| restarted.report(Now::ZERO, well, &outbox, None, None).map(|it| it.spent_kb));
+        let spent = [(); 2].map(|()| {
+            restarted.report(Now::ZERO, well, &outbox, PerPriority::default(), None).map(|it| it.spent_kb)
+        });
         assert_eq!(spent, [Some(11_000), None]);
     }
 
     #[test]
     fn an_alert_that_flaps_causes_few_visits_and_is_never_left_standing() {
         let (mut reporter, outbox) = (Reporter::default(), empty_outbox());
-        reporter.report(Now::ZERO, Faults::default(), &outbox, None, None);
+        reporter.report(Now::ZERO, Faults::default(), &outbox, PerPriority::default(), None);
         let mut visits = 0;
         for second in 0..3_600 {
             let (now, faults) = (Now::from_secs(second), (second % 2 == 0).then_some(Fault::WatchGone));
             if reporter.wants_visit(now, faults.into_iter().collect()) {
-                reporter.report(now, faults.into_iter().collect(), &outbox, None, None);
+                reporter.report(now, faults.into_iter().collect(), &outbox, PerPriority::default(), None);
                 visits += 1;
             }
             assert!(!reporter.has_untold_cure(faults.into_iter().collect()));

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use blindmesh_roster::{Record, Roster};
-use blindmesh_seal::{Domain, MachineId, MeshId, Note, Signature, Signer, Subject};
+use blindmesh_seal::{Domain, MachineId, MeshId, Note, PerPriority, Priority, Signature, Signer, Subject};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
@@ -24,7 +24,7 @@ pub struct Letter {
     /// Who exported the file.
     #[n(1)]
     pub author: MachineId,
-    /// The positions of its objects that were not replicated. It needs no receipts for earlier ones.
+    /// The positions of its normal objects that were not replicated. It needs no receipts for earlier ones.
     #[n(2)]
     pub waiting: Range<u64>,
     #[cbor(n(3), with = "blob")]
@@ -45,6 +45,9 @@ pub struct Letter {
     /// A random number that all the letters of one file share. It shows where a file that was cut ends in a stream.
     #[n(9)]
     pub export: Option<u32>,
+    /// The same as `waiting`, for each of its other logs.
+    #[n(10)]
+    other_waiting: Option<Box<[Range<u64>]>>,
 }
 
 /// The generations that a laptop leaves out of its letter's roster, for a machine that can keep their envelopes too.
@@ -75,9 +78,21 @@ impl Letter {
         Some(Parcel::of_account(&self.report.as_ref()?.loss(self.mesh, self.author)?))
     }
 
-    pub(crate) fn sign(signer: &Signer, waiting: Range<u64>, roster: &Roster, time: Option<u32>) -> Self {
+    /// For each of its logs, the positions that were not replicated.
+    pub fn all_waiting(&self) -> impl Iterator<Item = &Range<u64>> {
+        self.other_waiting.iter().flatten().take(Priority::ALL.len()).chain([&self.waiting])
+    }
+
+    pub(crate) fn sign(
+        signer: &Signer,
+        mut logs: PerPriority<Option<Range<u64>>>,
+        roster: &Roster,
+        time: Option<u32>,
+    ) -> Self {
         let roster = Bytes::from(roster.to_bytes());
-        let signature = signer.sign(Domain::Letter, &signed_bytes(&waiting, &roster));
+        let waiting = logs[Priority::Normal].take().unwrap_or_default();
+        let others = Box::from_iter(logs.values().flatten().cloned());
+        let signature = signer.sign(Domain::Letter, &signed_bytes(&others, &waiting, &roster));
         Self {
             mesh: signer.mesh(),
             author: signer.id(),
@@ -89,6 +104,7 @@ impl Letter {
             report: None,
             alarms: None,
             export: None,
+            other_waiting: Some(others).filter(|it| !it.is_empty()),
         }
     }
 
@@ -116,7 +132,7 @@ impl Letter {
     /// As a letter, these bytes would say that nothing waits, and have no roster.
     fn enclosed_bytes(records: &[u8], envelopes: &[u8]) -> Vec<u8> {
         let hash = |bytes| *blake3::hash(bytes).as_bytes();
-        signed_bytes(&(0..0), [[0; 32], hash(records), hash(envelopes)].as_flattened())
+        signed_bytes(&[], &(0..0), [[0; 32], hash(records), hash(envelopes)].as_flattened())
     }
 
     /// Merges as much of its roster as an admin who is still a member stands behind.
@@ -135,13 +151,22 @@ impl Letter {
 
     /// Whether it is as its author wrote it.
     pub fn is_signed(&self) -> bool {
-        let signed = signed_bytes(&self.waiting, &self.roster);
+        if self.waiting.start == ANOTHER_LOG {
+            return false;
+        }
+        let signed =
+            signed_bytes(self.other_waiting.as_deref().unwrap_or_default(), &self.waiting, &self.roster);
         self.signature.verify(self.mesh, self.author, Domain::Letter, &signed).is_ok()
     }
 }
 
-fn signed_bytes(waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
-    [&waiting.start.to_le_bytes(), &waiting.end.to_le_bytes(), roster].concat()
+/// No position is this great, so it tells the other logs from the normal one in what is signed.
+const ANOTHER_LOG: u64 = u64::MAX;
+
+fn signed_bytes(others: &[Range<u64>], waiting: &Range<u64>, roster: &[u8]) -> Vec<u8> {
+    let numbers =
+        others.iter().flat_map(|it| [ANOTHER_LOG, it.start, it.end]).chain([waiting.start, waiting.end]);
+    numbers.flat_map(u64::to_le_bytes).chain(roster.iter().copied()).collect()
 }
 
 fn framed<'a>(items: impl Iterator<Item = &'a Bytes>) -> Bytes {

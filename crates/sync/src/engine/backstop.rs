@@ -16,7 +16,7 @@ const LINK_LINGERS: Duration = GATEWAY_BACKOFF;
 
 const FILE: &str = "stuck";
 
-/// The alerts that saved data gets nowhere, and where the outbox's cursor stood under them.
+/// The alerts that saved data gets nowhere, and the sum of the outboxes' cursors under them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
 struct Stuck {
     #[n(0)]
@@ -64,7 +64,9 @@ impl Engine {
     pub(super) fn inherited_stalls(&self) -> Faults {
         let Stuck { faults, at } = self.backstop.inherited;
         let is_stuck = self.side.publisher().is_some_and(|it| {
-            it.unreplicated() > 0 && !it.has_delivered() && it.outbox().cursor().position == at
+            it.sendable() > 0
+                && !it.has_delivered()
+                && it.outboxes().total(|outbox| outbox.cursor().position) == at
         });
         if is_stuck { faults } else { Faults::default() }
     }
@@ -76,7 +78,10 @@ impl Engine {
         let stalled = self.backstop.sending.is_stalled().then_some(Fault::NoProgress);
         let faults: Faults = self.backstop.inherited.faults.iter().chain(own).chain(stalled).collect();
         let publisher = self.side.publisher().filter(|_| !faults.is_empty());
-        let standing = Stuck { faults, at: publisher.map_or(0, |it| it.outbox().cursor().position) };
+        let standing = Stuck {
+            faults,
+            at: publisher.map_or(0, |it| it.outboxes().total(|outbox| outbox.cursor().position)),
+        };
         if std::mem::replace(&mut self.backstop.saved, standing) != standing {
             cx!(self).save_state(FILE, &standing);
         }

@@ -1,7 +1,7 @@
 //! The routes for a courier's files: out of the publisher, and into it or the holder.
 
 use blindmesh_roster::Role;
-use blindmesh_seal::{Batch, BatchId, Capsule, RecordId};
+use blindmesh_seal::{Batch, BatchId, Capsule, Priority, RecordId};
 use blindmesh_store::{Bodies, Cut, CutBodies, Error, OutboxCursor};
 
 use super::{Engine, Side};
@@ -18,7 +18,7 @@ impl Engine {
         // A gateway's clock is the likeliest to be wrong.
         let time = if matches!(self.side, Side::Gateway { .. }) { None } else { (self.config.clock)() };
         let (waiting, roster) =
-            (self.side.publisher().map_or(0..0, |it| it.unlanded()), self.roster_to_hand_out_with(heads));
+            (self.side.with_publisher(|it| it.unlanded()), self.roster_to_hand_out_with(heads));
         let mut letter = Letter::sign(&self.signer, waiting, &roster, time);
         let faults = self.faults_to_report().unwrap_or_default();
         let alarm = self.side.with_publisher(|it| Some(it.alarm_for_courier(cx!(self), faults)));
@@ -77,7 +77,7 @@ impl Engine {
 
     /// Whether an archive has all the reports that were taken before the sync `since` began. An archive only has to have
     /// met the others, since it tells each that follows it.
-    pub fn has_passed_on_reports(&mut self, now: Now, SyncId(since): SyncId) -> bool {
+    pub fn has_passed_on_reports(&mut self, now: Now, SyncId(since, _): SyncId) -> bool {
         self.begin_activity(now);
         match &mut self.side {
             Side::Gateway { publisher } | Side::Analyst { publisher, .. } => {
@@ -94,21 +94,21 @@ impl Engine {
     }
 
     /// Takes the last batches of this machine's runs, the greatest first, from a courier's file that says that it has too
-    /// many. The outbox durably begins at `settled`.
-    pub fn join_one_of(&mut self, now: Now, ends: &[Batch], settled: OutboxCursor) {
+    /// many. Each outbox durably begins at one of the `settled` positions.
+    pub fn join_one_of(&mut self, now: Now, ends: &[Batch], settled: &[u64]) {
         self.begin_activity(now);
-        self.side.with_publisher(|it| it.join_one_of(cx!(self), ends, settled.position));
+        self.side.with_publisher(|it| it.join_one_of(cx!(self), ends, settled));
     }
 
-    /// Says where an export starts. What leaves in it is asked about before it is ever sent by radio.
-    pub fn begin_export(&mut self, now: Now) -> OutboxCursor {
+    /// Says where an export starts in each outbox. What leaves in it is asked about before it is ever sent by radio.
+    pub fn begin_export(&mut self, now: Now) -> Vec<OutboxCursor> {
         self.begin_activity(now);
         self.side.with_publisher(|it| it.begin_export(cx!(self)))
     }
 
     /// The positions of the outbox at which an export that begins now has to end a batch. The last is its own end.
-    pub fn export_ends(&mut self) -> Vec<u64> {
-        self.side.with_publisher(|it| it.export_ends(cx!(self)))
+    pub fn export_ends(&mut self, log: Priority) -> Vec<u64> {
+        self.side.with_publisher(|it| it.export_ends(cx!(self), log))
     }
 
     /// The moment of publishing, for a courier. `None` on an archive, which publishes nothing.
@@ -137,7 +137,8 @@ impl Engine {
             self.side.with_publisher(|it| it.land_exported_account(cx!(self), batch, receipts));
             return Ok(0);
         }
-        let waiting = self.side.with_publisher(|it| it.unlanded());
+        let waiting = self.side.with_publisher(|it| it.unlanded())[Priority::at(batch.first())].clone();
+        let waiting = waiting.unwrap_or_default();
         if batch.producer() != self.me() || batch.end() <= waiting.start || waiting.end <= batch.first() {
             return Ok(0);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use blindmesh_roster::Role;
-use blindmesh_store::Outbox;
+use blindmesh_store::Outboxes;
 
 use crate::holder::Holder;
 use crate::keys::Keys;
@@ -20,7 +20,7 @@ pub(super) enum Side {
 
 impl Side {
     /// Only an archive has no outbox.
-    pub fn new(role: Role, outbox: Option<Arc<Outbox>>) -> Self {
+    pub fn new(role: Role, outbox: Option<Arc<Outboxes>>) -> Self {
         match (role, outbox) {
             (Role::Gateway, Some(outbox)) => Self::Gateway { publisher: Publisher::new(outbox) },
             (Role::Analyst, Some(outbox)) => {

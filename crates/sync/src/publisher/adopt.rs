@@ -57,6 +57,11 @@ impl Adoption {
         Self { inherited: self.inherited.clone(), ..Self::default() }
     }
 
+    /// For a range whose flights at these positions have been dropped. Archives may have some of them.
+    pub fn reopened(&self, dropped: Range<u64>) -> Self {
+        Self::of(dropped.start..dropped.end.max(self.inherited.end))
+    }
+
     /// Whether nothing from this position on will be adopted.
     pub fn is_over_at(&self, position: u64) -> bool {
         matches!(self.search, Search::Over) || !self.inherited.contains(&position)

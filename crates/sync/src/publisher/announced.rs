@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Batch, BatchId, MachineId};
+use blindmesh_seal::{Batch, BatchId, MachineId, PerPriority};
 use blindmesh_store::{OutboxCursor, Run, Shelf};
 use minicbor::{Decode, Encode};
 
@@ -23,12 +23,14 @@ const FILE: &str = "unannounced";
 #[derive(Default)]
 pub(super) struct Announcing {
     unconfirmed: Unconfirmed,
-    /// The latest wait whose objects are all replicated.
-    wait: Option<SyncId>,
+    waits: Waits,
     asked: Option<Asked>,
     /// The archive that last said no. It may be cut off, or lie, so the next wait goes to another.
     denied_by: Option<MachineId>,
 }
+
+/// Of the waits that go down to each priority, the latest whose objects are all replicated.
+type Waits = PerPriority<Option<SyncId>>;
 
 /// The runs that are replicated, and not known to be announced.
 #[derive(Default, Encode, Decode)]
@@ -36,13 +38,13 @@ pub(super) struct Announcing {
 struct Unconfirmed {
     /// Each with a number that stands for the three archives that hold all of it. The oldest come first.
     #[n(0)] runs: Vec<(Run, u32)>,
-    /// The last batch that had landed when this was saved.
-    #[n(1)] landed: Option<BatchId>,
+    /// The last batch of each log that had landed when this was saved.
+    #[cbor(n(2), default)] landed: Vec<BatchId>,
 }
 
 struct Asked {
     conn: ConnId,
-    wait: SyncId,
+    waits: Waits,
     runs: Vec<Run>,
     at: Now,
 }
@@ -55,15 +57,16 @@ impl Announcing {
             // A range that has overtaken a backlog names a batch that is only planned. Our store has what was replicated.
             let kept = cx.store.at(Shelf::Listed, cx.me(), position.saturating_sub(1)).unwrap_or_default();
             let is_replicated = |tip| kept.iter().any(|batch| batch.id == tip && batch.end() == position);
-            if let Some(tip) = prev.filter(|&tip| Some(tip) != self.unconfirmed.landed && is_replicated(tip))
+            if let Some(tip) =
+                prev.filter(|&tip| !self.unconfirmed.landed.contains(&tip) && is_replicated(tip))
             {
                 self.unconfirmed.add(Run { start: position - 1, end: position, base: None, tip }, 0);
             }
         }
     }
 
-    pub fn save(&mut self, cx: &mut Cx, landed: OutboxCursor) {
-        self.unconfirmed.landed = landed.prev;
+    pub fn save(&mut self, cx: &mut Cx, landed: Vec<BatchId>) {
+        self.unconfirmed.landed = landed;
         cx.save_state_if_changed(FILE, &self.unconfirmed);
     }
 
@@ -115,7 +118,7 @@ impl Publisher {
     /// All that this wait is for is replicated. [`Event::Announced`] follows.
     pub fn await_announced(&mut self, cx: &mut Cx, wait: SyncId) {
         let announcing = self.flights.announcing_mut();
-        announcing.wait = Some(wait);
+        announcing.waits[wait.down_to()] = Some(wait);
         if let Some(archive) = announcing.denied_by.take().filter(|_| !announcing.unconfirmed.runs.is_empty())
         {
             self.move_on_from(cx, archive);
@@ -126,12 +129,15 @@ impl Publisher {
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
         let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed()));
         let announcing = self.flights.announcing_mut();
-        let Some(wait) = announcing.wait else { return };
+        let waits = announcing.waits;
+        if waits == Waits::default() {
+            return;
+        }
         announcing.asked.take_if(|asked| session.is_none_or(|(conn, ..)| conn != asked.conn));
         match (session, &announcing.asked) {
-            _ if announcing.unconfirmed.runs.is_empty() => self.end_wait(cx, wait, true),
+            _ if announcing.unconfirmed.runs.is_empty() => self.end_wait(cx, waits, true),
             // Only the roster moves while the budget is spent.
-            _ if cx.frugal => self.end_wait(cx, wait, false),
+            _ if cx.frugal => self.end_wait(cx, waits, false),
             (Some((_, rtt, _)), Some(asked)) => {
                 if cx.is_due(asked.at + 2 * ANNOUNCING + 4 * rtt) {
                     self.on_denied(cx);
@@ -142,7 +148,7 @@ impl Publisher {
                     announcing.unconfirmed.runs.iter().map(|&(run, _)| Run { base: None, ..run }),
                 );
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
-                announcing.asked = Some(Asked { conn, wait, runs, at: cx.now });
+                announcing.asked = Some(Asked { conn, waits, runs, at: cx.now });
                 cx.wake_by(cx.now + 2 * ANNOUNCING);
             }
             (Some(_), None) => {}
@@ -164,7 +170,7 @@ impl Publisher {
         if signatures.len() > COPIES {
             return Err(Refusal::TooMuch);
         }
-        let (landed, announcing) = (self.flights.landed().cursor(), self.flights.announcing_mut());
+        let (landed, announcing) = (self.flights.last_landed(), self.flights.announcing_mut());
         let Some(asked) = announcing.asked.as_ref().filter(|asked| asked.conn == conn) else { return Ok(()) };
         let awaited = Awaited::of(cx.me(), &asked.runs);
         if awaited.prefix() != prefix {
@@ -177,10 +183,10 @@ impl Publisher {
         let signers = BTreeSet::from_iter(cx.roster.archives().map(|archive| archive.id).filter(has_signed));
         if signers.len() < COPIES {
             self.on_denied(cx);
-        } else if let Some(Asked { wait, runs, .. }) = announcing.asked.take() {
+        } else if let Some(Asked { waits, runs, .. }) = announcing.asked.take() {
             announcing.unconfirmed.confirm(&runs);
             announcing.save(cx, landed);
-            self.end_wait(cx, wait, true);
+            self.end_wait(cx, waits, true);
         }
         Ok(())
     }
@@ -189,13 +195,15 @@ impl Publisher {
         let announcing = self.flights.announcing_mut();
         if let Some(asked) = announcing.asked.take() {
             announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
-            self.end_wait(cx, asked.wait, false);
+            self.end_wait(cx, asked.waits, false);
         }
     }
 
-    fn end_wait(&mut self, cx: &mut Cx, wait: SyncId, is_announced: bool) {
-        self.flights.announcing_mut().wait.take_if(|latest| *latest <= wait);
-        cx.emit(Event::Announced { wait, is_announced });
+    fn end_wait(&mut self, cx: &mut Cx, waits: Waits, is_announced: bool) {
+        for &wait in waits.values().flatten() {
+            self.flights.announcing_mut().waits[wait.down_to()].take_if(|latest| *latest <= wait);
+            cx.emit(Event::Announced { wait, is_announced });
+        }
         cx.wake_by(cx.now);
     }
 }

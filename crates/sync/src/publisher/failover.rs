@@ -153,7 +153,7 @@ impl Publisher {
             self.visit_if_alive(cx, 0);
         }
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
-            self.route.dial(cx, wanted, self.outbox().pending_bytes());
+            self.route.dial(cx, wanted, self.flights.pending_bytes());
         }
     }
 

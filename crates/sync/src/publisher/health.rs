@@ -1,6 +1,6 @@
 //! What a producer says of itself at a visit, and in a courier's file.
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, PerPriority, Priority};
 
 use super::Publisher;
 use crate::cx::Cx;
@@ -46,8 +46,9 @@ impl Publisher {
         if self.faults.is_none() && alarm.is_none() {
             return None;
         }
-        let (waiting_from, outbox) = (self.waiting_from(), self.flights.outbox().unshifted());
-        self.reporter.report(cx.now, faults, outbox, waiting_from, alarm)
+        self.flights.take_up_new_logs();
+        let waiting_from = PerPriority::from_fn(|log| self.waiting_from(log));
+        self.reporter.report(cx.now, faults, self.flights.outboxes(), waiting_from, alarm)
     }
 
     /// Whether a visit with its alarm is owed, or has yet to be welcomed.
@@ -62,9 +63,11 @@ impl Publisher {
     }
 
     /// What is known to be lost is not waiting, even before the cutter has come to it.
-    fn waiting_from(&self) -> Option<u64> {
-        let is_waiting = self.unreplicated() > 0 && self.outbox().pending() > 0;
-        is_waiting.then(|| self.flights.outbox().cursor().position)
+    fn waiting_from(&self, log: Priority) -> Option<u64> {
+        let is_waiting = self.flights.unreplicated(log) > 0
+            && self.flights.logs().any(|it| it == log)
+            && self.outboxes().get(log)?.pending() > 0;
+        is_waiting.then(|| self.flights.outbox(log).cursor().position)
     }
 }
 

@@ -20,9 +20,26 @@ pub(super) struct Landed {
     /// The outbox has let go of all before this position.
     released: u64,
     is_releasing: bool,
-    /// The capsules of the last batch, and the archives that signed for it.
+}
+
+/// The capsules of the last batch that was replicated, and the archives that signed for it.
+#[derive(Default)]
+pub(super) struct LastHolders {
     capsules: Vec<CapsuleId>,
     holders: Vec<MachineId>,
+}
+
+impl LastHolders {
+    pub fn of(flight: &Flight) -> Self {
+        let capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
+        Self { capsules, holders: flight.receipts().iter().map(VerifiedReceipt::signer).collect() }
+    }
+
+    /// The capsules that an archive is known to have. In a storm the others get them late, and would find
+    /// that out only at the end of a batch.
+    pub fn capsules_at(&self, archive: MachineId) -> &[CapsuleId] {
+        if self.holders.contains(&archive) { &self.capsules } else { &[] }
+    }
 }
 
 impl Landed {
@@ -32,12 +49,6 @@ impl Landed {
 
     pub fn cursor(&self) -> OutboxCursor {
         self.cursor
-    }
-
-    /// The capsules that an archive is known to have. In a storm the others get them late, and would find
-    /// that out only at the end of a batch.
-    pub fn capsules_at(&self, archive: MachineId) -> &[CapsuleId] {
-        if self.holders.contains(&archive) { &self.capsules } else { &[] }
     }
 
     /// If all before `position` is out of the outbox, when the last batch landed. If not, hurries that.
@@ -53,8 +64,6 @@ impl Landed {
         if !flight.has_range() {
             self.number = cx.next_number();
         }
-        self.capsules = flight.batch().into_iter().flat_map(|batch| batch.capsules()).collect();
-        self.holders = flight.receipts().iter().map(VerifiedReceipt::signer).collect();
         // With a stolen laptop, a seal would open this gateway's past, so only the latest are kept, in memory.
         // They can still mend an archive while those batches have yet to spread.
         let is_kept = |capsule: &&Capsule| cx.role == Role::Gateway && cx.roster.is_usable(capsule);

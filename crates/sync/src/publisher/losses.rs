@@ -1,10 +1,10 @@
-//! This disk's log of losses. Only it can know whether a hole in its log is on its way, held up, or lost.
+//! One outbox's log of losses. Only this disk can know whether a hole in its log is on its way, held up, or lost.
 //!
 //! Whenever its outbox has something new to say of that, it signs an account, which is sent as any batch is.
 
 use std::ops::Range;
 
-use blindmesh_seal::{Account, Batch, BatchId, LOSS_LOG, MAX_STRETCHES, Missed};
+use blindmesh_seal::{Account, Batch, BatchId, LOSS_LOG, MAX_STRETCHES, Missed, PerPriority, Priority};
 use bytes::Bytes;
 use minicbor::bytes::ByteVec;
 use rangemap::RangeSet;
@@ -13,45 +13,52 @@ use super::lineage::Lineage;
 use crate::cx::Cx;
 
 /// If this is lost, or cannot be written, the next start signs the same batches again, or a fork that says no less.
-const FILE: &str = "accounts";
+const FILES: PerPriority<&str> =
+    PerPriority::new(["accounts-high", "accounts", "accounts-low", "accounts-hold"]);
 /// Each account repeats the last losses, so one that no courier has brought receipts for can go.
 const MOST_UNREPLICATED: usize = 64;
 
-#[derive(Default)]
 pub(super) struct LossLog {
+    log: Priority,
     /// The last batch, and those before it that are not replicated. Each says whether it is.
     batches: Vec<(Batch, bool)>,
     has_signed_since_start: bool,
 }
 
 impl LossLog {
-    pub fn load(cx: &mut Cx) -> Self {
-        let saved: Vec<(ByteVec, bool)> = cx.load_state(FILE);
+    pub fn new(log: Priority) -> Self {
+        Self { log, batches: Vec::new(), has_signed_since_start: false }
+    }
+
+    pub fn load(cx: &mut Cx, log: Priority) -> Self {
+        let saved: Vec<(ByteVec, bool)> = cx.load_state(FILES[log]);
         let mut batches = Vec::new();
         for (bytes, is_replicated) in saved {
             let batch = Batch::verify(cx.roster.mesh(), Bytes::copy_from_slice(&bytes)).ok();
             let own = batch.filter(|batch| batch.producer() == cx.me() && batch.account().is_some());
             batches.extend(own.map(|batch| (batch, is_replicated)));
         }
-        Self { batches, has_signed_since_start: false }
+        Self { batches, ..Self::new(log) }
     }
 
     /// What the outbox has to say now.
     pub fn account(&self, lineage: &Lineage) -> Account {
-        let outbox = lineage.outbox().unshifted();
+        let outbox = lineage.outbox(self.log).unshifted();
         let told = self.last(lineage).and_then(Batch::account).cloned().unwrap_or_default();
-        let missed = |(position, after)| {
-            Some(Missed { position: lineage.in_log(position..position + 1)?.start, after })
+        let missed = |it: Missed| {
+            Some(Missed { position: lineage.in_log(self.log, it.position..it.position + 1)?.start, ..it })
         };
+        let last_unread =
+            outbox.last_unread().map(|(position, after)| Missed { position, after, is_exact: false });
         let last_lost = outbox.last_loss().filter(|_| outbox.rotted() > 0).and_then(missed);
         let unread = if outbox.unread() > 0 { outbox.kept() } else { None };
         // After a shift, a gap's place in the log may be another boot's.
-        let unused = if lineage.outbox().shift() == 0 { outbox.unused() } else { Vec::new() };
-        let in_log = |positions| lineage.in_log(positions);
+        let unused = if lineage.outbox(self.log).shift() == 0 { outbox.unused() } else { Vec::new() };
+        let in_log = |positions| lineage.in_log(self.log, positions);
         Account {
             lost: last_stretches(outbox.rotted_positions().into_iter().filter_map(in_log).chain(told.lost)),
             last_lost: last_lost.or(told.last_lost),
-            last_unread: unread.as_ref().and(outbox.last_unread()).and_then(missed),
+            last_unread: unread.as_ref().and(last_unread).and_then(missed),
             unread: Vec::from_iter(unread.and_then(in_log)),
             unused: last_stretches(unused.into_iter().filter(|gap| gap.end <= LOSS_LOG)),
         }
@@ -67,7 +74,7 @@ impl LossLog {
     }
 
     pub fn sign(&mut self, cx: &mut Cx, lineage: &Lineage, account: &Account) {
-        let batch = account.sign(cx.signer, lineage.outbox().unshifted().start(), self.last(lineage));
+        let batch = account.sign(cx.signer, lineage.outbox(self.log).unshifted().start(), self.last(lineage));
         lineage.hear_losses(cx, account);
         self.batches.push((batch, false));
         self.has_signed_since_start = true;
@@ -80,15 +87,15 @@ impl LossLog {
     }
 
     pub fn on_replicated(&mut self, cx: &mut Cx, id: BatchId) {
-        for (batch, is_replicated) in &mut self.batches {
-            *is_replicated |= batch.id() == id;
+        if let Some((_, is_replicated)) = self.batches.iter_mut().find(|(batch, _)| batch.id() == id) {
+            *is_replicated = true;
+            self.save(cx);
         }
-        self.save(cx);
     }
 
     /// The last batch, unless that is of an outbox that has since been replaced.
     fn last(&self, lineage: &Lineage) -> Option<&Batch> {
-        let start = Account::log_start(lineage.outbox().unshifted().start());
+        let start = Account::log_start(lineage.outbox(self.log).unshifted().start());
         self.batches.last().map(|(batch, _)| batch).filter(|batch| batch.outbox_start() == Some(start))
     }
 
@@ -101,7 +108,7 @@ impl LossLog {
             .batches
             .iter()
             .map(|(batch, is_replicated)| (ByteVec::from(batch.bytes().to_vec()), *is_replicated));
-        cx.save_state(FILE, &Vec::from_iter(saved));
+        cx.save_state(FILES[self.log], &Vec::from_iter(saved));
     }
 }
 

@@ -1,13 +1,14 @@
-//! The outbox, divided so that its newest objects need not wait for the rest.
+//! Each outbox, divided so that its newest objects need not wait for the rest.
 //!
 //! A *range* is a stretch of positions that is sent in order. Mostly there is one. When a backlog stands before
 //! the newest objects, the publisher *jumps*: the backlog becomes a closed range, and a new range begins after it.
-//! A closed range is *split* in the same way, where a bulky object would keep many small ones waiting.
+//! A closed range is *split* in the same way, behind a flight that has to wait.
 //! It is dropped once all of it is replicated.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use blindmesh_seal::{BatchId, ObjectId};
+use blindmesh_seal::{BatchId, ObjectId, PerPriority, Priority};
 use blindmesh_store::OutboxCursor;
 use minicbor::{Decode, Encode};
 
@@ -16,12 +17,12 @@ use super::outbox::ShiftedOutbox;
 use crate::Now;
 use crate::cx::Cx;
 
-const FILE: &str = "ranges";
+const FILES: PerPriority<&str> = PerPriority::new(["ranges-high", "ranges", "ranges-low", "ranges-hold"]);
 /// A restart that finds an older file asks again about what has landed since, which costs a few radio bytes.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
 /// The least time between two jumps. It doubles with each range, so a link that never catches up has few.
 const FIRST_JUMP_PAUSE: Duration = Duration::from_millis(250);
-/// With this many ranges, small objects wait their turn behind a bulky one.
+/// With this many ranges, the rest wait behind an upload that is to be resumed.
 const MOST_RANGES_TO_SPLIT: usize = 5;
 
 pub(super) struct SendRange {
@@ -51,6 +52,10 @@ impl SendRange {
         Self { landed, next_cut: landed.position, closed, adoption: Adoption::default() }
     }
 
+    pub fn priority(&self) -> Priority {
+        Priority::at(self.landed.position)
+    }
+
     pub fn end(&self) -> u64 {
         self.closed.as_ref().map_or(u64::MAX, |closure| closure.end)
     }
@@ -71,7 +76,7 @@ impl SendRange {
     }
 
     pub fn contains(&self, position: u64) -> bool {
-        (self.landed.position..self.end()).contains(&position)
+        (self.landed.position..self.end()).contains(&position) && Priority::at(position) == self.priority()
     }
 
     /// How many of its objects are in no flight, if the outbox ends at `saved_end`.
@@ -80,9 +85,17 @@ impl SendRange {
     }
 }
 
-/// Oldest first. All but the last are closed, and all that lies between two of them is replicated.
+/// The ranges of all logs, the least urgent log's first. So whichever is last goes first.
+///
+/// One log's are oldest first. All but its last are closed, and all that lies between two of them is replicated.
+#[derive(Default)]
 pub(super) struct SendRanges {
     ranges: Vec<SendRange>,
+    logs: PerPriority<LogNotes>,
+}
+
+#[derive(Default)]
+struct LogNotes {
     jumped_at: Option<Now>,
     /// The last object that has landed, by position.
     highest: Option<(u64, ObjectId)>,
@@ -99,21 +112,23 @@ struct Saved {
     highest: Option<(u64, ObjectId)>,
 }
 
-impl Default for SendRanges {
-    fn default() -> Self {
-        Self::at(OutboxCursor::default())
-    }
-}
-
 impl SendRanges {
-    pub fn at(released: OutboxCursor) -> Self {
-        Self { ranges: vec![SendRange::new(released, None)], jumped_at: None, highest: None, save_at: None }
+    /// Gives a log one range, which begins at `start`.
+    pub fn begin(&mut self, start: OutboxCursor) {
+        self.replace(vec![SendRange::new(start, None)], None);
+    }
+
+    fn replace(&mut self, ranges: Vec<SendRange>, highest: Option<(u64, ObjectId)>) {
+        let log = ranges[0].priority();
+        self.ranges.splice(self.indices(log), ranges);
+        self.logs[log] = LogNotes { highest, ..LogNotes::default() };
     }
 
     /// Takes up the ranges from before the restart. They say that objects need not be sent, so they are
     /// believed only of the very outbox that they were written for.
-    pub fn load(cx: &mut Cx, outbox: &ShiftedOutbox) -> Self {
-        let (Saved { ranges, highest }, released) = (cx.load_state(FILE), outbox.cursor());
+    pub fn load(&mut self, cx: &mut Cx, outbox: &ShiftedOutbox) {
+        let log = outbox.priority();
+        let (Saved { ranges, highest }, released) = (cx.load_state(FILES[log]), outbox.cursor());
         let range = |(position, prev, closed)| {
             SendRange::new(
                 if position > released.position { OutboxCursor { position, prev } } else { released },
@@ -125,29 +140,40 @@ impl SendRanges {
         let fits =
             ranges.last().is_some_and(|last| last.closed.is_none() && last.landed.position <= outbox.end())
                 && ranges.windows(2).all(|pair| pair[0].end() <= pair[1].landed.position);
-        let saved = Self { ranges, highest, ..Self::default() };
         let is_ours = || match highest {
             Some((position, id)) => position < released.position || outbox.has(position, id),
             // No object shows that the positions mean what they did, so none may be passed over.
-            None => saved.front().position == released.position && saved.is_all_unlanded(),
+            None => ranges[0].landed.position == released.position && are_unlanded(&ranges),
         };
-        if fits && is_ours() { saved } else { Self::at(released) }
+        if fits && is_ours() { self.replace(ranges, highest) } else { self.begin(released) }
     }
 
-    pub fn save(&mut self, cx: &mut Cx) {
+    pub fn save(&mut self, cx: &mut Cx, log: Priority) {
         let mut saved = Saved::default();
-        if self.ranges.len() > 1 {
+        if self.of(log).len() > 1 {
             let row = |range: &SendRange| (range.landed.position, range.landed.prev, range.closed.clone());
-            saved = Saved { ranges: self.ranges.iter().map(row).collect(), highest: self.highest };
+            saved = Saved { ranges: self.of(log).iter().map(row).collect(), highest: self.logs[log].highest };
         }
-        self.save_at = None;
-        cx.save_state_if_changed(FILE, &saved);
+        self.logs[log].save_at = None;
+        cx.save_state_if_changed(FILES[log], &saved);
     }
 
     pub fn tick(&mut self, cx: &mut Cx) {
-        if self.save_at.is_some_and(|at| cx.is_due(at)) {
-            self.save(cx);
+        for log in Priority::ALL {
+            if self.logs[log].save_at.is_some_and(|at| cx.is_due(at)) {
+                self.save(cx, log);
+            }
         }
+    }
+
+    /// Where one log's ranges are among all.
+    pub fn indices(&self, log: Priority) -> Range<usize> {
+        self.ranges.partition_point(|it| it.priority() > log)
+            ..self.ranges.partition_point(|it| it.priority() >= log)
+    }
+
+    pub fn of(&self, log: Priority) -> &[SendRange] {
+        &self.ranges[self.indices(log)]
     }
 
     pub fn all(&self) -> &[SendRange] {
@@ -159,47 +185,40 @@ impl SendRanges {
     }
 
     /// The range that new objects join.
-    pub fn newest(&self) -> &SendRange {
-        self.ranges.last().expect("the open range is never dropped")
+    pub fn newest(&self, log: Priority) -> &SendRange {
+        self.of(log).last().expect("the open range is never dropped")
     }
 
     /// All before this is replicated.
-    pub fn front(&self) -> OutboxCursor {
-        self.ranges[0].landed
+    pub fn front(&self, log: Priority) -> OutboxCursor {
+        self.of(log)[0].landed
     }
 
     /// Whether nothing has landed beyond the front.
-    pub fn is_all_unlanded(&self) -> bool {
-        self.ranges.windows(2).all(|pair| pair[0].end() == pair[1].landed.position)
-    }
-
-    /// Makes one range of all that is unlanded, which now begins at `start`.
-    pub fn start_over(&mut self, cx: &mut Cx, start: OutboxCursor) {
-        *self = Self::at(start);
-        self.save(cx);
+    pub fn is_all_unlanded(&self, log: Priority) -> bool {
+        are_unlanded(self.of(log))
     }
 
     /// When another jump may be made.
-    pub fn next_jump(&self) -> Now {
-        let pause = FIRST_JUMP_PAUSE * (1 << (self.ranges.len() - 1).min(30));
-        self.jumped_at.map_or(Now::ZERO, |at| at + pause)
+    pub fn next_jump(&self, log: Priority) -> Now {
+        let pause = FIRST_JUMP_PAUSE * (1 << (self.of(log).len() - 1).min(30));
+        self.logs[log].jumped_at.map_or(Now::ZERO, |at| at + pause)
     }
 
-    /// Closes the newest range, and begins another after it. `last` is the batch that will end there.
-    pub fn jump(&mut self, cx: &mut Cx, closure: Closure, last: Option<BatchId>) {
-        let start = OutboxCursor { position: closure.end, prev: last };
-        let adoption = self.newest().adoption.concluded();
-        if let Some(range) = self.ranges.last_mut() {
-            range.closed = Some(closure);
-        }
-        self.ranges.push(SendRange { adoption, ..SendRange::new(start, None) });
-        self.jumped_at = Some(cx.now);
-        self.save(cx);
+    /// Closes a log's newest range, and begins another after it. `last` is the batch that will end there.
+    pub fn jump(&mut self, cx: &mut Cx, log: Priority, closure: Closure, last: Option<BatchId>) {
+        let (start, index) = (OutboxCursor { position: closure.end, prev: last }, self.indices(log).end);
+        let adoption = self.newest(log).adoption.concluded();
+        self.ranges[index - 1].closed = Some(closure);
+        self.ranges.insert(index, SendRange { adoption, ..SendRange::new(start, None) });
+        self.logs[log].jumped_at = Some(cx.now);
+        self.save(cx, log);
     }
 
     /// Whether what is left of this range may be made a range of its own.
     pub fn may_split(&self, index: usize) -> bool {
-        self.ranges[index].closed.is_some() && self.ranges.len() < MOST_RANGES_TO_SPLIT
+        self.ranges[index].closed.is_some()
+            && self.of(self.ranges[index].priority()).len() < MOST_RANGES_TO_SPLIT
     }
 
     /// Ends a range at `start`, and makes the rest of it a range of its own, which is cut as was planned.
@@ -212,23 +231,27 @@ impl SendRanges {
         let as_one_batch = Closure { end: 0, early_ends: vec![start.position], batch_bytes: 0 };
         (front.closed.get_or_insert(as_one_batch).end, front.next_cut) = (start.position, start.position);
         self.ranges.insert(index + 1, rest);
-        self.save(cx);
+        self.save(cx, Priority::at(start.position));
     }
 
     /// A range has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
     pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>) {
         self.ranges[index].landed = cursor;
-        self.highest = self.highest.max(last.map(|id| (cursor.position - 1, id)));
-        if index > 0 {
-            self.save_at.get_or_insert(cx.now + SAVE_EVERY);
+        let log = self.ranges[index].priority();
+        let (is_front, notes) = (index == self.indices(log).start, &mut self.logs[log]);
+        notes.highest = notes.highest.max(last.map(|id| (cursor.position - 1, id)));
+        if !is_front {
+            notes.save_at.get_or_insert(cx.now + SAVE_EVERY);
         }
     }
 
     pub fn drop_finished(&mut self, cx: &Cx) {
-        let count = self.ranges.len();
-        self.ranges.retain(|range| range.landed.position < range.end());
-        if self.ranges.len() < count {
-            self.save_at.get_or_insert(cx.now + SAVE_EVERY);
+        for range in self.ranges.extract_if(.., |range| range.landed.position >= range.end()) {
+            self.logs[range.priority()].save_at.get_or_insert(cx.now + SAVE_EVERY);
         }
     }
+}
+
+fn are_unlanded(ranges: &[SendRange]) -> bool {
+    ranges.windows(2).all(|pair| pair[0].end() == pair[1].landed.position)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
+use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
 use blindmesh_store::Shelf;
 
 use super::pace::Pace;
@@ -118,7 +118,7 @@ impl Session {
     pub fn visit(
         &mut self,
         cx: &mut Cx,
-        (tip, shown): (Option<Point>, Option<u32>),
+        (eras, shown): (&super::Eras, Option<u32>),
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
     ) {
@@ -136,7 +136,11 @@ impl Session {
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
         let report = report.map(Box::new);
-        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
+        let (tip, other_ends) = (eras.tip(), Some(eras.other_ends()).filter(|ends| !ends.is_empty()));
+        cx.send(
+            self.conn,
+            &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses, other_ends },
+        );
         cx.wake_by(cx.now);
     }
 

@@ -60,7 +60,7 @@ impl Shift {
             Self::Due(to) => {
                 *self = Self::Settling(to);
                 let outbox = outbox.clone();
-                task::start(cx, Effort::Disk, move || Finished::Settled(outbox.settle()));
+                task::start(cx, outbox.priority(), Effort::Disk, move || Finished::Settled(outbox.settle()));
             }
             Self::Ready { to, front: durable } => {
                 *self = Self::None;

@@ -1,11 +1,14 @@
 //! What a publisher writes to its archive's connection: `Offer`, `Data`..., `Capsule`, `Batch`.
 //!
-//! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
-//! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
+//! It goes in short steps, each for the most urgent log that has anything to send, and in that for the newest range.
+//! But the log's oldest range gets half of its bytes whenever it wants them, so that no stream of new objects starves the backlog.
 
-use super::cutter::Cutter;
+use blindmesh_seal::Priority;
+
+use super::cutter::Cutters;
 use super::flight::{Flight, Stage};
 use super::flights::Flights;
+use super::ranges::SendRange;
 use super::route::Route;
 use super::session::Session;
 use crate::cx::Cx;
@@ -22,7 +25,7 @@ const LEAD_BYTES: u64 = 256 << 10;
 pub(super) struct Upload<'a> {
     pub session: &'a mut Session,
     pub flights: &'a mut Flights,
-    pub cutter: &'a mut Cutter,
+    pub cutter: &'a mut Cutters,
     pub route: &'a mut Route,
     pub out: &'a mut Vec<u8>,
 }
@@ -37,16 +40,16 @@ impl Upload<'_> {
         if let Some(index) = self.flights.next_account().filter(|_| self.session.is_cleared()) {
             self.advance(cx, index, Lane::Urgent);
         }
-        self.cutter.look_ahead(cx, self.flights);
-        for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
+        self.cutter.active(self.flights).for_each(|cutter| cutter.look_ahead(cx, self.flights));
+        for (log, range) in self.turns() {
             if self.is_held_for_newest(range) {
                 return;
             }
             let next = self.flights.next_of(range);
             if next.is_none() || self.flights.may_overtake(range) {
-                self.cutter.cut(cx, self.flights, range);
+                self.cutter.of(log).cut(cx, self.flights, range);
                 // The disk is quick, and what went meanwhile would keep the lane until its end.
-                if self.cutter.is_cutting(&self.flights.ranges().all()[range]) {
+                if self.cutter.of(log).is_cutting(&self.flights.ranges().all()[range]) {
                     return;
                 }
             }
@@ -55,7 +58,7 @@ impl Upload<'_> {
                 self.advance(cx, index, self.small_lane(range));
             }
             if self.out.len() > start {
-                return self.session.count_share(range == 0, self.out.len() - start);
+                return self.count(log, range, self.out.len() - start);
             }
         }
         if let Some(index) = self.flights.next_without_range() {
@@ -63,32 +66,63 @@ impl Upload<'_> {
         }
     }
 
-    /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
+    /// The ranges in the order in which they may send.
+    fn turns(&self) -> Vec<(Priority, usize)> {
+        let mut turns = Vec::new();
+        for log in self.flights.active_logs() {
+            let ranges = self.urgent_range(log).into_iter().chain(self.flights.ranges().indices(log).rev());
+            turns.extend(ranges.map(|range| (log, range)));
+        }
+        turns
+    }
+
+    fn count(&mut self, log: Priority, range: usize, bytes: usize) {
+        self.session.count_share(range == self.flights.ranges().indices(log).start, bytes);
+        if log.spares_budget() {
+            self.flights.pace_mut().count_bulky(bytes);
+        }
+    }
+
+    /// The range that goes before its log's newer ones: one with an upload to resume, so that it gets its lane back and few
     /// are ever half sent; or else the oldest, if it is behind its share.
-    fn urgent_range(&self) -> Option<usize> {
+    fn urgent_range(&self, log: Priority) -> Option<usize> {
         // What we wrote last may never have left, so it is the archive that says which.
         let can_resume = |it: &Flight| {
             it.stage == Stage::Queued
                 && self.session.is_welcomed()
                 && self.session.has_start_of(it.contents())
         };
+        let ranges = self.flights.ranges();
         let resuming =
-            self.flights.ranges().all().iter().position(|range| self.flights.of(range).any(can_resume));
-        resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
+            ranges.indices(log).find(|&range| self.flights.of(&ranges.all()[range]).any(can_resume));
+        resuming.or((self.session.lead() >= LEAD_BYTES).then_some(ranges.indices(log).start))
     }
 
     /// Until the session is cleared, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
         let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
-        let (ranges, newest) = (self.flights.ranges().all().len(), self.flights.ranges().newest());
-        let has_newest =
-            self.flights.of(newest).next().is_some() || newest.uncut(self.flights.saved_end()) > 0;
-        range + 1 < ranges && has_newest && !self.session.is_cleared() && self.session.sent() >= room
+        if self.session.is_cleared() || self.session.sent() < room {
+            return false;
+        }
+        let has_work = |newest: &SendRange| {
+            self.flights.of(newest).next().is_some()
+                || newest.uncut(self.flights.saved_end(newest.priority())) > 0
+        };
+        self.flights.ranges().all()[range + 1..].iter().filter(|it| it.closed.is_none()).any(has_work)
     }
 
+    /// One lane is kept for the readings that go first, whenever there is anything for them to overtake.
     fn small_lane(&self, range: usize) -> Lane {
-        if range > 0 && range + 1 == self.flights.ranges().all().len() { Lane::Newest } else { Lane::Urgent }
+        let it = &self.flights.ranges().all()[range];
+        let is_urgent = it.priority() <= Priority::Normal;
+        let is_in_the_way = |other: &Flight| {
+            matches!(other.stage, Stage::Sending(_))
+                && other.lane == Lane::Urgent
+                && other.log() > it.priority()
+        };
+        let goes_first = range > 0 && it.closed.is_none() || self.flights.iter().any(is_in_the_way);
+        if is_urgent && goes_first { Lane::Newest } else { Lane::Urgent }
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
@@ -105,7 +139,8 @@ impl Upload<'_> {
         }
         if flight.stage != Stage::Sending(flight.contents().size()) {
             if !flight.has_bytes_at_hand() {
-                self.cutter.read(cx, self.flights, index);
+                let log = flight.log();
+                self.cutter.of(log).read(cx, self.flights, index);
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
             self.publish(cx, index);

@@ -20,12 +20,25 @@ pub struct Report {
     #[n(2)] pub spent_kb: u32,
     /// What compression has spared its link this month.
     #[n(3)] pub spared_kb: u32,
-    /// What it has yet to replicate.
+    /// What it has yet to replicate of its normal log.
     #[n(4)] pub backlog: Option<Backlog>,
     /// Its monthly budget.
     #[n(5)] pub budget_kb: Option<u32>,
     /// Its alerts, if it has any or they have just ended.
     #[n(13)] pub alarm: Option<Alarm>,
+    /// What it has yet to replicate of low priority.
+    #[n(14)] pub low: Option<Backlog>,
+    /// What it holds back.
+    #[n(15)] pub held_back: Option<Backlog>,
+    /// What it has yet to replicate of high priority.
+    #[n(16)] pub high: Option<Backlog>,
+}
+
+impl Report {
+    /// What it has yet to replicate, of each log.
+    pub fn backlogs(&self) -> impl Iterator<Item = Backlog> + use<> {
+        [self.high, self.backlog, self.low, self.held_back].into_iter().flatten()
+    }
 }
 
 /// A producer's health: its signed word on its alerts. Of all that it has signed, the one with the greatest serial stands.

@@ -81,6 +81,7 @@ pub(super) fn accounts() -> Cases {
     let mesh = Mesh::new();
     let (gateway, start) = (&mesh.gateway, 1 << 40);
     let missed = |offset, end| Missed {
+        is_exact: false,
         position: start + offset,
         after: Dot { life: 0x1122_3344, end, is_heard: false },
     };

@@ -7,7 +7,9 @@ use std::io::{Read, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use blindmesh_seal::{Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, saturating_usize};
+use blindmesh_seal::{
+    Encryptor, Label, MachineId, MeshId, ObjectKey, OsEntropy, PerPriority, Priority, saturating_usize,
+};
 use blindmesh_unseal::Decryptor;
 
 use super::{HasSaved, Line};
@@ -27,23 +29,29 @@ pub struct Held {
     blocks: Vec<(ObjectKey, u64)>,
     /// The lines since, in JSON.
     recent: Vec<u8>,
-    last: Option<HasSaved>,
+    lasts: PerPriority<Option<HasSaved>>,
 }
 
 impl Held {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), last: None }
+        Self { folder, file: None, blocks: Vec::new(), recent: Vec::new(), lasts: PerPriority::default() }
     }
 
     pub fn push(&mut self, mut line: Line) -> Result<()> {
-        self.last = Some(HasSaved(line.id, line.position.take()));
+        let log = line.position.map(Priority::at).unwrap_or_default();
+        self.lasts[log] = Some(HasSaved(line.id, line.position.take()));
         serde_json::to_writer(&mut self.recent, &line)?;
         if self.recent.len() >= BLOCK_BYTES { self.spill() } else { Ok(()) }
     }
 
-    /// The question about the last line's object.
-    pub fn last(&self) -> Option<HasSaved> {
-        self.last
+    /// The question about the last object in each log.
+    pub fn lasts(&self) -> impl Iterator<Item = HasSaved> {
+        self.lasts.values().flatten().copied()
+    }
+
+    /// The least urgent log that any is in.
+    pub fn least_urgent(&self) -> Option<Priority> {
+        Priority::ALL.into_iter().rfind(|&log| self.lasts[log].is_some())
     }
 
     /// All that is held so far, unless that is nothing.

@@ -1,5 +1,7 @@
 //! What is remembered of one file. The numbers that its fields skip were those of earlier builds.
 
+use std::ops::Range;
+
 use std::io;
 
 use blindmesh_seal::{Displaces, Mark};
@@ -36,7 +38,7 @@ pub struct Cursor {
     /// Whether the file has yet to be compared with that, after it came to rest.
     #[n(4)]
     pub is_unchecked: bool,
-    /// The position after its last part, until that is known to be replicated.
+    /// The position after its last part in one log, until that is known to be replicated.
     #[n(5)]
     pub unsent_until: Option<u64>,
     #[n(6)]
@@ -49,6 +51,9 @@ pub struct Cursor {
     /// While `unsent_until` is set, none of its parts that may be unsent is before this position.
     #[n(9)]
     pub unsent_from: u64,
+    /// The same two positions for each other log in which it may have unsent parts.
+    #[n(40)]
+    pub also_unsent: Option<Box<[Range<u64>]>>,
     /// Whether the file has left the folder, or another has its name.
     #[cbor(n(10), default)]
     pub is_gone: bool,
@@ -206,6 +211,7 @@ impl Cursor {
             held: None,
             mark: 0,
             unsent_from: 0,
+            also_unsent: None,
             is_gone: false,
             earlier: Earlier::default(),
             habit: None,
@@ -297,6 +303,7 @@ impl Cursor {
     ///
     /// The file before it under its name may be lost too, and its word would then fall on a still earlier one.
     pub fn start_over(&mut self) {
+        self.also_unsent = None;
         (self.origin, self.is_announced, self.unsent_until, self.held) = (Origin::Lost, false, None, None);
         (self.displaces, self.is_arriving) = (Some(Displaces::Unknown), true);
     }

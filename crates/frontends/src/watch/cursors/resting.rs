@@ -126,17 +126,20 @@ impl Cursors {
         None
     }
 
-    /// Changes the cursors, resting or not, whose parts may be unsent and end by this position. Says how many it changed.
+    /// Changes the cursors, resting or not, whose parts may be unsent and have such an end. Says how many it changed.
     pub fn update_unsent(
         &mut self,
-        ends_by: u64,
+        is_such_end: impl Fn(u64) -> bool,
         is_wanted: impl Fn(&Cursor) -> bool,
         change: impl Fn(&mut Cursor),
     ) -> usize {
-        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(|end| end <= ends_by) && is_wanted(it);
+        let is_wanted = |it: &Cursor| it.unsent_until.is_some_and(&is_such_end) && is_wanted(it);
         let mut count = self.update_where(is_wanted, &change);
-        let unsent =
-            self.resting.all.iter().filter(|(_, it)| it.unsent_until.is_some_and(|end| end.get() <= ends_by));
+        let unsent = self
+            .resting
+            .all
+            .iter()
+            .filter(|(_, it)| it.unsent_until.is_some_and(|end| is_such_end(end.get())));
         for key in Vec::from_iter(unsent.map(|(&key, _)| key)) {
             let Rest { stillness, .. } = self.resting.all[&key];
             let Some(number) = self.wake(key) else { continue };

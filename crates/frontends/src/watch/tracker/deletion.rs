@@ -33,8 +33,7 @@ impl Tracker {
     /// The stretches of the outbox in which these files may have parts, in order and apart.
     pub(in crate::watch) fn unsent_of(&self, names: &[String]) -> Vec<Range<u64>> {
         let cursors = names.iter().filter_map(|name| self.cursor_of(self.found.get(name)?));
-        let mut stretches: Vec<_> =
-            cursors.filter_map(|(_, it)| Some(it.unsent_from..it.unsent_until?)).collect();
+        let mut stretches: Vec<_> = cursors.flat_map(|(_, it)| it.unsent()).collect();
         stretches.sort_by_key(|stretch| stretch.start);
         let mut joined: Vec<Range<u64>> = Vec::new();
         for stretch in stretches {

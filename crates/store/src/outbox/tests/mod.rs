@@ -399,7 +399,7 @@ fn a_loss_that_is_written_off_hides_no_other_that_is_found_before_it_after_a_res
 #[test]
 fn a_write_off_of_more_than_was_lost_hides_no_later_loss() {
     let producer = Producer::new();
-    super::written_off::save(&*producer.outbox.disk, 1).unwrap();
+    super::written_off::save(&*producer.outbox.disk, Priority::Normal, 1).unwrap();
     let mut producer = producer.restart(1);
     producer.save(&[LARGE, 1]).unwrap();
     producer.find_rot_in(producer.outbox.end() - 2);
@@ -416,12 +416,18 @@ fn the_last_loss_is_known_by_its_life_and_link_once_its_log_has_gone() {
     let mut second = first.restart(1);
     second.save(&[1, LARGE]).unwrap();
     let lives = [&first, &second].map(|it| it.chain.capsule().id());
-    assert_eq!(second.outbox.last_loss(), None);
+    assert_eq!(second.outbox.last_loss().map(|it| (it.position, it.after)), None);
     [start + 2, start].into_iter().for_each(|position| second.find_rot_in(position));
-    assert_eq!(second.outbox.last_loss(), Some((start + 2, Dot::own(lives[0], 2))));
+    assert_eq!(
+        second.outbox.last_loss().map(|it| (it.position, it.after)),
+        Some((start + 2, Dot::own(lives[0], 2)))
+    );
     second.find_rot_in(start + 4);
     second.release(start + 5).unwrap();
-    assert_eq!(second.restart(2).outbox.last_loss(), Some((start + 4, Dot::own(lives[1], 1))));
+    assert_eq!(
+        second.restart(2).outbox.last_loss().map(|it| (it.position, it.after)),
+        Some((start + 4, Dot::own(lives[1], 1)))
+    );
 }
 
 #[test]

@@ -48,5 +48,5 @@ pub fn earlier_losses(mesh: MeshId, file: &[u8]) -> Vec<Batch> {
 
 /// The signature of an object that was only unread is of other bytes, and so makes none.
 fn as_batch(mesh: MeshId, producer: MachineId, (position, after, _, signature): SignedLoss) -> Option<Batch> {
-    Missed { position, after }.with_earlier_signature(mesh, producer, signature).ok()
+    Missed { is_exact: false, position, after }.with_earlier_signature(mesh, producer, signature).ok()
 }

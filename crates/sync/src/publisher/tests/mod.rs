@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Trust;
 use blindmesh_seal::{Batch, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, ObjectId, SeededEntropy};
-use blindmesh_store::{Saved, SavedBody};
+use blindmesh_store::{Outbox, Outboxes, Saved, SavedBody};
 
 use super::*;
 use crate::holder::Challenge;
@@ -30,6 +30,7 @@ struct Gateway {
     kit: Kit,
     publisher: Publisher,
     outbox: Arc<Outbox>,
+    outboxes: Arc<Outboxes>,
     chain: Chain,
     entropy: SeededEntropy,
     listener: crate::wire::Listener,
@@ -53,11 +54,13 @@ impl Gateway {
         let (kit, mut entropy) = (Kit::new(me), SeededEntropy::new([7; 32]));
         let (mesh, audience) = (kit.roster.mesh(), kit.roster.audience());
         let outbox = Arc::new(Outbox::open(Arc::new(kit.disk.clone()), mesh, &mut entropy).unwrap());
+        let outboxes = Arc::new(Outboxes::from(outbox.clone()));
         let chain = Chain::start(mesh, kit::id(me), &audience, &mut entropy);
         let mut gateway = Self {
-            publisher: Publisher::new(outbox.clone()),
+            publisher: Publisher::new(outboxes.clone()),
             kit,
             outbox,
+            outboxes,
             chain,
             entropy,
             listener: Default::default(),
@@ -68,7 +71,7 @@ impl Gateway {
 
     fn restart(&mut self) {
         self.kit.conns.ids().into_iter().for_each(|conn| self.kit.disconnect(conn));
-        self.publisher = Publisher::new(self.outbox.clone());
+        self.publisher = Publisher::new(self.outboxes.clone());
         self.publisher.start(&mut self.kit.cx());
     }
 
@@ -162,8 +165,8 @@ impl Gateway {
         let outcomes = self.kit.run_jobs();
         let were_any = !outcomes.is_empty();
         for outcome in outcomes {
-            let Outcome::Publisher(finished) = outcome else { unreachable!("no other part is here") };
-            self.publisher.on_finished(&mut self.kit.cx(), finished);
+            let Outcome::Publisher(log, finished) = outcome else { unreachable!("no other part is here") };
+            self.publisher.on_finished(&mut self.kit.cx(), log, finished);
         }
         were_any
     }

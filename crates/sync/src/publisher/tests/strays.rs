@@ -36,7 +36,7 @@ impl Gateway {
     }
 
     fn is_all_replicated(&mut self) -> bool {
-        self.publisher.landed_through(&mut self.kit.cx(), self.outbox.end()).is_some()
+        self.publisher.landed_through(&mut self.kit.cx(), &[self.outbox.end()]).is_some()
     }
 
     fn outbox_files(&self) -> usize {
@@ -73,7 +73,7 @@ fn syncs_during_read_errors_do_not_put_off_the_next_try_for_long() {
     gateway.kit.disk.fail_all_reads(true);
     let conn = gateway.check_in(ARCHIVES[0]);
     for _ in 0..20 {
-        gateway.publisher.flights.strays_mut().hurry(&mut gateway.kit.cx());
+        gateway.publisher.flights.strays_mut(Priority::Normal).hurry(&mut gateway.kit.cx());
         gateway.run_for(conn, 1);
     }
     gateway.kit.disk.fail_all_reads(false);
@@ -116,7 +116,7 @@ fn a_sync_wants_a_summary_from_after_its_strays_have_landed() {
     let conn = gateway.check_in(ARCHIVES[0]);
     let visited = gateway.kit.cx().next_number();
     gateway.replicate(conn);
-    assert!(gateway.publisher.landed_through(&mut gateway.kit.cx(), gateway.outbox.end()) > Some(visited));
+    assert!(gateway.publisher.landed_through(&mut gateway.kit.cx(), &[gateway.outbox.end()]) > Some(visited));
 }
 
 #[test]
@@ -126,7 +126,7 @@ fn a_courier_can_bring_the_receipts_for_what_is_set_aside() {
     gateway.save(100);
     gateway.outbox.release(OutboxCursor { position: start + 1, prev: None }).unwrap();
     gateway.restart();
-    assert_eq!(gateway.publisher.unlanded().start, start);
+    assert_eq!(gateway.publisher.flights.unlanded(Priority::Normal).start, start);
 
     let cut = gateway.outbox.cut_strays(0, usize::MAX).unwrap();
     let batch = gateway.publisher.flights.sign_for_export(&mut gateway.kit.cx(), &cut, None).batch;
@@ -166,5 +166,5 @@ fn a_couriers_receipts_release_no_row_that_is_still_held() {
 
     let receipts = gateway.receipts_of(&batch);
     assert_eq!(gateway.publisher.land_exported(&mut gateway.kit.cx(), &batch, &receipts), 1);
-    assert_eq!(gateway.publisher.unlanded().start, gateway.outbox.held().start);
+    assert_eq!(gateway.publisher.flights.unlanded(Priority::Normal).start, gateway.outbox.held().start);
 }

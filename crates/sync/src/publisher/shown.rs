@@ -1,0 +1,113 @@
+//! Telling this disk's own batches from those of other disks, among all that an archive shows.
+//!
+//! The trail forgets a life once a later one is replicated, and a less urgent log may still have objects of that life.
+//! Then its outbox is read. Nothing is signed meanwhile, since the answer may begin an era.
+
+use std::collections::VecDeque;
+
+use blindmesh_seal::{Batch, Priority};
+use blindmesh_store::outbox::MAX_NEWS;
+
+use super::Publisher;
+use super::flights::Flights;
+use super::outbox::ShiftedOutbox;
+use super::task::{self, Finished};
+use crate::cx::Cx;
+use crate::job::Effort;
+
+/// What waits behind a read of an outbox, in the order in which it came. The read is for the first.
+#[derive(Default)]
+pub(super) struct Unjudged(VecDeque<Shown>);
+
+pub(super) enum Shown {
+    Batch(Batch),
+    End { digest: u32, is_crowded: bool },
+}
+
+enum Maker {
+    ThisDisk,
+    Another,
+    Ask(ShiftedOutbox),
+}
+
+impl Unjudged {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Flights {
+    fn maker_of(&self, batch: &Batch) -> Maker {
+        let log = Priority::at(batch.first());
+        if self.lineage().remembers(batch) {
+            return Maker::ThisDisk;
+        }
+        if self.logs().count() == 1 || self.logs().all(|it| it != log) || batch.account().is_some() {
+            return Maker::Another;
+        }
+        let outbox = self.outbox(log);
+        if outbox.cursor().prev == Some(batch.id()) || self.ranges().front(log).prev == Some(batch.id()) {
+            Maker::ThisDisk
+        } else if (outbox.cursor().position..outbox.end()).contains(&(batch.end() - 1)) {
+            Maker::Ask(outbox.clone())
+        } else {
+            Maker::Another
+        }
+    }
+}
+
+fn has_last_of(outbox: &ShiftedOutbox, batch: &Batch) -> bool {
+    batch.items().last().is_some_and(|item| outbox.has(batch.end() - 1, item.id))
+        || outbox.cursor().prev == Some(batch.id())
+}
+
+impl Publisher {
+    /// Takes one from a courier's file. That may wait for the disk.
+    pub fn take_frontier(&mut self, cx: &mut Cx, batch: &Batch) {
+        self.flights.take_up_new_logs();
+        let is_own = match self.flights.maker_of(batch) {
+            Maker::Ask(outbox) => has_last_of(&outbox, batch),
+            maker => matches!(maker, Maker::ThisDisk),
+        };
+        self.flights.lineage_mut().take_frontier(cx, batch, is_own);
+    }
+
+    /// Takes one from an archive. No honest one shows more than fit, and leaving one out can only cost a warning.
+    pub(super) fn take_shown(&mut self, cx: &mut Cx, shown: Shown) {
+        let waiting = &mut self.flights.unjudged.0;
+        if waiting.len() < 4 * MAX_NEWS {
+            waiting.push_back(shown);
+        }
+        if waiting.len() == 1 {
+            self.judge_shown(cx, None);
+        }
+    }
+
+    /// `found` is whether the outbox has the first, if it has been read.
+    pub(super) fn judge_shown(&mut self, cx: &mut Cx, mut found: Option<bool>) {
+        while let Some(shown) = self.flights.unjudged.0.pop_front() {
+            let batch = match shown {
+                Shown::Batch(batch) => batch,
+                Shown::End { digest, is_crowded } => {
+                    self.flights.lineage().on_shown(cx, digest);
+                    if is_crowded {
+                        self.flights.lineage_mut().join_frontiers(cx);
+                    }
+                    continue;
+                }
+            };
+            let is_own = match (found.take(), self.flights.maker_of(&batch)) {
+                (Some(is_own), _) => is_own,
+                (None, Maker::Ask(outbox)) => {
+                    self.flights.unjudged.0.push_front(Shown::Batch(batch.clone()));
+                    let log = outbox.priority();
+                    return task::start(cx, log, Effort::Disk, move || {
+                        Finished::Found(has_last_of(&outbox, &batch))
+                    });
+                }
+                (None, maker) => matches!(maker, Maker::ThisDisk),
+            };
+            self.flights.lineage_mut().take_frontier(cx, &batch, is_own);
+        }
+    }
+}
