@@ -91,9 +91,7 @@ class Dataset:
         proved = [batch for batch in batches.values() if self._opened[batch.id] == len(batch.items)]
         whole_files = {o.item.id for o in self.objects if not o.label.part}
         self._histories = {
-            id: History(
-                *([it for it in some if it.producer == id] for some in (batches.values(), proved)), chains, whole_files
-            )
+            id: History(*([it for it in some if it.producer == id] for some in (batches.values(), proved)), chains, whole_files)
             for id in self._producers
         }
         self._versions = defaultdict(list)
@@ -103,9 +101,7 @@ class Dataset:
         for version in (o for o in self.objects if not o.suspect):
             self._trusted[self.roster.machines[version.producer].station, version.label.name].append(version)
         self._parts = defaultdict(list)
-        for part in sorted(
-            (o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset
-        ):
+        for part in sorted((o for o in self.objects if o.label.part and not o.suspect), key=lambda o: o.label.part.offset):
             self._parts[part.producer, part.label.part.file].append(part)
         trusted = sorted((o for o in self.objects if not o.suspect), key=self._lateness)
         order = self._is_later, self._is_on_disk_of, self._descends_from
@@ -148,9 +144,7 @@ class Dataset:
         return one is not other and (one is greater) != is_reversed
 
     def _is_on_disk_of(self, earlier, later):
-        return earlier.producer == later.producer and (
-            not earlier.dot or self._histories[later.producer].on_the_disk_of(later)(earlier)
-        )
+        return earlier.producer == later.producer and (not earlier.dot or self._histories[later.producer].on_the_disk_of(later)(earlier))
 
     def _descends_from(self, later, earlier):
         joint = earlier.end(), earlier.label.part.after
@@ -200,12 +194,7 @@ class Dataset:
         parts = [o for o in self._parts[last.producer, last.label.part.file] if _is_joined(o)]
         joins = (at.offset for o in parts if ((at := o.label.part).before ^ at.after) >> 39)
         join = max((offset for offset in joins if offset <= last.label.part.offset), default=0)
-        ids = (
-            id
-            for o in parts
-            if join < o.end() and o.label.part.offset <= last.end()
-            for id in [o.id, bytes(255 - b for b in o.id)]
-        )
+        ids = (id for o in parts if join < o.end() and o.label.part.offset <= last.end() for id in [o.id, bytes(255 - b for b in o.id)])
         return any(derive("blindmesh/5 settled", id) in self._retracted for id in ids)
 
     def _leading_up_to(self, last):
@@ -256,11 +245,7 @@ class Dataset:
         """The retracted parts whose bytes are read all the same, from other parts."""
         last, retracted = latest, []
         while last and last.label.part:
-            parts = [
-                o
-                for o in self._parts[last.producer, last.label.part.file]
-                if o.hidden and o.label.part.offset < o.end()
-            ]
+            parts = [o for o in self._parts[last.producer, last.label.part.file] if o.hidden and o.label.part.offset < o.end()]
             file = derive("blindmesh/2 file", last.producer + last.label.part.file.to_bytes(8, "little"))
             retracted += parts[-1:] if file in self._retracted else parts
             start = said(last) == "unknown" and self._start_of(last)
@@ -466,12 +451,7 @@ def _has_marks(part):
 
 
 def _is_joined(last):
-    return bool(
-        last.label.part
-        and not last.label.part.displaces
-        and _has_marks(last)
-        and last.label.part.after >> 40 == 0xFFFFFF
-    )
+    return bool(last.label.part and not last.label.part.displaces and _has_marks(last) and last.label.part.after >> 40 == 0xFFFFFF)
 
 
 def _is_unfinished(last):

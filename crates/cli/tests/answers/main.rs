@@ -10,6 +10,7 @@ mod losses;
 mod mirror;
 mod order;
 mod pins;
+mod priorities;
 mod proof;
 mod reported;
 mod slow_links;

@@ -222,6 +222,7 @@ async fn a_gateway_that_is_back_before_its_old_connection_has_ended_is_told_wher
             tip: None,
             shown: None,
             witnesses: None,
+            other_ends: None,
         },
     );
     let (mut upload, lane) = (hello.clone(), Lane::UrgentLarge);

@@ -2,6 +2,7 @@
 
 mod crawls;
 mod newest;
+mod priorities;
 mod receipts;
 mod referrals;
 mod sessions;

@@ -9,12 +9,12 @@ const READING: usize = 200;
 const FILE: usize = 20_000;
 
 impl Gateway {
-    fn save_backlog(&mut self, objects: usize) -> Vec<ObjectId> {
+    pub(super) fn save_backlog(&mut self, objects: usize) -> Vec<ObjectId> {
         (0..objects).map(|_| self.save(FILE)).collect()
     }
 
     /// Plays an honest archive, which lacks all that it is asked about, until the next batch is replicated.
-    fn replicate_one(&mut self, conn: ConnId) -> Option<Vec<ObjectId>> {
+    pub(super) fn replicate_one(&mut self, conn: ConnId) -> Option<Vec<ObjectId>> {
         let mut upload = Upload::default();
         while upload.batches.is_empty() {
             let has_acted = self.turn(conn, &mut upload);
@@ -35,11 +35,11 @@ impl Gateway {
     }
 
     /// All the objects that are still to be replicated, in the order in which they are.
-    fn drain(&mut self, conn: ConnId) -> Vec<ObjectId> {
+    pub(super) fn drain(&mut self, conn: ConnId) -> Vec<ObjectId> {
         std::iter::from_fn(|| self.replicate_one(conn)).flatten().collect()
     }
 
-    fn runs(&self) -> usize {
+    pub(super) fn runs(&self) -> usize {
         self.kit.store.runs(Shelf::Held, kit::id(ME)).len()
     }
 }
@@ -233,45 +233,6 @@ impl Gateway {
         self.do_tasks();
         conn
     }
-}
-
-#[test]
-fn the_small_objects_of_a_backlog_overtake_a_bulky_one_and_leave_one_run() {
-    for size in [200_000, 1 << 20] {
-        let mut gateway = Gateway::new();
-        let bulky = gateway.save_backlog_behind(size, 10);
-        let conn = gateway.check_in_and_jump();
-        let order = gateway.drain(conn);
-        assert_eq!((order.len(), order.last()), (11, Some(&bulky)));
-        assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
-    }
-}
-
-#[test]
-fn a_bulky_object_is_not_starved_by_those_that_overtake_it() {
-    for size in [200_000, 1 << 20] {
-        let mut gateway = Gateway::new();
-        let bulky = gateway.save_backlog_behind(size, 150);
-        let conn = gateway.check_in_and_jump();
-        let ahead = gateway.drain(conn).iter().position(|&id| id == bulky).unwrap();
-        assert!(ahead * FILE < size + (400 << 10), "{ahead} went first");
-    }
-}
-
-#[test]
-fn what_has_overtaken_a_bulky_object_is_not_sent_again_after_a_restart() {
-    let mut gateway = Gateway::new();
-    let bulky = gateway.save_backlog_behind(1 << 20, 10);
-    let conn = gateway.check_in_and_jump();
-    let early: Vec<_> = (0..3).flat_map(|_| gateway.replicate_one(conn).unwrap()).collect();
-    assert!(!early.contains(&bulky));
-    while gateway.do_tasks() {}
-    gateway.publisher.flush(&mut gateway.kit.cx());
-    gateway.restart();
-
-    let conn = gateway.check_in(ARCHIVES[0]);
-    assert_eq!(early.len() + gateway.drain(conn).len(), 11);
-    assert_eq!((gateway.runs(), gateway.outbox.pending()), (1, 0));
 }
 
 #[test]

@@ -1,0 +1,156 @@
+//! Readings go before bulky files, in a log of their own, and no read can tell that there are two.
+
+use std::fs;
+use std::path::PathBuf;
+
+use blindmesh_lab::harness::{files_under, noise_bytes};
+
+use crate::field::*;
+use crate::station::*;
+
+/// Text that is bulky even once it is packed.
+fn bulky(seed: u64) -> String {
+    noise_bytes(seed, 80_000).chunks(20).map(|row| hex::encode(row) + "\n").collect()
+}
+
+fn run(node: &Node, args: &[&str]) -> Result<()> {
+    node.output(node.command(args)).map(drop)
+}
+
+fn large_body(gateway: &Node) -> PathBuf {
+    let files = files_under(&gateway.data_dir().join("outbox"));
+    files.into_iter().find(|path| path.to_string_lossy().contains("/large-")).expect("one waits")
+}
+
+/// Takes the gateway's objects to the laptop, and their receipts back.
+fn carry(station: &Station) -> Result<()> {
+    let file = station.mesh.root().join("courier").to_string_lossy().into_owned();
+    for (from, to) in [(station.gateway(), station.analyst()), (station.analyst(), station.gateway())] {
+        run(from, &["export", &file])?;
+        run(to, &["import", &file])?;
+        fs::remove_file(&file)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn versions_that_are_small_and_bulky_in_turn_are_listed_in_the_order_of_their_saving() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, mut saved) = (station.gateway(), Vec::new());
+    for round in 0..4 {
+        // These share a process and an fsync, and the last has a process of its own.
+        let group = [bulky(round), format!("{round}"), bulky(10 + round), format!("{round}!")];
+        let versions = group.map(|text| ("latest".to_owned(), text));
+        gateway.put_many(&[], versions.into_iter(), |it| saved.push(it.id.to_string()))?;
+        let last = if round % 2 == 0 { bulky(20 + round) } else { "small".to_owned() };
+        saved.push(gateway.put("latest", last.as_bytes())?.id.to_string());
+        assert!(gateway.sync()?.alerts.is_empty());
+        assert_eq!(station.read("latest")?, Read::plainly(&last));
+    }
+    assert_eq!(Vec::from_iter(station.versions("latest")?.into_iter().rev().map(|it| it.id)), saved);
+    Ok(())
+}
+
+#[test]
+fn a_log_whose_parts_are_small_and_bulky_in_turn_reads_whole() -> Result<()> {
+    let (station, mut rows) = (Station::new()?, String::new());
+    for round in 0..2 {
+        station.watch(&[])?;
+        for more in ["1\n".to_owned(), bulky(round), "2\n".to_owned(), bulky(10 + round)] {
+            station.log("level.csv", &more)?;
+            rows += &more;
+        }
+        assert_eq!(station.wait_to_read("level.csv", &rows)?, Read::plainly(&rows));
+        station.sync_and_kill()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_card_that_is_put_back_at_every_boot_keeps_the_order_across_its_logs() -> Result<()> {
+    for has_both_logs in [false, true] {
+        let station = Station::new()?;
+        let gateway = station.gateway();
+        gateway.put_replicated("latest", if has_both_logs { bulky(0) } else { String::new() }.as_bytes())?;
+        let image = Image::of(gateway)?;
+        // From the ninth on, each shifts its positions.
+        for boot in 1..=12 {
+            image.restore(gateway)?;
+            gateway.start()?;
+            gateway.sync()?;
+            let mut versions = [bulky(boot), boot.to_string()];
+            versions.rotate_left(usize::from(boot % 2 == 0));
+            versions.iter().try_for_each(|text| gateway.put("latest", text.as_bytes()).map(drop))?;
+            assert!(!gateway.sync()?.has_alert("cloned"));
+            assert_eq!(station.read("latest")?, Read::plainly(&versions[1]), "boot {boot}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_card_that_saves_a_name_in_another_log_is_a_conflict() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.put_replicated("latest", b"first")?;
+    let image = Image::of(gateway)?;
+    gateway.put_replicated("latest", bulky(0).as_bytes())?;
+    image.restore(gateway)?;
+    gateway.put_replicated("latest", b"unaware")?;
+    assert_eq!(station.read("latest")?, Read::against("unaware", &[&bulky(0)]));
+    gateway.put_replicated("latest", b"aware")?;
+    assert_eq!(station.read("latest")?, Read::plainly("aware"));
+    Ok(())
+}
+
+#[test]
+fn a_lost_photograph_casts_doubt_on_the_small_files_before_it_and_on_none_after() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    let files = [("before", vec![1]), ("photo", noise_bytes(0, 400_000)), ("after", b"2".to_vec())];
+    gateway.put_many(&[], files.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)), drop)?;
+    spoil(&large_body(gateway), 100_000, 8)?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    assert_eq!(exit_code(station.analyst(), &["get", "gateway-0/before"])?, 3);
+    assert_eq!(station.read("after")?, Read::plainly("2"));
+    Ok(())
+}
+
+#[test]
+fn a_watched_photograph_that_rots_after_later_rows_have_gone_is_saved_again() -> Result<()> {
+    let station = Station::new()?;
+    let (gateway, photo) = (station.gateway(), noise_bytes(0, 900_000));
+    station.watch(&["--monthly-budget", "300kB"])?;
+    fs::write(station.mesh.root().join("1.jpg"), &photo)?;
+    fs::rename(station.mesh.root().join("1.jpg"), station.logger.join("1.jpg"))?;
+    wait_for_alert(gateway, "budget_kept")?;
+    gateway.put_replicated("later", b"1")?;
+    gateway.stop();
+    spoil(&large_body(gateway), 800_000, 8)?;
+    station.watch(&[])?;
+    wait_until("the photograph", || {
+        Ok(insisting(station.analyst(), &["get", "gateway-0/1.jpg"])?.stdout == photo)
+    })
+}
+
+#[test]
+fn photographs_leave_readings_their_budget_and_a_courier_takes_the_rest() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.set_flags(["--monthly-budget", "1MB"]);
+    gateway.start()?;
+    (0..7).try_for_each(|n| gateway.put(&format!("{n}.jpg"), &noise_bytes(n, 200_000)).map(drop))?;
+    wait_for_alert(gateway, "budget_kept")?;
+    gateway.put_replicated("level", b"1.42")?;
+    assert_eq!(station.read("level")?, Read::plainly("1.42"));
+    assert!(!gateway.status()?.has_alert("budget_spent"));
+    let synced = attempt(gateway, &["sync"])?;
+    assert!(!synced.status.success() && String::from_utf8_lossy(&synced.stderr).contains("bulky files wait"));
+
+    carry(&station)?;
+    assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+    for n in 0..7 {
+        assert_eq!(station.analyst().get(format!("gateway-0/{n}.jpg"))?, noise_bytes(n, 200_000));
+    }
+    Ok(())
+}
