@@ -27,7 +27,6 @@ first, so a batch and its head share one parser. The capsule is in the contents:
 
 ## What is planned, and not built
 
-- **A log for each priority** is an outbox of its own, with its own start. The priority will be an optional field with an even number: an archive that ignores it is only slower.
 - **A delta's base** will be an optional field with an odd number, since an archive that ignored it would sign for what it cannot give back.
 - **A receipt for many batches** needs nothing here. An id covers its predecessor's, so a signature of an id and a position stands for a run.
 - **A shorter batch on the radio** needs nothing here either. The predecessor, the capsule, the position and the era of a connection's

@@ -328,9 +328,31 @@ mod tests {
         spending.add(month("1970-01-01T00:00:00Z"), 0);
         assert!(spending.is_exhausted());
         spending.add(month("2028-01-01T00:00:00Z"), 1);
-        let expected =
-            Spending { month: "2028-01".into(), spent: 1, budget: Some(10), ..Spending::default() };
+        let expected = Spending {
+            month: "2028-01".into(),
+            spent: 1,
+            budget: Some(10),
+            needed_last_month: 10,
+            ..Spending::default()
+        };
         assert_eq!(spending, expected);
+    }
+
+    #[test]
+    fn the_reserve_follows_what_small_files_need_for_the_rest_of_the_month() {
+        let limit = |day: &str, spent, spent_on_bulky, needed_last_month| {
+            let (month, budget) = ("2027-01".to_owned(), Some(10_000));
+            let spending =
+                Spending { month, spent, budget, spent_on_bulky, needed_last_month, ..Spending::default() };
+            spending.bulky_limit(humantime::parse_rfc3339(&format!("{day}T12:00:00Z")).unwrap()).unwrap()
+        };
+        assert_eq!(limit("2027-01-02", 5_000, 5_000, 0), 8_000);
+        // Small files take 100 a day, by this month's pace or by the last's.
+        assert_eq!(limit("2027-01-02", 5_200, 5_000, 0), 10_000 - 30 * 150);
+        assert_eq!(limit("2027-01-02", 0, 0, 3_100), 10_000 - 30 * 150);
+        assert_eq!(limit("2027-01-30", 0, 0, 3_100), 8_000);
+        assert_eq!(limit("1970-01-30", 0, 0, 3_100), 10_000 - 31 * 150);
+        assert_eq!(limit("2027-01-02", 0, 0, 9_000), 0);
     }
 
     #[test]

@@ -5,12 +5,12 @@
 
 use std::ops::Range;
 
-use blindmesh_seal::Life;
+use blindmesh_seal::{Life, Priority};
 use rangemap::RangeMap;
 
 use crate::Band;
 
-/// Beyond this many, the stretches at the lowest positions are forgotten. That can hide a loss, and cannot make one up.
+/// Beyond this many, the stretches at the lowest positions of the longest log are forgotten. That can hide a loss, and cannot make one up.
 const MAX_STRETCHES: usize = 256;
 
 /// Some positions, and the life that wrote them.
@@ -60,9 +60,11 @@ impl Lives {
     /// A position goes from every layer at once, or a life could come to be in two.
     fn forget_lowest(&mut self) {
         while self.0.iter().map(RangeMap::len).sum::<usize>() > MAX_STRETCHES {
-            let ends = self.0.iter().filter_map(|layer| Some(layer.first_range_value()?.0.end));
-            let Some(end) = ends.min() else { return };
-            self.0.iter_mut().for_each(|layer| layer.remove(0..end));
+            let of = |log| self.stretches().map(|(it, _)| it).filter(move |it| Priority::at(it.start) == log);
+            let longest = Priority::ALL.into_iter().max_by_key(|&log| of(log).count()).unwrap_or_default();
+            let (start, end) = (of(longest).map(|it| it.start).min(), of(longest).map(|it| it.end).min());
+            let Some((start, end)) = start.zip(end) else { return };
+            self.0.iter_mut().for_each(|layer| layer.remove(start..end));
         }
     }
 }

@@ -279,7 +279,9 @@ pub const DELIVERIES: usize = 64;
 pub const DELIVERY_BYTES: u64 = 32 << 20;
 
 /// How many of one producer's batches an archive remembers the time of signing for.
-pub const STAMPS_PER_PRODUCER: usize = 64;
+pub const STAMPS_PER_PRODUCER: usize = STAMPS_PER_LOG * blindmesh_seal::Priority::ALL.len();
+/// Those of one of its logs.
+pub const STAMPS_PER_LOG: usize = 64;
 
 /// How many runs with batches that nothing opens an archive tells a reader of: for each producer, and in all.
 pub const UNKEYED_EACH: usize = 4;

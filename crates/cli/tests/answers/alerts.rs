@@ -342,7 +342,7 @@ fn a_gateway_with_no_clock_gets_its_budget_back_when_the_archives_month_ends() -
         let status = gateway.status()?;
         if status.objects.unreplicated == 0 {
             photo += 1;
-            gateway.put(&format!("photo-{photo}"), &noise_bytes(photo, 100_000))?;
+            gateway.put(&format!("photo-{photo}"), &noise_bytes(photo, 50_000))?;
         }
         Ok(status.has_alert("budget_spent"))
     })?;

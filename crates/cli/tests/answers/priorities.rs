@@ -104,6 +104,25 @@ fn a_restored_card_that_saves_a_name_in_another_log_is_a_conflict() -> Result<()
 }
 
 #[test]
+fn a_cut_off_trusts_what_was_saved_before_its_object_in_every_log_and_nothing_after() -> Result<()> {
+    for is_last_bulky in [false, true] {
+        let station = Station::new()?;
+        let (gateway, mut honest) = (station.gateway(), [("photo", bulky(0)), ("level", "1.42".to_owned())]);
+        honest.rotate_left(is_last_bulky.into());
+        gateway.put_replicated(honest[0].0, honest[0].1.as_bytes())?;
+        let last = gateway.put_replicated(honest[1].0, honest[1].1.as_bytes())?.id.to_string();
+        gateway.put_replicated("forged photo", bulky(1).as_bytes())?;
+        gateway.put_replicated("forged level", b"9.99")?;
+        run(station.analyst(), &["remove", "gateway-0", "--yes", "--trust-through", &last])?;
+        for (name, text) in honest {
+            assert_eq!(station.read(name)?, Read::plainly(&text));
+        }
+        assert_eq!(station.analyst().sync()?.objects.suspect, 2);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_lost_photograph_casts_doubt_on_the_small_files_before_it_and_on_none_after() -> Result<()> {
     let station = Station::new()?;
     let gateway = station.gateway();
@@ -123,7 +142,7 @@ fn a_watched_photograph_that_rots_after_later_rows_have_gone_is_saved_again() ->
     station.watch(&["--monthly-budget", "300kB"])?;
     fs::write(station.mesh.root().join("1.jpg"), &photo)?;
     fs::rename(station.mesh.root().join("1.jpg"), station.logger.join("1.jpg"))?;
-    wait_for_alert(gateway, "budget_kept")?;
+    gateway.wait_for("bulky files to stop", |status| status.has_alert("budget_kept"))?;
     gateway.put_replicated("later", b"1")?;
     gateway.stop();
     spoil(&large_body(gateway), 800_000, 8)?;
@@ -140,7 +159,7 @@ fn photographs_leave_readings_their_budget_and_a_courier_takes_the_rest() -> Res
     gateway.set_flags(["--monthly-budget", "1MB"]);
     gateway.start()?;
     (0..7).try_for_each(|n| gateway.put(&format!("{n}.jpg"), &noise_bytes(n, 200_000)).map(drop))?;
-    wait_for_alert(gateway, "budget_kept")?;
+    gateway.wait_for("bulky files to stop", |status| status.has_alert("budget_kept"))?;
     gateway.put_replicated("level", b"1.42")?;
     assert_eq!(station.read("level")?, Read::plainly("1.42"));
     assert!(!gateway.status()?.has_alert("budget_spent"));

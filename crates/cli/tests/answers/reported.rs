@@ -309,7 +309,7 @@ fn stopped_with_a_backlog() -> Result<Fleet> {
     fs::write(gateway.dir().join("config.toml"), "disk-budget = '50kB'")?;
     gateway.start()?;
     gateway.put_replicated("rating.txt", b"older")?;
-    gateway.put_replicated("photo", &noise_bytes(0, 70_000))?;
+    gateway.put_replicated("photo", &noise_bytes(0, 60_000))?;
     gateway.put_replicated("second", b"2")?;
     fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
     gateway.put("third", b"3")?;

@@ -222,7 +222,8 @@ fn the_gateway_checks_three_receipts_itself() -> Result<()> {
         let mut forged = honest.clone();
         forged[first] = Entry::Proof(Proof { receipts, ..proof.clone() });
         rewrite(&file, &forged)?;
-        assert_eq!(import(gateway, &file)?["unreplicated"], OBJECTS);
+        // The two large ones are in another log, whose receipts are honest.
+        assert_eq!(import(gateway, &file)?["unreplicated"], SMALL_OBJECTS);
     }
     rewrite(&file, &honest)?;
     assert_eq!(import(gateway, &file)?["unreplicated"], 0);
@@ -339,14 +340,18 @@ fn a_courier_takes_what_is_set_aside_and_its_receipts_clear_that() -> Result<()>
     for log in names().filter(|name| name.starts_with('0')).collect::<Vec<_>>() {
         fs::rename(outbox.join(&log), outbox.join(format!("aside-{log}")))?;
     }
-    // With its cursor gone too, it knows of nothing but those files.
+    // With its cursors gone too, it knows of nothing but those files.
     fs::remove_file(outbox.join("cursor"))?;
+    fs::remove_file(outbox.join("cursor-low"))?;
 
     assert_eq!(round_trip(&fleet, "analyst-0")?.1["replicated"], OBJECTS);
     assert_archives_hold(&fleet, &ids)?;
     fleet["gateway-0"].start()?;
     assert!(fleet["gateway-0"].sync()?.alerts.is_empty());
-    assert_eq!(Vec::from_iter(names()), ["cursor"]);
+    assert_eq!(
+        std::collections::BTreeSet::from_iter(names()),
+        ["cursor", "cursor-low"].map(String::from).into()
+    );
     Ok(())
 }
 

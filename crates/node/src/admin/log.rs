@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use blindmesh_reader::Labels;
 use blindmesh_roster::Tip;
 use blindmesh_seal::{
-    Batch, BatchId, BatchRef, CapsuleId, Dot, EraId, LabelVersion, MAX_BATCH_OBJECTS, life_of,
+    Batch, BatchId, BatchRef, CapsuleId, Dot, EraId, LabelVersion, MAX_BATCH_OBJECTS, Priority, life_of,
 };
 
 /// A large object is dated when it is begun, and a clock is corrected now and then.
@@ -30,6 +30,8 @@ pub(super) struct Entry {
     pub batch: BatchRef,
     pub prev: Option<BatchId>,
     pub era: Option<EraId>,
+    /// That of its first object.
+    pub ordinal: u64,
     pub capsule: CapsuleId,
     /// The life that it claims, up to its last object. That is true only if it [opens](Self::is_open).
     pub dot: Dot,
@@ -118,6 +120,7 @@ impl Entry {
             batch: batch.reference(),
             prev: batch.prev(),
             era: batch.era().map(|era| era.id),
+            ordinal: batch.ordinal(),
             capsule: batch.capsule(),
             dot: Dot {
                 life: life_of(batch.capsule()),
@@ -134,6 +137,14 @@ impl Entry {
     }
 
     fn rank(&self) -> (Option<EraId>, u64) {
+        (self.era, self.ordinal + u64::from(self.batch.count))
+    }
+
+    fn priority(&self) -> Priority {
+        Priority::at(self.batch.first)
+    }
+
+    fn point(&self) -> (Option<EraId>, u64) {
         (self.era, self.batch.end())
     }
 
@@ -142,8 +153,8 @@ impl Entry {
     }
 
     /// Where it puts its life's first link. Twins that only needed another page agree on that.
-    fn base(&self) -> (Option<EraId>, u64) {
-        (self.era, self.batch.end().wrapping_sub(self.dot.end.into()))
+    fn base(&self) -> (Option<EraId>, [u64; 2]) {
+        (self.era, [self.batch.first, self.ordinal].map(|first| first.wrapping_sub(self.first_link().into())))
     }
 
     /// Whether both claim one position for different saves.
@@ -254,31 +265,41 @@ impl Log {
     /// The history that leads to `last`. `proved` are the batches that its disk had saved by then.
     ///
     /// It follows the hashes. They break off where a backlog rotted, was never sent, or needed a cover after the newest
-    /// objects had gone first. There it goes on from the nearest proved batch.
+    /// objects had gone first. There it goes on from the nearest proved batch. So it does in each of the machine's other logs.
     pub fn line_to(&self, last: &Entry, proved: &Batches) -> Result<Batches, Unclear> {
-        let (mut line, mut next) = (Batches::new(), Some(last));
-        while let Some(entry) = next {
+        let nearest = |before, log, end| {
+            self.nearest_before(before, log, end, proved).map_err(|ambiguity| self.unclear(ambiguity, proved))
+        };
+        let (mut line, mut next) = (Batches::new(), vec![last]);
+        for log in Priority::ALL.into_iter().filter(|&log| log != last.priority()) {
+            next.extend(nearest(last, log, u64::MAX)?);
+        }
+        while let Some(entry) = next.pop() {
             line.insert(entry.batch.id);
             if !proved.contains(&entry.batch.id) && !entry.is_first_format {
                 let choices = proved.iter().copied().chain([last.batch.id]).collect();
                 return Err(self.unclear(Ambiguity::Unproved, &choices));
             }
-            next = match self.prev(entry) {
+            next.extend(match self.prev(entry) {
                 Some(prev) => Some(prev),
-                None => {
-                    self.nearest_before(entry, proved).map_err(|ambiguity| self.unclear(ambiguity, proved))?
-                }
-            };
+                None => nearest(entry, entry.priority(), entry.batch.first)?,
+            });
         }
         self.check_no_replay(&line).and(Ok(line))
     }
 
-    fn nearest_before(&self, entry: &Entry, proved: &Batches) -> Result<Option<&Entry>, Ambiguity> {
+    fn nearest_before(
+        &self,
+        entry: &Entry,
+        log: Priority,
+        end: u64,
+        proved: &Batches,
+    ) -> Result<Option<&Entry>, Ambiguity> {
         let earlier = &self.entries[..self.by_id[&entry.batch.id]];
         let mut found = earlier
             .iter()
             .rev()
-            .filter(|it| proved.contains(&it.batch.id) && it.batch.end() <= entry.batch.first);
+            .filter(|it| proved.contains(&it.batch.id) && it.priority() == log && it.batch.end() <= end);
         match (found.next(), found.next()) {
             (Some(one), Some(other)) if one.batch.end() == other.batch.end() => Err(Ambiguity::OtherHistory),
             (nearest, _) => Ok(nearest),
@@ -298,7 +319,7 @@ impl Log {
         let are_twins_harmless = line.is_subset(proved);
         let is_cut = |entry: &&Entry| {
             let id = &entry.batch.id;
-            let is_earlier = proved.contains(id) || entry.rank() <= (last.era, last.batch.first);
+            let is_earlier = proved.contains(id) || entry.rank() <= (last.era, last.ordinal);
             is_earlier && !line.contains(id) && (wanting.contains(id) || !are_twins_harmless)
         };
         let cut: Batches = self.entries.iter().filter(is_cut).map(|entry| entry.batch.id).collect();
@@ -313,7 +334,7 @@ impl Log {
         if !first.iter().all(|entry| early.contains(&entry.batch.id)) {
             return Err(self.unclear(Ambiguity::OutOfOrder, &early));
         }
-        if first.iter().enumerate().any(|(at, _)| self.has_rival(at)) {
+        if self.has_rival(&early) {
             return Err(self.unclear(Ambiguity::Fork, &early));
         }
         let newest = first.iter().max_by_key(|entry| entry.labels.newest_ns);
@@ -366,14 +387,17 @@ impl Log {
         Ok(())
     }
 
-    /// Whether a batch that is ranked after this one is its rival.
-    fn has_rival(&self, at: usize) -> bool {
-        let entry = &self.entries[at];
-        let reach = (entry.era, entry.batch.end() + MAX_BATCH_OBJECTS as u64);
-        self.entries[at + 1..]
-            .iter()
-            .take_while(|other| other.rank() < reach)
-            .any(|other| other.is_rival_of(entry))
+    /// Whether any of these batches has a rival that ends no earlier.
+    fn has_rival(&self, batches: &Batches) -> bool {
+        let mut entries = Vec::from_iter(&self.entries);
+        entries.sort_by_key(|entry| entry.point());
+        entries.iter().enumerate().filter(|(_, entry)| batches.contains(&entry.batch.id)).any(
+            |(at, entry)| {
+                let reach = (entry.era, entry.batch.end() + MAX_BATCH_OBJECTS as u64);
+                let mut later = entries[at + 1..].iter().take_while(|other| other.point() < reach);
+                later.any(|other| other.is_rival_of(entry))
+            },
+        )
     }
 
     /// Offers the chains that these batches make.

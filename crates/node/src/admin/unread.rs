@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use blindmesh_roster::Tip;
 use blindmesh_roster::limits::MAX_TIPS;
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{LOSS_LOG, MachineId, Priority};
 use blindmesh_store::Run;
 use blindmesh_sync::limits::{COPIES, RUNS_PER_PRODUCER};
 use blindmesh_sync::{Purpose, Scope, Unplaced};
@@ -135,7 +135,13 @@ impl Admin {
         }
         runs.extend(announced.of(producer));
         let listed = RangeSet::from_iter(listed.iter().map(|tip| tip.start..tip.end));
-        let chosen_end = tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX);
+        // Positions do not say how much of one log came before a batch of another.
+        let has_several_logs = runs.iter().any(|run| !Priority::at(run.start).is_normal());
+        let chosen_end = if has_several_logs {
+            LOSS_LOG
+        } else {
+            tips.iter().map(|tip| tip.end).max().unwrap_or(u64::MAX)
+        };
         let mut earlier =
             runs.iter().map(|run| run.start..run.end.min(chosen_end)).filter(|it| !it.is_empty());
         if earlier.any(|positions| listed.gaps(&positions).next().is_some()) {

@@ -17,7 +17,7 @@ use blindmesh_sync::Vanished;
 use rangemap::RangeSet;
 
 use super::accounts::{Named, Told};
-use super::outboxes::Outboxes;
+use super::outboxes::{Outboxes, Overtaken};
 use super::write_off::{EarlierWriteOffs, Loss, are_written_off, ids_of};
 use super::{Absence, Absent, Doubt, Doubts};
 use crate::{KeyStore, Logs, Store};
@@ -128,6 +128,7 @@ pub(crate) fn all_holes(
     let mut holes = holes_of_log(log, &of_objects, &outboxes, roster.member(producer).is_none());
     holes.extend(holes_short_of_trust(roster, producer, runs, &holes));
     let mut holes = with_accounts(holes, &told, &outboxes);
+    holes.extend(overtaken_for_good(&outboxes, &told, roster.member(producer).is_none()));
     // Each by itself, so that a thief's takes nothing from an honest one.
     for last in suspect.iter().filter(|run| run.is_last_among(suspect)) {
         let told = Told::of(log, &[&of_objects[..], &[*last]].concat(), &[]);
@@ -135,6 +136,26 @@ pub(crate) fn all_holes(
             if !holes.contains(&hole) {
                 holes.push(hole);
             }
+        }
+    }
+    holes
+}
+
+/// What the less urgent logs of a disk that no longer sends had yet to send, when a more urgent one went ahead. Its own
+/// positions are not known, so it stands just before the batch that shows it.
+fn overtaken_for_good(outboxes: &Outboxes, told: &Told, is_out: bool) -> Vec<Hole> {
+    let explained = &(&told.lost | &told.unread) | &told.unused;
+    let told_beyond: u64 =
+        explained.iter().filter(|it| !outboxes.spans(it.start)).map(|it| it.end - it.start).sum();
+    let mut holes = Vec::new();
+    for Overtaken { objects, before, is_left_behind } in outboxes.overtaken() {
+        let next_outbox = outboxes.present_after(before);
+        if objects > told_beyond && (is_out || is_left_behind || next_outbox.is_some()) {
+            holes.push(Hole::new(
+                before.saturating_sub(objects - told_beyond)..before,
+                Fate::Abandoned,
+                next_outbox,
+            ));
         }
     }
     holes

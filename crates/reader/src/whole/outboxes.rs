@@ -3,9 +3,10 @@
 //! A batch says where its outbox began. For batches that are older than that, positions that are close are taken to be of one.
 //! A disk has an outbox for each priority, and those share one count of ordinals.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blindmesh_seal::{EraId, ONE_OUTBOX, Priority};
+use blindmesh_seal::{EraId, Head, ONE_OUTBOX, Priority};
 use blindmesh_store::Run;
 
 use super::holes::Log;
@@ -23,14 +24,31 @@ struct Outbox {
     /// From its start, if that is known, to the end of its last run.
     positions: Range<u64>,
     last: Run,
-    /// That of its last batch, if its producer has several logs.
-    ordinal: Option<u64>,
+    /// The last batch of that run, if its disk has had several logs.
+    tip: Option<Head>,
+    /// In that case too, the last batch of each side of a fork that the other side has outlived.
+    left_behind: Vec<Head>,
+}
+
+/// Objects that were saved before a batch, and are in no log.
+pub(super) struct Overtaken {
+    pub objects: u64,
+    /// The position of that batch.
+    pub before: u64,
+    /// Whether a copy of its disk has since gone on from before it.
+    pub is_left_behind: bool,
 }
 
 impl Outbox {
+    fn ordinal(&self) -> Option<u64> {
+        self.tip.as_ref().map(Head::ordinal)
+    }
+
     fn shares_disk_with(&self, other: &Self) -> bool {
-        let is_near =
-            self.ordinal.zip(other.ordinal).is_some_and(|(ours, theirs)| ours.abs_diff(theirs) < ONE_OUTBOX);
+        let is_near = self
+            .ordinal()
+            .zip(other.ordinal())
+            .is_some_and(|(ours, theirs)| ours.abs_diff(theirs) < ONE_OUTBOX);
         is_near && Priority::at(self.last.start) != Priority::at(other.last.start)
     }
 }
@@ -39,9 +57,22 @@ impl Outboxes {
     /// `runs` are in order of their starts.
     pub fn of(log: &impl Log, runs: &[Run]) -> Self {
         let tip_of = |run: &Run| log.batches_at(run.end - 1).into_iter().find(|batch| batch.id() == run.tip);
-        let mut outboxes = Self::by(runs, |run| tip_of(run)?.outbox_start(), |run| log.last_era(run));
-        if runs.iter().any(|run| !Priority::at(run.start).is_normal()) {
-            outboxes.all.iter_mut().for_each(|it| it.ordinal = tip_of(&it.last).map(|tip| tip.ordinal()));
+        let tips: BTreeMap<_, _> =
+            runs.iter().filter_map(|run| Some((run.tip, tip_of(run)?.head()))).collect();
+        let mut outboxes = Self::by(runs, |run| tips.get(&run.tip)?.outbox_start(), |run| log.last_era(run));
+        if tips.values().any(|tip| tip.ordinal() != tip.first()) {
+            outboxes.all.iter_mut().for_each(|it| it.tip = tips.get(&it.last.tip).cloned());
+            let era = |run: &Run| Some(tips.get(&run.tip)?.era()?.id);
+            let outlives = |one: &Run, other: &Run| {
+                one.start < other.end && other.start < one.end && era(one) > era(other)
+            };
+            for run in
+                runs.iter().filter(|run| runs.iter().any(|it| outlives(it, run)) && run.is_last_among(runs))
+            {
+                if let Some(index) = outboxes.index_of(run.start) {
+                    outboxes.all[index].left_behind.extend(tips.get(&run.tip).cloned());
+                }
+            }
         }
         outboxes
     }
@@ -69,7 +100,7 @@ impl Outboxes {
                 // A run that names a batch before it has at least that one behind it.
                 let before = run.start.saturating_sub(run.base.is_some().into());
                 let start = start.map_or(before, |start| start.min(before));
-                all.push(Outbox { positions: start..run.end, last: run, ordinal: None });
+                all.push(Outbox { positions: start..run.end, last: run, tip: None, left_behind: Vec::new() });
                 start
             };
             if reached < run.start {
@@ -86,6 +117,30 @@ impl Outboxes {
         self.gaps.iter().cloned()
     }
 
+    /// What a more urgent log has overtaken leaves no gap in any run, but ordinals count it. This is what has not come
+    /// of that, for each disk, and for each copy of a disk that another has taken over from.
+    pub fn overtaken(&self) -> Vec<Overtaken> {
+        let mut overtaken = Vec::new();
+        for normal in self.all.iter().filter(|it| Priority::at(it.last.start).is_normal()) {
+            let others = self.all.iter().filter(|it| it.shares_disk_with(normal));
+            let in_others =
+                others.clone().map(|it| it.positions.end - it.positions.start).fold(0, u64::saturating_add);
+            let mut add = |last: &Head, normal_end: u64, is_left_behind| {
+                let objects = (last.ordinal() + u64::from(last.count()))
+                    .saturating_sub(normal_end.saturating_add(in_others));
+                overtaken.push(Overtaken { objects, before: last.first(), is_left_behind });
+            };
+            normal.left_behind.iter().for_each(|tip| add(tip, tip.end(), true));
+            let tips =
+                others.chain([normal]).flat_map(|it| &it.tip).filter(|tip| !normal.left_behind.contains(tip));
+            tips.max_by_key(|tip| tip.ordinal())
+                .into_iter()
+                .for_each(|tip| add(tip, normal.positions.end, false));
+        }
+        overtaken.retain(|it| (1..ONE_OUTBOX).contains(&it.objects));
+        overtaken
+    }
+
     /// Whether two positions are of one outbox that has a run.
     pub fn are_one(&self, one: u64, other: u64) -> bool {
         self.index_of(one).is_some_and(|index| self.index_of(other) == Some(index))
@@ -95,8 +150,13 @@ impl Outboxes {
     pub fn present_after(&self, position: u64) -> Option<u64> {
         let (index, present) = (self.index_of(position)?, self.present?);
         let is_present = index == present || self.all[index].shares_disk_with(&self.all[present]);
-        let Outbox { positions, ordinal, .. } = &self.all[present];
+        let (positions, ordinal) = (&self.all[present].positions, self.all[present].ordinal());
         (!is_present).then(|| ordinal.map_or(positions.start, |last| last.saturating_sub(ONE_OUTBOX / 2)))
+    }
+
+    /// Whether this position is of an outbox that has a run, and before the end of its last.
+    pub fn spans(&self, position: u64) -> bool {
+        self.all.iter().any(|it| it.positions.contains(&position))
     }
 
     /// A loss at the end of a log begins where its last run ends.

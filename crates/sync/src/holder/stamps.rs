@@ -9,15 +9,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use blindmesh_seal::{BatchId, BatchRef, MachineId};
+use blindmesh_seal::{BatchId, BatchRef, MachineId, PerPriority, Priority};
 
 use super::Holder;
 use crate::cx::Cx;
-use crate::limits::STAMPS_PER_PRODUCER;
+use crate::limits::STAMPS_PER_LOG;
 use crate::peers::affinity;
 use crate::{Now, Reply};
 
-const STAMPS_FILE: &str = "stamps";
+const FILES: PerPriority<&str> = PerPriority::new(["stamps-high", "stamps", "stamps-low", "stamps-hold"]);
 const SAVE_EVERY: Duration = Duration::from_secs(300);
 /// Added to each stamp's age, so that a burst of batches does not push out the stamps of earlier days.
 const HOUR_NS: u128 = 3_600_000_000_000;
@@ -27,17 +27,17 @@ const STAMPERS: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Stamps {
-    /// Nanoseconds since 1970, oldest first.
-    by_producer: BTreeMap<MachineId, Vec<(u64, BatchId)>>,
+    /// Nanoseconds since 1970, oldest first. A batch says nothing of other logs, so each has its own.
+    by_producer: PerPriority<BTreeMap<MachineId, Vec<(u64, BatchId)>>>,
     unsaved_since: Option<Now>,
 }
 
 impl Stamps {
     pub fn add(&mut self, cx: &Cx, batch: BatchRef) {
         let Some(now_ns) = (cx.config.clock_ns)() else { return };
-        let stamps = self.by_producer.entry(batch.producer).or_default();
+        let stamps = self.by_producer[Priority::at(batch.first)].entry(batch.producer).or_default();
         stamps.push((now_ns, batch.id));
-        if stamps.len() > STAMPS_PER_PRODUCER {
+        if stamps.len() > STAMPS_PER_LOG {
             // The one goes that leaves the least gap for its age.
             let gap = |at: usize| u128::from(stamps[at + 1].0.saturating_sub(stamps[at - 1].0));
             let age = |at: usize| u128::from(now_ns.saturating_sub(stamps[at].0)) + HOUR_NS;
@@ -57,12 +57,14 @@ impl Holder {
     }
 
     pub fn load_stamps(&mut self, cx: &mut Cx) {
-        self.stamps.by_producer = cx.load_state(STAMPS_FILE);
+        self.stamps.by_producer = PerPriority::from_fn(|log| cx.load_state(FILES[log]));
     }
 
     pub fn save_stamps(&mut self, cx: &mut Cx) {
         if self.stamps.unsaved_since.take().is_some() {
-            cx.save_state(STAMPS_FILE, &self.stamps.by_producer);
+            for log in Priority::ALL {
+                cx.save_state_if_changed(FILES[log], &self.stamps.by_producer[log]);
+            }
         }
     }
 
@@ -74,6 +76,14 @@ impl Holder {
 
     /// Answers [`Query::Stamps`](crate::Query::Stamps).
     pub fn stamps_of(&self, producer: MachineId) -> Reply {
-        Reply::Stamps(self.stamps.by_producer.get(&producer).cloned().unwrap_or_default())
+        Reply::Stamps(
+            self.stamps
+                .by_producer
+                .values()
+                .filter_map(|log| log.get(&producer))
+                .flatten()
+                .copied()
+                .collect(),
+        )
     }
 }

@@ -101,6 +101,7 @@ fn rare_messages() -> Vec<Message> {
             tip: None,
             shown: Some(7),
             witnesses: Some(vec![7]),
+            other_ends: None,
         },
         Message::Reports(vec![report()]),
         Message::Removal(

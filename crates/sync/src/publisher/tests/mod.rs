@@ -72,6 +72,9 @@ impl Gateway {
 
     fn restart(&mut self) {
         self.kit.conns.ids().into_iter().for_each(|conn| self.kit.disconnect(conn));
+        if !Arc::ptr_eq(self.outboxes.normal(), &self.outbox) {
+            self.outboxes = Arc::new(self.outbox.clone().into());
+        }
         self.publisher = Publisher::new(self.outboxes.clone());
         self.publisher.start(&mut self.kit.cx());
     }

@@ -126,7 +126,7 @@ fn a_courier_can_bring_the_receipts_for_what_is_set_aside() {
     gateway.save(100);
     gateway.outbox.release(OutboxCursor { position: start + 1, prev: None }).unwrap();
     gateway.restart();
-    assert_eq!(gateway.publisher.flights.unlanded(Priority::Normal).start, start);
+    assert_eq!(gateway.publisher.unlanded()[Priority::Normal].clone().unwrap().start, start);
 
     let cut = gateway.outbox.cut_strays(0, usize::MAX).unwrap();
     let batch = gateway.publisher.flights.sign_for_export(&mut gateway.kit.cx(), &cut, None).batch;
@@ -166,5 +166,8 @@ fn a_couriers_receipts_release_no_row_that_is_still_held() {
 
     let receipts = gateway.receipts_of(&batch);
     assert_eq!(gateway.publisher.land_exported(&mut gateway.kit.cx(), &batch, &receipts), 1);
-    assert_eq!(gateway.publisher.flights.unlanded(Priority::Normal).start, gateway.outbox.held().start);
+    assert_eq!(
+        gateway.publisher.unlanded()[Priority::Normal].clone().unwrap().start,
+        gateway.outbox.held().start
+    );
 }
