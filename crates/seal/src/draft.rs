@@ -118,7 +118,7 @@ impl Draft {
     ) -> (Vec<u8>, BatchId) {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
-        self.put_head_fields(&mut out, producer, prev, cover.is_some());
+        self.put_head_fields(&mut out, producer, prev, self.items.len(), cover.is_some());
         let contents_at = out.len();
         self.put_contents(&mut out, cover);
         let (head_fields, contents) = out.split_at(contents_at);
@@ -126,11 +126,21 @@ impl Draft {
         (out, id)
     }
 
+    /// What comes before the items, in a batch of `count` objects with no cover. The draft must have none.
+    pub(crate) fn plain_header(&self, producer: MachineId, prev: BatchId, count: usize) -> Vec<u8> {
+        assert!(self.items.is_empty());
+        let mut out = Vec::new();
+        self.put_head_fields(&mut out, producer, Some(prev), count, false);
+        self.put_contents(&mut out, None);
+        out
+    }
+
     fn put_head_fields(
         &self,
         out: &mut Vec<u8>,
         producer: MachineId,
         prev: Option<BatchId>,
+        count: usize,
         has_cover: bool,
     ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
@@ -147,7 +157,7 @@ impl Draft {
         put_varint(out, flags);
         out.extend_from_slice(producer.as_bytes());
         out.extend_from_slice(&self.first.to_le_bytes());
-        put_u16(out, self.items.len());
+        put_u16(out, count);
         out.extend(prev.iter().flat_map(BatchId::as_bytes));
         self.era.put(out);
         if let Some(start) = self.outbox_start {

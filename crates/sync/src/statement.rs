@@ -30,7 +30,7 @@ pub struct Receipt {
     pub life: Option<u32>,
 }
 
-/// A receipt whose signature has been checked, or that we signed.
+/// A receipt whose signature has been checked, that we signed, or that is its sender's word.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifiedReceipt {
     signer: MachineId,
@@ -40,6 +40,33 @@ pub(crate) struct VerifiedReceipt {
 }
 
 impl Receipt {
+    /// Stands for the sender's own receipt, under the heads that it last declared. Its connection proves who says so.
+    /// That convinces nobody else, so only a batch's producer is given it.
+    pub(crate) fn senders_word() -> Self {
+        Self { signer: 0, signature: Signature::from_bytes([0; Signature::BYTES]), heads: None, life: None }
+    }
+
+    pub(crate) fn is_senders_word(&self) -> bool {
+        self.signer == 0 && self.signature == Self::senders_word().signature
+    }
+
+    /// Takes the word of the machine at the other end of a connection, if this is that, and it is a current archive.
+    pub(crate) fn as_word_of(
+        &self,
+        sender: MachineId,
+        declared: &Heads,
+        roster: &Roster,
+    ) -> Option<VerifiedReceipt> {
+        let is_archive = roster.member(sender).is_some_and(|it| it.role == Role::Archive);
+        let word = || VerifiedReceipt {
+            signer: sender,
+            heads: declared.clone(),
+            signature: self.signature,
+            life: None,
+        };
+        (is_archive && self.is_senders_word()).then(word)
+    }
+
     /// Finds the current archive that signed this. `declared` are the sender's heads.
     pub(crate) fn verify(self, batch: BatchId, declared: &Heads, roster: &Roster) -> Option<VerifiedReceipt> {
         roster.archives().find_map(|archive| self.verify_by(archive.id, roster.mesh(), batch, declared))

@@ -13,7 +13,7 @@ use crate::limits::RUNS_PER_PRODUCER;
 use crate::peers::Peer;
 use crate::refusal::Handled;
 use crate::transfer::{ResumePoint, Stored, VerifiedParcel};
-use crate::wire::{Contents, Lane};
+use crate::wire::{Contents, Frame, Lane, SentBatch};
 use crate::{ConnId, Engine};
 
 /// How many erased seals are kept in memory for each publisher. It sends the rest again.
@@ -39,6 +39,19 @@ impl Engine {
             }
         }
         self.transfer.on_offer(cx!(self), sender, lane, contents, from)
+    }
+
+    pub(super) fn on_batch(&mut self, sender: Peer, lane: Lane, batch: SentBatch) -> Handled {
+        if let SentBatch::Next { bodies: Some(bodies), .. } = &batch {
+            let offer = self.transfer.offer_of_next(sender.conn, lane, bodies)?;
+            self.on_frame(sender.conn, Frame::Message(offer))?;
+            if !crate::follower::Arrivals::is_receiving(&self.transfer, sender.conn, lane) {
+                // There was no room, and the connection is closing.
+                return Ok(());
+            }
+            self.on_frame(sender.conn, Frame::Data(lane, bodies.clone()))?;
+        }
+        self.transfer.on_batch(cx!(self), sender, lane, batch)
     }
 
     pub(super) fn on_verified_parcel(&mut self, verified: VerifiedParcel) -> Handled {

@@ -28,6 +28,7 @@ const MENDING_PAUSE: Duration = Duration::from_secs(4);
 const MENDING_VISITS: u8 = 15;
 
 pub(super) struct Session {
+    pub sequels: crate::wire::Sequels,
     conn: ConnId,
     archive: MachineId,
     rtt: Duration,
@@ -75,6 +76,7 @@ impl Session {
     ) -> Self {
         let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
+            sequels: Default::default(),
             conn,
             archive,
             rtt,

@@ -4,6 +4,7 @@
 //! But the log's oldest range gets half of its bytes whenever it wants them, so that no stream of new objects starves the backlog.
 
 use blindmesh_seal::Priority;
+use blindmesh_store::CutBodies;
 
 use super::cutter::Cutters;
 use super::flight::{Flight, Stage};
@@ -18,6 +19,8 @@ use crate::wire::{self, Keyed, Lane, Message};
 const RADIO_FRAME_BYTES: usize = 8 << 10;
 /// What a new connection carries in its first round trip, less room for a page and its capsule.
 const FIRST_FLIGHT_BYTES: u64 = 12 << 10;
+/// Bodies that are no longer than this go in one frame with their batch. They would never be resumed.
+const ENCLOSED_BYTES: u64 = 2 << 10;
 /// How far newer ranges may be ahead of their half.
 const LEAD_BYTES: u64 = 256 << 10;
 
@@ -126,7 +129,8 @@ impl Upload<'_> {
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
-        if self.flights.get_mut(index).stage == Stage::Queued && !self.offer(cx, index, small_lane) {
+        let (start, is_unoffered) = (self.out.len(), self.flights.get_mut(index).stage == Stage::Queued);
+        if is_unoffered && !self.offer(cx, index, small_lane) {
             return;
         }
         let step_bytes =
@@ -143,7 +147,7 @@ impl Upload<'_> {
                 self.cutter.of(log).read(cx, self.flights, index);
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
-            self.publish(cx, index);
+            self.publish(cx, index, is_unoffered.then_some(start));
         }
     }
 
@@ -181,23 +185,36 @@ impl Upload<'_> {
         true
     }
 
-    /// The moment of publishing: the batch is signed, and follows its bodies.
-    fn publish(&mut self, cx: &mut Cx, index: usize) {
+    /// The moment of publishing: the batch is signed, and follows its bodies. `offered_at` is where its `Offer` is in
+    /// what this step has written, if it is there.
+    fn publish(&mut self, cx: &mut Cx, index: usize, mut offered_at: Option<usize>) {
         self.flights.sign(cx, index);
         let flight = self.flights.get_mut(index);
         let Some(batch) = flight.batch() else { return };
         for capsule in flight.capsules().filter(|capsule| self.session.needs_capsule(capsule.id())) {
             wire::put_message(self.out, &Message::Capsule(Keyed::from(capsule.to_bytes())));
+            offered_at = None;
         }
         // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
         let sent = if batch.is_large() || flight.departure.is_none() {
             wire::put_batch(self.out, flight.lane, batch.bytes());
             batch.bytes().len()
+        } else if let Some(short) = self.session.sequels.shorten(flight.lane, batch) {
+            let mut enclosed = None;
+            if let (Some(start), CutBodies::Small(bodies)) = (offered_at, &flight.cut.bodies)
+                && batch.body_bytes() <= ENCLOSED_BYTES
+            {
+                self.out.truncate(start);
+                enclosed = Some(&bodies[..]);
+            }
+            wire::put_next_batch(self.out, flight.lane, enclosed, &short);
+            short.len()
         } else {
             let bytes = batch.without_ids();
             wire::put_batch_without_ids(self.out, flight.lane, &bytes);
             bytes.len()
         };
+        self.session.sequels.note(flight.lane, batch);
         tracing::debug!(first = flight.positions().start, "a batch has left");
         flight.stage = Stage::Sent(self.session.on_sent(sent));
     }

@@ -16,7 +16,7 @@ use crate::cx::Cx;
 use crate::limits::FINISHING_PER_CONN;
 use crate::peers::Peer;
 use crate::refusal::Handled;
-use crate::wire::{Contents, Keyed, Lane, Message, UNNAMED_BATCH};
+use crate::wire::{Contents, Keyed, Lane, Message, Sequels, UNNAMED_BATCH};
 use crate::{ConnId, Keep, Now, Refusal};
 
 /// A batch needs at most its capsule and a cover, and they come just before it.
@@ -37,6 +37,7 @@ pub(super) struct Inbound {
     /// Large objects that are being hashed.
     pub finishing: usize,
     pub proposed: BTreeMap<ObjectId, Proposed>,
+    pub sequels: Sequels,
     received: u64,
     moved_at: Now,
     bulk_bytes: u64,
@@ -282,6 +283,11 @@ impl Transfer {
             self.forward_soon(cx, sender, lane, bytes.len() as u64);
         }
         Ok(())
+    }
+
+    /// The `Offer` that is implied by bodies that have come in one frame with their batch.
+    pub fn offer_of_next(&self, conn: ConnId, lane: Lane, bodies: &[u8]) -> Result<Message, Refusal> {
+        self.inbound.get(&conn).ok_or(Refusal::Unexpected)?.sequels.offer(lane, bodies)
     }
 
     pub fn on_abort(&mut self, conn: ConnId, lane: Lane) -> Handled {

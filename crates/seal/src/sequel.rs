@@ -1,0 +1,61 @@
+//! Leaving out of a batch what follows from the one before it. On a radio that spares about 120 bytes a batch.
+//!
+//! In place of its header go three `varint`s: its count of objects, and how many links and ordinals lie between the
+//! two batches. Whoever has the earlier one writes the header again, and the signature then shows that it is right.
+
+use crate::layout::{Fields, put_varint};
+use crate::{Batch, BatchId, Draft, Error, MachineId};
+
+/// What a batch implies of the next in its log.
+#[derive(Clone, Debug)]
+pub struct Sequel {
+    producer: MachineId,
+    prev: BatchId,
+    /// The next, if nothing lies between them. It has no objects.
+    draft: Draft,
+}
+
+impl Sequel {
+    /// What this batch implies.
+    pub fn of(batch: &Batch) -> Self {
+        let draft = Draft {
+            era: batch.era().unwrap_or_default(),
+            outbox_start: batch.outbox_start(),
+            priority: batch.priority(),
+            lead: batch.ordinal().cast_signed() - batch.first().cast_signed(),
+            ..Draft::new(batch.end(), batch.capsule(), batch.first_link() + batch.count())
+        };
+        Self { producer: batch.producer(), prev: batch.id(), draft }
+    }
+
+    /// The position at which the next batch begins.
+    pub fn first(&self) -> u64 {
+        self.draft.first
+    }
+
+    /// What [`Batch::without_ids`] gives, with no header. `None` if this batch's header is not implied.
+    pub fn shorten(&self, batch: &Batch) -> Option<Vec<u8>> {
+        let links = batch.first_link().checked_sub(self.draft.first_link)?.into();
+        let numbers = [batch.count().into(), links, batch.ordinal().checked_sub(self.draft.ordinal())?];
+        let mut short = Vec::new();
+        numbers.into_iter().for_each(|number| put_varint(&mut short, number));
+        short.extend_from_slice(batch.without_ids().strip_prefix(&self.header(numbers)?[..])?);
+        Some(short)
+    }
+
+    /// Undoes [`shorten`](Self::shorten).
+    pub fn restore(&self, short: &[u8]) -> Result<Vec<u8>, Error> {
+        let mut fields = Fields(short);
+        let numbers = [fields.varint()?, fields.varint()?, fields.varint()?];
+        let mut bytes = self.header(numbers).ok_or(Error::OutOfBounds("link"))?;
+        bytes.extend_from_slice(fields.0);
+        Ok(bytes)
+    }
+
+    fn header(&self, numbers: [u64; 3]) -> Option<Vec<u8>> {
+        let [count, links, ordinals] = numbers.map(|number| u16::try_from(number).ok());
+        let first_link = u16::try_from(self.draft.first_link).ok()?.checked_add(links?)?.into();
+        let draft = Draft { first_link, lead: self.draft.lead + i64::from(ordinals?), ..self.draft.clone() };
+        Some(draft.plain_header(self.producer, self.prev, count?.into()))
+    }
+}
