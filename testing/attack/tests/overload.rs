@@ -142,6 +142,7 @@ fn answers_that_a_busy_partner_gives_late_still_reach_the_gateway() {
             tip: None,
             shown: None,
             witnesses: None,
+            other_ends: None,
         },
     );
     ring.run_for(2 * LIVE_FOR);

@@ -80,6 +80,16 @@ pub fn run_cards(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     play(World::found(seed, verbose), true)
 }
 
+/// The same, while gateways give each object a priority at random. Odd seeds play the story that has the real reader.
+pub fn run_priorities(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    if seed % 2 == 1 {
+        return quorums::play_with(seed, verbose, true, machine::Machine::use_priorities);
+    }
+    let mut world = World::found(seed, verbose);
+    world.machines.iter_mut().for_each(machine::Machine::use_priorities);
+    play(world, false)
+}
+
 fn play(mut world: World, has_bad_cards: bool) -> Result<Tally, Violation> {
     for _ in 0..world.dice.usize(10..60) {
         world.act()?;

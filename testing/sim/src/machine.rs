@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{Capsule, Chain, Encryptor, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Signer};
+use blindmesh_seal::{
+    Capsule, Chain, Encryptor, Entropy, LARGE_OBJECT_BYTES, Label, MachineId, ObjectId, Priority, Signer,
+};
 use blindmesh_store::disk::Snapshot;
-use blindmesh_store::{MemDisk, Options, Outbox, QueuedIo, Saved, SavedBody, Store};
+use blindmesh_store::{MemDisk, Options, Outbox, Outboxes, QueuedIo, Saved, SavedBody, Store};
 use blindmesh_sync::{Config, Engine, Now};
 use blindmesh_unseal::OpeningKey;
 use fastrand::Rng;
@@ -35,10 +37,14 @@ pub struct Machine {
     /// How fast its clock runs, in thousandths.
     clock_rate: u32,
     pub line: Line,
+    /// Whether each object that it saves goes in a log that is drawn at random.
+    has_priorities: bool,
 }
 
 pub struct Node {
     pub engine: Engine,
+    pub outboxes: Option<Arc<Outboxes>>,
+    /// The normal one.
     pub outbox: Option<Arc<Outbox>>,
     pub card: Card,
     /// The reads and writes that wait for the disk.
@@ -75,6 +81,7 @@ impl Machine {
             side: 0,
             clock_rate: dice.u32(800..1250),
             line: Line::draw(role, dice),
+            has_priorities: false,
         }
     }
 
@@ -108,25 +115,22 @@ impl Machine {
         let store = Store::open(disk, mesh, options)?;
         let queued_io = store.standing_io();
         let card = Card::new(self.disk.clone(), mesh);
-        let outbox = (self.role != Role::Archive)
-            .then(|| Outbox::open(Arc::new(card.clone()), mesh, &mut entropy(dice)))
+        let outboxes = (self.role != Role::Archive)
+            .then(|| Outboxes::open(Arc::new(card.clone()), mesh, &mut entropy(dice)))
             .transpose()?
-            .inspect(Outbox::recover_trail)
+            .inspect(Outboxes::recover_trail)
             .map(Arc::new);
         let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
-        let engine = Engine::new(
-            config,
-            signer,
-            roster,
-            store,
-            outbox.clone().map(|it| Arc::new(it.into())),
-            Box::new(entropy(dice)),
-            Now::ZERO,
-        );
+        let mut engine =
+            Engine::new(config, signer, roster, store, outboxes.clone(), Box::new(entropy(dice)), Now::ZERO);
+        if self.has_priorities {
+            engine.set_holding_back(false);
+        }
         self.life += 1;
         self.node = Some(Node {
             engine,
-            outbox,
+            outbox: outboxes.as_ref().map(|all| all.normal().clone()),
+            outboxes,
             card,
             queued_io,
             chain: None,
@@ -137,9 +141,28 @@ impl Machine {
         Ok(())
     }
 
+    /// Has a gateway use all its logs, and hold none back.
+    pub fn use_priorities(&mut self) {
+        self.has_priorities = self.role == Role::Gateway;
+        self.node.iter_mut().for_each(|node| node.engine.set_holding_back(false));
+    }
+
     /// Saves objects with one fsync, as `put` does.
     pub fn save(&mut self, plaintexts: &[Vec<u8>], dice: &mut Rng) -> blindmesh_store::Result<Vec<ObjectId>> {
-        self.save_by(plaintexts, dice, |outbox, capsule, saved| outbox.save(capsule, saved).map(drop))
+        let draw = |_| {
+            if self.has_priorities {
+                Priority::ALL[dice.usize(..Priority::ALL.len())]
+            } else {
+                Priority::Normal
+            }
+        };
+        let priorities = Vec::from_iter(plaintexts.iter().map(draw));
+        self.seal_and_write(plaintexts, dice, |outboxes, capsule, saved, entropy| {
+            let outcomes =
+                outboxes.save(capsule, priorities.into_iter().zip(saved).collect(), entropy, || ());
+            let error = outcomes.into_iter().find_map(Result::err);
+            error.map_or(Ok(()), |error| Err(Arc::into_inner(error).expect("the other outcomes are dropped")))
+        })
     }
 
     /// The same, but `write` puts them into the outbox.
@@ -149,8 +172,20 @@ impl Machine {
         dice: &mut Rng,
         write: impl FnOnce(&Outbox, &Capsule, &[Saved]) -> blindmesh_store::Result<()>,
     ) -> blindmesh_store::Result<Vec<ObjectId>> {
+        self.seal_and_write(plaintexts, dice, |outboxes, capsule, saved, _| {
+            write(outboxes.normal(), capsule, &saved)
+        })
+    }
+
+    fn seal_and_write(
+        &mut self,
+        plaintexts: &[Vec<u8>],
+        dice: &mut Rng,
+        write: impl FnOnce(&Outboxes, &Capsule, Vec<Saved>, &mut dyn Entropy) -> blindmesh_store::Result<()>,
+    ) -> blindmesh_store::Result<Vec<ObjectId>> {
         let (mesh, me, mut entropy) = (self.signer.mesh(), self.id(), entropy(dice));
-        let Some(Node { engine, outbox: Some(outbox), chain, .. }) = &mut self.node else {
+        let Some(Node { engine, outboxes: Some(outboxes), outbox: Some(outbox), chain, .. }) = &mut self.node
+        else {
             return Ok(Vec::new());
         };
         chain.take_if(|chain| !engine.roster().suits_saving(chain.capsule()) || dice.u8(..8) == 0);
@@ -177,8 +212,9 @@ impl Machine {
             };
             saved.push(Saved { item: sealed.item, link, record, body });
         }
-        write(outbox, chain.capsule(), &saved)?;
+        let ids = saved.iter().map(|saved| saved.item.id).collect();
+        write(outboxes, chain.capsule(), saved, &mut entropy)?;
         outbox.note_trail();
-        Ok(saved.iter().map(|saved| saved.item.id).collect())
+        Ok(ids)
     }
 }

@@ -48,6 +48,9 @@ struct Args {
     /// The same, with the real reader on the laptop.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums"])]
     reads: bool,
+    /// Also have gateways give each object a priority at random.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
+    priorities: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -71,6 +74,8 @@ impl Args {
             blindmesh_sim::run_quorums(seed, verbose)
         } else if self.reads {
             blindmesh_sim::run_reads(seed, verbose)
+        } else if self.priorities {
+            blindmesh_sim::run_priorities(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {

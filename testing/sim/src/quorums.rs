@@ -60,11 +60,22 @@ pub fn run_quorums(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 
 /// With `has_reader`, it is the real reader that reads.
 pub fn play(seed: u64, verbose: bool, has_reader: bool) -> Result<Tally, Violation> {
+    play_with(seed, verbose, has_reader, |_| ())
+}
+
+/// The same, once each machine has been prepared.
+pub fn play_with(
+    seed: u64,
+    verbose: bool,
+    has_reader: bool,
+    prepare: fn(&mut crate::machine::Machine),
+) -> Result<Tally, Violation> {
     let mut dice = Rng::with_seed(seed);
     let archives = [3, 4, 5, 6, 6, 7, 7, 8, 9, 11][dice.usize(..10)];
     let (recovery, mut machines) =
         cast::found(Cast { analysts: ADMINS + 1, archives, gateways: 2 }, &mut dice);
     machines.iter_mut().for_each(|machine| calm(machine, &mut dice));
+    machines.iter_mut().for_each(prepare);
     let readings = has_reader.then(|| Readings::grant(&machines, READER, &mut dice));
     let mut world = World::among(recovery, machines, dice, verbose);
     world.readings = readings;

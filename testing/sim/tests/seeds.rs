@@ -61,6 +61,15 @@ fn no_mishap_of_an_outbox_loses_a_later_save() {
 }
 
 #[test]
+fn gateways_with_a_log_for_each_priority_keep_every_promise() {
+    for seed in 0..40 {
+        if let Err(violation) = blindmesh_sim::run_priorities(seed, false) {
+            panic!("seed {seed}: {violation}\nreplay it with --priorities --replay {seed}");
+        }
+    }
+}
+
+#[test]
 fn the_handbook_ends_every_theft() {
     for seed in [720, 1024, 1157, 9163, 32943, 83_004_462].into_iter().chain(2_000..4_000) {
         if let Err(violation) = blindmesh_sim::run_theft(seed, false) {

@@ -41,7 +41,7 @@ fn versions_that_are_small_and_bulky_in_turn_are_listed_in_the_order_of_their_sa
         // These share a process and an fsync, and the last has a process of its own.
         let group = [bulky(round), format!("{round}"), bulky(10 + round), format!("{round}!")];
         let versions = group.map(|text| ("latest".to_owned(), text));
-        gateway.put_many(&[], versions.into_iter(), |it| saved.push(it.id.to_string()))?;
+        gateway.put_many(&[], versions, |it| saved.push(it.id.to_string()))?;
         let last = if round % 2 == 0 { bulky(20 + round) } else { "small".to_owned() };
         saved.push(gateway.put("latest", last.as_bytes())?.id.to_string());
         assert!(gateway.sync()?.alerts.is_empty());

@@ -20,6 +20,9 @@ use crate::cx::Cx;
 const FILES: PerPriority<&str> = PerPriority::new(["ranges-high", "ranges", "ranges-low", "ranges-hold"]);
 /// A restart that finds an older file asks again about what has landed since, which costs a few radio bytes.
 const SAVE_EVERY: Duration = Duration::from_secs(60);
+/// If their holders are dark, it sends those again. So once this much has landed, the file is saved sooner.
+const WORTH_SAVING_BYTES: u64 = 64 << 10;
+const SAVE_SOON: Duration = Duration::from_secs(1);
 /// The least time between two jumps. It doubles with each range, so a link that never catches up has few.
 const FIRST_JUMP_PAUSE: Duration = Duration::from_millis(250);
 /// With this many ranges, the rest wait behind an upload that is to be resumed.
@@ -101,6 +104,8 @@ struct LogNotes {
     highest: Option<(u64, ObjectId)>,
     /// When the file is to be brought up to date.
     save_at: Option<Now>,
+    /// How much has landed beyond the front since it was.
+    unsaved_bytes: u64,
 }
 
 #[derive(Default, Encode, Decode)]
@@ -154,7 +159,7 @@ impl SendRanges {
             let row = |range: &SendRange| (range.landed.position, range.landed.prev, range.closed.clone());
             saved = Saved { ranges: self.of(log).iter().map(row).collect(), highest: self.logs[log].highest };
         }
-        self.logs[log].save_at = None;
+        (self.logs[log].save_at, self.logs[log].unsaved_bytes) = (None, 0);
         cx.save_state_if_changed(FILES[log], &saved);
     }
 
@@ -235,13 +240,15 @@ impl SendRanges {
     }
 
     /// A range has landed as far as `cursor`. `last` is the object before that, unless it has rotted.
-    pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>) {
+    pub fn land(&mut self, cx: &Cx, index: usize, cursor: OutboxCursor, last: Option<ObjectId>, bytes: u64) {
         self.ranges[index].landed = cursor;
         let log = self.ranges[index].priority();
         let (is_front, notes) = (index == self.indices(log).start, &mut self.logs[log]);
         notes.highest = notes.highest.max(last.map(|id| (cursor.position - 1, id)));
         if !is_front {
-            notes.save_at.get_or_insert(cx.now + SAVE_EVERY);
+            notes.unsaved_bytes += bytes;
+            let at = cx.now + if notes.unsaved_bytes >= WORTH_SAVING_BYTES { SAVE_SOON } else { SAVE_EVERY };
+            notes.save_at = Some(notes.save_at.map_or(at, |due| due.min(at)));
         }
     }
 

@@ -42,6 +42,8 @@ struct Gateway {
 struct Upload {
     messages: Vec<Message>,
     body_bytes: usize,
+    /// Of all its frames.
+    bytes: usize,
     batches: Vec<Batch>,
 }
 
@@ -154,6 +156,7 @@ impl Gateway {
     fn turn(&mut self, conn: ConnId, upload: &mut Upload) -> bool {
         let mut out = Vec::new();
         self.publisher.transmit(&mut self.kit.cx(), conn, &mut out);
+        upload.bytes += out.len();
         for frame in kit::frames(&out) {
             upload.batches.extend(self.listener.hear(self.kit.roster.mesh(), &frame).map(Result::unwrap));
             match frame {

@@ -183,3 +183,37 @@ fn once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without
     }
     panic!("it is not replicated");
 }
+
+#[test]
+fn an_archives_word_counts_only_for_itself() {
+    let mut gateway = Gateway::new();
+    let row = gateway.save(20);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let batch = gateway.upload(conn).batches.remove(0);
+    let words = vec![crate::Receipt::senders_word(); 3];
+    gateway.publisher.on_receipts(&mut gateway.kit.cx(), conn, prefix(batch.id().as_bytes()), words).unwrap();
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..2]), []);
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[2..3]), [row]);
+}
+
+#[test]
+fn a_row_that_follows_another_is_one_frame_with_no_header_until_the_connection_ends() {
+    let send_row = |gateway: &mut Gateway, conn| {
+        let row = gateway.save(20);
+        let upload = gateway.upload(conn);
+        assert_eq!(gateway.receipts(conn, &upload.batches[0], &ARCHIVES[..3]), [row]);
+        upload
+    };
+    let mut gateway = Gateway::new();
+    for _ in 0..2 {
+        let conn = gateway.check_in(ARCHIVES[0]);
+        assert!(send_row(&mut gateway, conn).body_bytes > 0);
+        // Rows that are gathered use up links too.
+        gateway.seal(20);
+        let upload = send_row(&mut gateway, conn);
+        let item = upload.batches[0].items().next().unwrap();
+        let needed = item.size as usize + item.label.len() + 32 + 64;
+        assert_eq!(upload.bytes - needed, 11);
+        gateway.hang_up(conn);
+    }
+}
