@@ -176,7 +176,7 @@ impl World {
         };
         self.fault(original, "is cloned");
         let Machine { name, role, signer, config, roster, disk, .. } = &self.machines[original];
-        let twin = Machine::new(
+        let mut twin = Machine::new(
             format!("{name}'"),
             *role,
             signer.clone(),
@@ -184,6 +184,7 @@ impl World {
             roster.clone(),
             &mut self.dice,
         );
+        twin.has_priorities = self.machines[original].has_priorities;
         twin.disk.restore(&disk.snapshot());
         if self.ledger.torn.contains(&original) {
             self.ledger.torn.insert(self.machines.len());

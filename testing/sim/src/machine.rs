@@ -38,7 +38,7 @@ pub struct Machine {
     clock_rate: u32,
     pub line: Line,
     /// Whether each object that it saves goes in a log that is drawn at random.
-    has_priorities: bool,
+    pub has_priorities: bool,
 }
 
 pub struct Node {

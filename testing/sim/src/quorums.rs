@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use blindmesh_roster::{Request, Role, Roster, Trust};
-use blindmesh_seal::{BatchId, BatchRef, MachineKey, Signer};
+use blindmesh_seal::{BatchId, BatchRef, MachineKey, ObjectId, Signer};
 use blindmesh_store::{MemDisk, Run};
 use blindmesh_sync::quorum::{Awaited, quorum_of};
 use blindmesh_sync::wire::{Message, Piece};
@@ -41,9 +41,9 @@ pub struct Promises {
     pub awaited: BTreeMap<usize, Vec<Run>>,
     /// Each wait, with the objects that its gateway had saved by then.
     waits: BTreeMap<(Process, SyncId), usize>,
-    /// Each gateway's replicated batches, and how many objects it has saved.
-    replicated: BTreeMap<usize, Vec<BatchRef>>,
-    saved: BTreeMap<usize, usize>,
+    /// The batch of each replicated object, and the objects that each gateway has saved.
+    replicated: BTreeMap<ObjectId, Vec<BatchRef>>,
+    saved: BTreeMap<usize, Vec<ObjectId>>,
     announced: BTreeSet<BatchRef>,
     /// What each read under way must find.
     reads: BTreeMap<(Process, CallId), BTreeSet<BatchRef>>,
@@ -222,9 +222,9 @@ impl World {
                 readings.note_saved(gateway, saved[0], plaintext);
             }
             self.tally.objects += saved.len() as u64;
-            let count = self.promises.saved.entry(gateway).or_default();
-            *count += saved.len();
-            let count = *count;
+            let all = self.promises.saved.entry(gateway).or_default();
+            all.extend(saved);
+            let count = all.len();
             let id = self.call(process, |engine, now| {
                 engine.saved(now);
                 engine.replicate(now);
@@ -407,8 +407,8 @@ impl World {
 
 /// The checks.
 impl World {
-    pub fn note_replicated(&mut self, publisher: usize, batch: BatchRef) {
-        self.promises.replicated.entry(publisher).or_default().push(batch);
+    pub fn note_replicated(&mut self, batch: BatchRef, objects: &[ObjectId]) {
+        objects.iter().for_each(|&id| self.promises.replicated.entry(id).or_default().push(batch));
     }
 
     pub fn on_announced(
@@ -419,11 +419,9 @@ impl World {
     ) -> Result<(), Violation> {
         let Some(&saved) = self.promises.waits.get(&(process, wait)) else { return Ok(()) };
         self.promises.waits.retain(|&(whose, id), _| whose != process || id > wait);
-        let mut replicated = self.promises.replicated.get(&process.0).cloned().unwrap_or_default();
-        replicated.sort_unstable();
-        let first = replicated.first().map_or(0, |batch| batch.first);
-        replicated.retain(|batch| batch.first < first + saved as u64);
-        if replicated.last().is_none_or(|batch| batch.end() < first + saved as u64) {
+        let awaited = self.promises.saved[&process.0][..saved].iter();
+        let replicated = Vec::from_iter(awaited.map(|id| self.promises.replicated.get(id).cloned()));
+        if replicated.iter().any(Option::is_none) {
             return Err(Violation::Replicated(format!(
                 "a wait of {} ended early",
                 self.machines[process.0].name
@@ -431,7 +429,7 @@ impl World {
         }
         if is_announced {
             self.tally.announced += 1;
-            self.promises.announced.extend(replicated);
+            self.promises.announced.extend(replicated.into_iter().flatten().flatten());
             if let Some(readings) = &mut self.readings {
                 readings.note_announced(process.0, saved);
             }

@@ -296,7 +296,7 @@ impl World {
                 self.machines[process.0].roster = self.call(process, |engine, _| engine.roster().clone())
             }
             Event::Replicated { batch, ids, holders } => {
-                self.note_replicated(process.0, batch);
+                self.note_replicated(batch, &ids);
                 return self.check_replicated(batch, ids, &holders);
             }
             Event::Announced { wait, is_announced } => return self.on_announced(process, wait, is_announced),
