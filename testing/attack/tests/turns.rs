@@ -66,6 +66,7 @@ fn visitors_in_a_crowd_wait_for_one_summary_and_each_visit_is_welcomed_once() {
         tip: None,
         shown: None,
         witnesses: None,
+        other_ends: None,
     };
     [first, twice, twice, gone].into_iter().for_each(|line| ring.say(line, &visit));
     ring.hang_up(gone);

@@ -30,6 +30,7 @@ fn a_flood_of_challenges_leaves_room_for_an_honest_gateways() {
                         tip: None,
                         shown: None,
                         witnesses: None,
+                        other_ends: None,
                     },
                 );
             }
@@ -140,6 +141,7 @@ fn a_peer_that_asks_and_never_reads_is_no_longer_read() {
         tip: None,
         shown: None,
         witnesses: None,
+        other_ends: None,
     };
     for request in [Message::Ping(0), visit] {
         let mut ring = archives();

@@ -218,6 +218,7 @@ fn a_gateway_that_syncs_without_a_pause_has_every_challenge_answered() {
             tip: None,
             shown: None,
             witnesses: None,
+            other_ends: None,
         };
         ring.say(line, &visit);
         ring.settle();
