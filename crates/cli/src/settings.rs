@@ -13,7 +13,7 @@ use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
 #[cfg(feature = "full")]
 use blindmesh_node::{BucketLocation, ColdStore};
-use blindmesh_node::{Folder, Keep, NetOptions, Options};
+use blindmesh_node::{Folder, Keep, NetOptions, Options, Pattern, Priorities, Priority};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
@@ -141,6 +141,36 @@ pub struct Settings {
 
     #[command(flatten)]
     pub watch: Watch,
+
+    #[command(flatten)]
+    order: Order,
+}
+
+// These override the order by size; there is no figure for that. Empty, since small before bulky suits most stations.
+// Set them where a picture is urgent, or is not worth its radio.
+#[derive(clap::Args)]
+#[command(next_help_heading = "What is sent first", about = None, long_about = None)]
+struct Order {
+    /// Send these names before all others, such as 'alarms/*'. Each of these flags can be given more than once
+    #[arg(long, value_name = "PATTERN")]
+    priority_high: Vec<Pattern>,
+    /// Send these with the small files, whatever their size
+    #[arg(long, value_name = "PATTERN")]
+    priority_normal: Vec<Pattern>,
+    /// Send these with the bulky files, whatever their size
+    #[arg(long, value_name = "PATTERN")]
+    priority_low: Vec<Pattern>,
+    /// Save these, and keep them off the radio
+    #[arg(long, value_name = "PATTERN")]
+    hold_back: Vec<Pattern>,
+}
+
+impl Order {
+    fn priorities(&self) -> Priorities {
+        let lists = [&self.priority_high, &self.priority_normal, &self.priority_low, &self.hold_back];
+        let lists = Priority::ALL.into_iter().zip(lists);
+        lists.flat_map(|(priority, list)| list.iter().map(move |it| (priority, it.clone()))).collect()
+    }
 }
 
 #[derive(clap::Args)]
@@ -218,6 +248,7 @@ impl Settings {
             retire_after: self.retire_after,
             uplink_bytes_per_s: self.uplink,
             no_compress: self.no_compress,
+            priorities: self.order.priorities(),
             disk_budget_bytes: self.disk_budget,
             #[cfg(feature = "full")]
             cold_store: self

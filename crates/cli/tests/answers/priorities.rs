@@ -173,3 +173,37 @@ fn photographs_leave_readings_their_budget_and_a_courier_takes_the_rest() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -> Result<()> {
+    let station = Station::new()?;
+    let gateway = station.gateway();
+    gateway.set_flags(["--hold-back", "camera", "--priority-high", "alarm"]);
+    gateway.start()?;
+    let names = ["camera/a", "level", "camera/b", "alarm"];
+    gateway.put_many(&[], (0..200).map(|n| (names[n % 4].to_owned(), n.to_string())), drop)?;
+    let status = gateway.sync()?;
+    assert_eq!((status.objects.unreplicated, status.alerts.len()), (100, 0));
+    assert_eq!(
+        [station.read("level")?, station.read("alarm")?],
+        [Read::plainly("197"), Read::plainly("199")]
+    );
+    assert!(gateway.put_replicated("camera/a", b"last").unwrap_err().to_string().contains("hold-back"));
+    gateway.stop();
+    // A command that stands in for `run` has none of its flags.
+    assert_eq!(gateway.sync()?.objects.unreplicated, 101);
+
+    carry(&station)?;
+    assert_eq!(gateway.status()?.objects.unreplicated, 0);
+    assert_eq!(station.read("camera/a")?, Read::plainly("last"));
+
+    gateway.start()?;
+    gateway.put("camera/a", b"held")?;
+    gateway.stop();
+    gateway.put("camera/a", b"later")?;
+    gateway.set_flags([""; 0]);
+    gateway.start()?;
+    assert_eq!(gateway.sync()?.objects.unreplicated, 0);
+    assert_eq!(station.read("camera/a")?, Read::plainly("later"));
+    Ok(())
+}
