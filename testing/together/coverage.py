@@ -20,6 +20,7 @@ NOT_DRAWN = {
     "run --stale": "It makes every read one with `--stale`, which is drawn. See crates/cli/tests/reading/catalog.rs.",
     "run --s3-despite": "It turns refusals into headers, which the oracle takes for silence. See crates/cli/tests/s3.",
     "run --watch-logs --watch-overwritten": "testing/histories draws them, for loggers whose intent it knows.",
+    "run --priority-high --priority-normal --priority-low --hold-back": "See crates/cli/tests/answers/priorities.rs.",
     "get --raw": "It gives ciphertext, which the model does not have. testing/recorded checks it against the id.",
     "get --since --until": "They choose files by the code that `ls` uses, where they are drawn.",
     "ls --shallow --stale --no-wait": "The Python reads use these.",

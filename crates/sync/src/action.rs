@@ -1,6 +1,6 @@
 //! What the engine asks of whoever drives it.
 
-use blindmesh_seal::{BatchRef, MachineId, ObjectId, Priority};
+use blindmesh_seal::{BatchRef, MachineId, ObjectId};
 
 use crate::{CallId, Roll};
 use crate::{Job, Refusal, Reply};
@@ -19,14 +19,7 @@ pub struct QueryId(pub(crate) u64);
 
 /// Names a call to [`Engine::sync`](crate::Engine::sync). Later calls get greater ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SyncId(pub(crate) u64, pub(crate) Priority);
-
-impl SyncId {
-    /// The least urgent log that it waits for. Its end implies that of an earlier call only if they agree in this.
-    pub fn down_to(self) -> Priority {
-        self.1
-    }
-}
+pub struct SyncId(pub(crate) u64);
 
 /// Something for the driver to do.
 pub enum Action {

@@ -130,8 +130,7 @@ impl Call for Args {
         };
         // A sync that ends in time has left the data safe, even if the time runs out before that is announced.
         let announcing = async {
-            let down_to = self.follows_write.unwrap_or(Priority::LEAST_URGENT);
-            let in_time = tokio::time::timeout(timeout, node.is_announced_down_to(down_to)).await;
+            let in_time = tokio::time::timeout(timeout, node.is_announced()).await;
             anyhow::Ok(in_time.unwrap_or(Ok(false))?)
         };
         let syncing = async {

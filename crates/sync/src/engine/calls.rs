@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use blindmesh_seal::{MachineId, Priority};
+use blindmesh_seal::MachineId;
 use blindmesh_store::Run;
 
 use super::Side;
@@ -59,35 +59,29 @@ impl Engine {
     /// Waits until all that is saved so far is replicated, and then asks whether it is announced.
     /// [`Event::Announced`](crate::Event::Announced) follows. That costs radio, so it is only for a user who waits.
     pub fn await_announced(&mut self, now: Now) -> SyncId {
-        self.await_announced_down_to(now, Priority::LEAST_URGENT)
-    }
-
-    /// The same, for only the logs that are at least so urgent.
-    pub fn await_announced_down_to(&mut self, now: Now, down_to: Priority) -> SyncId {
         self.begin_activity(now);
-        let id = SyncId(self.out.next_number(), down_to);
-        if self.waits.len() >= WAITS
-            && let Some(index) = super::goals::oldest_implied(self.waits.iter().map(|it| Some(it.0)))
-        {
-            self.waits.remove(index);
+        let id = SyncId(self.out.next_number());
+        if self.waits.len() >= WAITS {
+            self.waits.remove(1);
         }
-        let saved_ends = self.side.with_publisher(|it| it.saved_ends(cx!(self), down_to));
+        let saved_ends = self.side.with_publisher(|it| it.saved_ends(cx!(self)));
         self.waits.push_back((id, saved_ends));
         self.out.wake_by(now);
         id
     }
 
     pub(super) fn tick_waits(&mut self) {
-        for (wait, saved_ends) in std::mem::take(&mut self.waits) {
-            let (Side::Gateway { publisher } | Side::Analyst { publisher, .. }) = &mut self.side else {
-                cx!(self).emit(crate::Event::Announced { wait, is_announced: true });
-                continue;
-            };
-            let saved_ends = saved_ends.or_else(|| publisher.saved_ends(cx!(self), wait.down_to()));
-            match saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)) {
-                Some(_) => publisher.await_announced(cx!(self), wait),
-                None => self.waits.push_back((wait, saved_ends)),
+        while let Some((wait, saved_ends)) = self.waits.front_mut() {
+            if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
+                *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
+                if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
+                    return;
+                }
+                publisher.await_announced(cx!(self), *wait);
+            } else {
+                cx!(self).emit(crate::Event::Announced { wait: *wait, is_announced: true });
             }
+            self.waits.pop_front();
         }
     }
 

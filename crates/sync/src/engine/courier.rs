@@ -77,7 +77,7 @@ impl Engine {
 
     /// Whether an archive has all the reports that were taken before the sync `since` began. An archive only has to have
     /// met the others, since it tells each that follows it.
-    pub fn has_passed_on_reports(&mut self, now: Now, SyncId(since, _): SyncId) -> bool {
+    pub fn has_passed_on_reports(&mut self, now: Now, SyncId(since): SyncId) -> bool {
         self.begin_activity(now);
         match &mut self.side {
             Side::Gateway { publisher } | Side::Analyst { publisher, .. } => {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Batch, BatchId, MachineId, PerPriority};
+use blindmesh_seal::{Batch, BatchId, MachineId};
 use blindmesh_store::{OutboxCursor, Run, Shelf};
 use minicbor::{Decode, Encode};
 
@@ -23,14 +23,12 @@ const FILE: &str = "unannounced";
 #[derive(Default)]
 pub(super) struct Announcing {
     unconfirmed: Unconfirmed,
-    waits: Waits,
+    /// The latest wait whose objects are all replicated.
+    wait: Option<SyncId>,
     asked: Option<Asked>,
     /// The archive that last said no. It may be cut off, or lie, so the next wait goes to another.
     denied_by: Option<MachineId>,
 }
-
-/// Of the waits that go down to each priority, the latest whose objects are all replicated.
-type Waits = PerPriority<Option<SyncId>>;
 
 /// The runs that are replicated, and not known to be announced.
 #[derive(Default, Encode, Decode)]
@@ -44,7 +42,7 @@ struct Unconfirmed {
 
 struct Asked {
     conn: ConnId,
-    waits: Waits,
+    wait: SyncId,
     runs: Vec<Run>,
     at: Now,
 }
@@ -118,7 +116,7 @@ impl Publisher {
     /// All that this wait is for is replicated. [`Event::Announced`] follows.
     pub fn await_announced(&mut self, cx: &mut Cx, wait: SyncId) {
         let announcing = self.flights.announcing_mut();
-        announcing.waits[wait.down_to()] = Some(wait);
+        announcing.wait = Some(wait);
         if let Some(archive) = announcing.denied_by.take().filter(|_| !announcing.unconfirmed.runs.is_empty())
         {
             self.move_on_from(cx, archive);
@@ -129,15 +127,12 @@ impl Publisher {
     pub(super) fn ask_if_announced(&mut self, cx: &mut Cx) {
         let session = self.session.as_ref().map(|it| (it.conn(), it.rtt(), it.is_welcomed()));
         let announcing = self.flights.announcing_mut();
-        let waits = announcing.waits;
-        if waits == Waits::default() {
-            return;
-        }
+        let Some(wait) = announcing.wait else { return };
         announcing.asked.take_if(|asked| session.is_none_or(|(conn, ..)| conn != asked.conn));
         match (session, &announcing.asked) {
-            _ if announcing.unconfirmed.runs.is_empty() => self.end_wait(cx, waits, true),
+            _ if announcing.unconfirmed.runs.is_empty() => self.end_wait(cx, wait, true),
             // Only the roster moves while the budget is spent.
-            _ if cx.frugal => self.end_wait(cx, waits, false),
+            _ if cx.frugal => self.end_wait(cx, wait, false),
             (Some((_, rtt, _)), Some(asked)) => {
                 if cx.is_due(asked.at + 2 * ANNOUNCING + 4 * rtt) {
                     self.on_denied(cx);
@@ -148,7 +143,7 @@ impl Publisher {
                     announcing.unconfirmed.runs.iter().map(|&(run, _)| Run { base: None, ..run }),
                 );
                 cx.send(conn, &Message::AwaitAnnounced(runs.clone()));
-                announcing.asked = Some(Asked { conn, waits, runs, at: cx.now });
+                announcing.asked = Some(Asked { conn, wait, runs, at: cx.now });
                 cx.wake_by(cx.now + 2 * ANNOUNCING);
             }
             (Some(_), None) => {}
@@ -183,10 +178,10 @@ impl Publisher {
         let signers = BTreeSet::from_iter(cx.roster.archives().map(|archive| archive.id).filter(has_signed));
         if signers.len() < COPIES {
             self.on_denied(cx);
-        } else if let Some(Asked { waits, runs, .. }) = announcing.asked.take() {
+        } else if let Some(Asked { wait, runs, .. }) = announcing.asked.take() {
             announcing.unconfirmed.confirm(&runs);
             announcing.save(cx, landed);
-            self.end_wait(cx, waits, true);
+            self.end_wait(cx, wait, true);
         }
         Ok(())
     }
@@ -195,15 +190,13 @@ impl Publisher {
         let announcing = self.flights.announcing_mut();
         if let Some(asked) = announcing.asked.take() {
             announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
-            self.end_wait(cx, asked.waits, false);
+            self.end_wait(cx, asked.wait, false);
         }
     }
 
-    fn end_wait(&mut self, cx: &mut Cx, waits: Waits, is_announced: bool) {
-        for &wait in waits.values().flatten() {
-            self.flights.announcing_mut().waits[wait.down_to()].take_if(|latest| *latest <= wait);
-            cx.emit(Event::Announced { wait, is_announced });
-        }
+    fn end_wait(&mut self, cx: &mut Cx, wait: SyncId, is_announced: bool) {
+        self.flights.announcing_mut().wait.take_if(|latest| *latest <= wait);
+        cx.emit(Event::Announced { wait, is_announced });
         cx.wake_by(cx.now);
     }
 }

@@ -15,7 +15,12 @@ const HOSTILE: Who = ARCHIVES[3];
 const BUDGET: u64 = 5_000_000;
 
 fn set_spent(ring: &mut Ring, spent: u64) {
-    ring.engine(GATEWAY).set_link_costs(LinkCosts { spent, budget: Some(BUDGET), spared: 0 });
+    ring.engine(GATEWAY).set_link_costs(LinkCosts {
+        spent,
+        budget: Some(BUDGET),
+        spared: 0,
+        bulky_room: None,
+    });
 }
 
 /// A gateway with a budget, which keeps spare copies of these many objects of 100 kB.
