@@ -93,7 +93,7 @@ fn what_is_held_back_leaves_no_hole_and_holds_up_no_sync_until_it_is_let_go() {
         let reading = gateway.save(READING);
         assert_eq!(gateway.drain(conn), [reading]);
     }
-    let ends = gateway.publisher.saved_ends(&mut gateway.kit.cx(), HeldBack).unwrap();
+    let ends = gateway.publisher.saved_ends(&mut gateway.kit.cx()).unwrap();
     assert!(gateway.publisher.landed_through(&mut gateway.kit.cx(), &ends).is_some());
     assert!(!gateway.publisher.has_work(&gateway.kit.cx()));
     assert_eq!((gateway.runs(), gateway.publisher.held_back()), (1, 20));
