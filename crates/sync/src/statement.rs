@@ -110,6 +110,10 @@ impl VerifiedReceipt {
         Self { signer: signer.id(), heads: heads.clone(), signature, life: None }
     }
 
+    pub fn is_word(&self) -> bool {
+        self.signature == Receipt::senders_word().signature
+    }
+
     pub fn signer(&self) -> MachineId {
         self.signer
     }

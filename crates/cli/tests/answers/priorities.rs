@@ -17,6 +17,12 @@ fn run(node: &Node, args: &[&str]) -> Result<()> {
     node.output(node.command(args)).map(drop)
 }
 
+fn put_and_wait(station: &Station, name: &str, text: &str) -> Result<()> {
+    let file = station.mesh.root().join("input");
+    fs::write(&file, text)?;
+    run(station.gateway(), &["put", "--wait", "--name", name, &file.to_string_lossy()])
+}
+
 fn large_body(gateway: &Node) -> PathBuf {
     let files = files_under(&gateway.data_dir().join("outbox"));
     files.into_iter().find(|path| path.to_string_lossy().contains("/large-")).expect("one waits")
@@ -143,7 +149,7 @@ fn a_watched_photograph_that_rots_after_later_rows_have_gone_is_saved_again() ->
     fs::write(station.mesh.root().join("1.jpg"), &photo)?;
     fs::rename(station.mesh.root().join("1.jpg"), station.logger.join("1.jpg"))?;
     gateway.wait_for("bulky files to stop", |status| status.has_alert("budget_kept"))?;
-    gateway.put_replicated("later", b"1")?;
+    put_and_wait(&station, "later", "1")?;
     gateway.stop();
     spoil(&large_body(gateway), 800_000, 8)?;
     station.watch(&[])?;
@@ -160,7 +166,7 @@ fn photographs_leave_readings_their_budget_and_a_courier_takes_the_rest() -> Res
     gateway.start()?;
     (0..7).try_for_each(|n| gateway.put(&format!("{n}.jpg"), &noise_bytes(n, 200_000)).map(drop))?;
     gateway.wait_for("bulky files to stop", |status| status.has_alert("budget_kept"))?;
-    gateway.put_replicated("level", b"1.42")?;
+    put_and_wait(&station, "level", "1.42")?;
     assert_eq!(station.read("level")?, Read::plainly("1.42"));
     assert!(!gateway.status()?.has_alert("budget_spent"));
     let synced = attempt(gateway, &["sync"])?;
@@ -188,7 +194,7 @@ fn what_is_held_back_leaves_only_with_a_courier_or_once_the_setting_has_gone() -
         [station.read("level")?, station.read("alarm")?],
         [Read::plainly("197"), Read::plainly("199")]
     );
-    assert!(gateway.put_replicated("camera/a", b"last").unwrap_err().to_string().contains("hold-back"));
+    assert!(put_and_wait(&station, "camera/a", "last").unwrap_err().to_string().contains("hold-back"));
     gateway.stop();
     // A command that stands in for `run` has none of its flags.
     assert_eq!(gateway.sync()?.objects.unreplicated, 101);

@@ -150,9 +150,11 @@ fn overtaken_for_good(outboxes: &Outboxes, told: &Told, is_out: bool) -> Vec<Hol
     let mut holes = Vec::new();
     for Overtaken { objects, before, is_left_behind } in outboxes.overtaken() {
         let next_outbox = outboxes.present_after(before);
+        // The copy may have saved bulky objects of its own, so of those that were left behind only one is sure.
+        let most = if is_left_behind { 1 } else { u64::MAX };
         if objects > told_beyond && (is_out || is_left_behind || next_outbox.is_some()) {
             holes.push(Hole::new(
-                before.saturating_sub(objects - told_beyond)..before,
+                before.saturating_sub(most.min(objects - told_beyond))..before,
                 Fate::Abandoned,
                 next_outbox,
             ));

@@ -185,15 +185,15 @@ fn once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without
 }
 
 #[test]
-fn an_archives_word_counts_only_for_itself() {
+fn an_archives_word_counts_for_nothing_without_two_signatures() {
     let mut gateway = Gateway::new();
     let row = gateway.save(20);
     let conn = gateway.check_in(ARCHIVES[0]);
     let batch = gateway.upload(conn).batches.remove(0);
     let words = vec![crate::Receipt::senders_word(); 3];
     gateway.publisher.on_receipts(&mut gateway.kit.cx(), conn, prefix(batch.id().as_bytes()), words).unwrap();
-    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..2]), []);
-    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[2..3]), [row]);
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[1..3]), []);
+    assert_eq!(gateway.receipts(conn, &batch, &ARCHIVES[..1]), [row]);
 }
 
 #[test]
