@@ -110,6 +110,8 @@ pub fn progress_in_queue(wait: Duration) -> Duration {
 }
 /// To how many archives an upload is forwarded as it arrives. As a rule they are the partners that get it anyway.
 pub const STANDBYS: usize = COPIES - 1;
+/// For how long an archive watches another, when a gateway asks it to.
+pub const WATCH_FOR: Duration = millis(120_000);
 /// How long three receipts may take once an archive has the whole batch.
 pub const RECEIPTS_DUE: Duration = millis(6_000);
 /// What an archive is allowed on top of that, for each batch or visit in its queue.
@@ -131,6 +133,12 @@ pub const INTAKE_BYTES: usize = 128 * MIB;
 pub const STAGED_BYTES: usize = INTAKE_BYTES + 2 * CUT_SHORT_BYTES;
 /// The part of that which is kept for senders that were cut off, to resume from.
 pub const CUT_SHORT_BYTES: usize = 16 * MIB;
+/// The part that can be granted to publishers, for bodies whose batches have to wait.
+pub const PARKING_BYTES: usize = STAGED_BYTES - INTAKE_BYTES;
+/// What a publisher may park without a grant. It fills a radio while the roster is checked.
+pub const FREE_PARKING_BYTES: u64 = 48 << 10;
+/// The parcels that it may park before their ends, on top of that.
+pub const PARKED_BEGUN: usize = 4;
 /// Large objects of one connection that are waiting to be hashed.
 pub const FINISHING_PER_CONN: usize = 4;
 /// New spools of one member that the disk has yet to make. They weigh well under [`UNWRITTEN_PAUSE_BYTES`].
