@@ -29,5 +29,3 @@ first, so a batch and its head share one parser. The capsule is in the contents:
 
 - **A delta's base** will be an optional field with an odd number, since an archive that ignored it would sign for what it cannot give back.
 - **A receipt for many batches** needs nothing here. An id covers its predecessor's, so a signature of an id and a position stands for a run.
-- **A shorter batch on the radio** needs nothing here either. The predecessor, the capsule, the position and the era of a connection's
-  next batch mostly follow from its last, which is about 80 B that a frame can leave out, as it leaves out the objects' ids.
