@@ -29,6 +29,11 @@ impl Downlink {
         self.0.note_wanted(HOUSEKEEPING);
     }
 
+    /// The most that the line has lately brought.
+    pub fn bytes_per_s(&self) -> u64 {
+        self.0.bytes_per_s()
+    }
+
     /// How much open requests may bring in all.
     pub fn budget_bytes(&self) -> u64 {
         self.0.bytes_in(ASKED_AHEAD).max(LEAST_BYTES_PER_S)

@@ -149,7 +149,7 @@ fn a_small_batch_is_forwarded_only_once_it_has_been_slow_to_arrive() {
         }
         let (cx, more) = (&mut scene.kit.cx(), &sample.body[10_000..40_000]);
         scene.transfer.on_data(cx, scene.gateway, Lane::Urgent, more).unwrap();
-        scene.transfer.transmit(cx, standby, crate::line::Priority::Urgent, &mut out, usize::MAX);
+        scene.transfer.transmit(cx, standby, crate::line::Priority::Low, &mut out, usize::MAX);
         let forwarded = frames(&out).into_iter().flat_map(|frame| match frame {
             Frame::Message(Message::Forward(forward)) => forward.bytes,
             _ => panic!("nothing else is due"),
@@ -229,7 +229,15 @@ fn a_batch_leaves_after_its_bodies_and_its_capsule_goes_only_once() {
     let (Scene { mut kit, mut transfer, .. }, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
     let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
     sample.put(&mut kit.store);
-    (0..2).for_each(|_| transfer.push(&mut kit.cx(), partner.conn, sample.batch.reference(), 1_000));
+    (0..2).for_each(|_| {
+        transfer.push(
+            &mut kit.cx(),
+            partner.conn,
+            sample.batch.reference(),
+            Outline::of(&sample.batch),
+            crate::Now::ZERO,
+        )
+    });
     transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
     let kinds = frames(&out).into_iter().map(|frame| match frame {
         Frame::Message(Message::Offer { .. }) => "offer",
@@ -247,7 +255,13 @@ fn nothing_is_kept_for_a_connection_that_has_closed() {
     let closed = scene.gateway.conn;
     scene.upload(&sample, 0, 10).unwrap();
     scene.redial();
-    scene.transfer.push(&mut scene.kit.cx(), closed, sample.batch.reference(), 1_000);
+    scene.transfer.push(
+        &mut scene.kit.cx(),
+        closed,
+        sample.batch.reference(),
+        Outline::of(&sample.batch),
+        crate::Now::ZERO,
+    );
     assert!(!scene.transfer.is_sending(closed) && !scene.transfer.is_receiving(closed));
 }
 
@@ -401,6 +415,48 @@ fn a_sender_that_broke_off_resumes_where_the_producers_spool_ends() {
         scene.transfer.on_data(cx, source, Lane::Bulk, &sample.body[offset as usize..][..1_000]).unwrap();
         scene.transfer.on_abort(source.conn, Lane::Bulk).unwrap();
     }
+}
+
+#[test]
+fn a_live_write_passes_a_backlog_that_has_begun_and_older_pushes_pass_younger_ones() {
+    let Scene { mut kit, mut transfer, .. } = Scene::new();
+    let (partner, mut out) = (kit.peer(ARCHIVES[1]), Vec::new());
+    let samples = [(0, 100_000), (1, 100_000), (2, 100_000), (3, 500)]
+        .map(|(first, size)| Sample::new(GATEWAYS[0], first, size));
+    for (sample, since) in samples.iter().zip([5, 9, 2, 9].map(crate::Now::from_secs)) {
+        sample.put(&mut kit.store);
+        transfer.push(
+            &mut kit.cx(),
+            partner.conn,
+            sample.batch.reference(),
+            Outline::of(&sample.batch),
+            since,
+        );
+        let limit = out.len() + 2_000;
+        transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, limit);
+    }
+    transfer.transmit(&mut kit.cx(), partner, crate::line::Priority::Bulk, &mut out, usize::MAX);
+    let ended = frames(&out).into_iter().filter_map(|frame| match frame {
+        Frame::Batch(_, sent) => samples.iter().position(|it| it.batch.bytes() == sent.bytes()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ended), [3, 0, 2, 1]);
+    assert_eq!(transfer.unpushed_bytes(partner.conn, crate::line::Priority::Low), 0);
+}
+
+#[test]
+fn a_pull_is_served_even_if_its_batch_has_first_to_be_read_from_the_disk() {
+    let (Scene { mut kit, mut transfer, .. }, sample) = (Scene::new(), Sample::new(GATEWAYS[0], 0, 1_000));
+    let partner = kit.connect(ARCHIVES[1]);
+    sample.put(&mut kit.store);
+    kit.store.commit().unwrap();
+    kit.disk.set_cached(false);
+    kit.store.set_blocking(false);
+    transfer.on_pull(&mut kit.cx(), partner, sample.batch.reference());
+    assert!(!transfer.is_sending(partner));
+    kit.store.set_blocking(true);
+    transfer.on_warmed(&mut kit.cx());
+    assert!(transfer.is_sending(partner));
 }
 
 #[test]
