@@ -13,7 +13,7 @@ use blindmesh_frontends::monitor::{Notify, Target};
 use blindmesh_frontends::watch;
 #[cfg(feature = "full")]
 use blindmesh_node::{BucketLocation, ColdStore};
-use blindmesh_node::{Folder, Keep, NetOptions, Options};
+use blindmesh_node::{Folder, Keep, NetOptions, Options, Pattern, Priorities, Priority};
 use clap::Parser;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
@@ -141,6 +141,36 @@ pub struct Settings {
 
     #[command(flatten)]
     pub watch: Watch,
+
+    #[command(flatten)]
+    order: Order,
+}
+
+// These override the order by size; there is no figure for that. Empty, since small before bulky suits most stations.
+// Set them where a picture is urgent, or is not worth its radio.
+#[derive(clap::Args)]
+#[command(next_help_heading = "What is sent first", about = None, long_about = None)]
+struct Order {
+    /// Send these names before all others, such as 'alarms/*'. Each of these flags can be given more than once
+    #[arg(long, value_name = "PATTERN")]
+    priority_high: Vec<Pattern>,
+    /// Send these with the small files, whatever their size
+    #[arg(long, value_name = "PATTERN")]
+    priority_normal: Vec<Pattern>,
+    /// Send these with the bulky files, whatever their size
+    #[arg(long, value_name = "PATTERN")]
+    priority_low: Vec<Pattern>,
+    /// Save these, and keep them off the radio
+    #[arg(long, value_name = "PATTERN")]
+    hold_back: Vec<Pattern>,
+}
+
+impl Order {
+    fn priorities(&self) -> Priorities {
+        let lists = [&self.priority_high, &self.priority_normal, &self.priority_low, &self.hold_back];
+        let lists = Priority::ALL.into_iter().zip(lists);
+        lists.flat_map(|(priority, list)| list.iter().map(move |it| (priority, it.clone()))).collect()
+    }
 }
 
 #[derive(clap::Args)]
@@ -157,7 +187,7 @@ pub struct Watch {
     // that is. Set it for a logger's own caches and debugging logs. See journal/several-folders.md.
     /// Files or folders that are neither saved nor deleted, such as '*.bak'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_ignore: Vec<watch::Pattern>,
+    watch_ignore: Vec<Pattern>,
     /// The pause between scans
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
     watch_interval: Duration,
@@ -177,10 +207,10 @@ pub struct Watch {
     // operator can know better. Set them where `ls` shows that it judged wrongly. See journal/one-file-one-key.md.
     /// Files that stay listed when another takes their name, such as 'daily/*.csv'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_logs: Vec<watch::Pattern>,
+    watch_logs: Vec<Pattern>,
     /// Files that are new versions of the last one of their name, such as 'latest.jpg'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_overwritten: Vec<watch::Pattern>,
+    watch_overwritten: Vec<Pattern>,
     // Gains nothing, so never turn it on: everything is packed unasked. See journal/compression.md.
     /// No longer needed, and accepted so that old settings still work
     #[arg(long, hide = true)]
@@ -225,6 +255,7 @@ impl Settings {
             retire_after: self.retire_after,
             uplink_bytes_per_s: self.uplink,
             no_compress: self.no_compress,
+            priorities: self.order.priorities(),
             disk_budget_bytes: self.disk_budget,
             #[cfg(feature = "full")]
             cold_store: self

@@ -61,7 +61,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 pub use self::claimed::{NameIsWatched, WatchedNames};
-pub use self::policy::{Pattern, Policy};
+pub use self::policy::Policy;
 use self::pulse::Pulse;
 use self::round::{gather, round};
 use self::tracker::{CURSORS, Surroundings, Tracker};

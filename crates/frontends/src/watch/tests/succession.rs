@@ -222,7 +222,7 @@ fn the_settings_declare_what_a_name_is_whatever_the_gateway_sees() {
         ]);
     }
     for wrong in ["", "/var/lib/logger/*.csv", "daily/", "a**", "[a"] {
-        assert!(wrong.parse::<crate::watch::Pattern>().is_err(), "{wrong}");
+        assert!(wrong.parse::<blindmesh_node::Pattern>().is_err(), "{wrong}");
     }
 }
 
