@@ -187,7 +187,7 @@ pub struct Watch {
     // that is. Set it for a logger's own caches and debugging logs. See journal/several-folders.md.
     /// Files or folders that are neither saved nor deleted, such as '*.bak'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_ignore: Vec<watch::Pattern>,
+    watch_ignore: Vec<Pattern>,
     /// The pause between scans
     #[arg(long, value_name = "TIME", value_parser = duration, default_value = "5s")]
     watch_interval: Duration,
@@ -207,10 +207,10 @@ pub struct Watch {
     // operator can know better. Set them where `ls` shows that it judged wrongly. See journal/one-file-one-key.md.
     /// Files that stay listed when another takes their name, such as 'daily/*.csv'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_logs: Vec<watch::Pattern>,
+    watch_logs: Vec<Pattern>,
     /// Files that are new versions of the last one of their name, such as 'latest.jpg'. It can be given more than once
     #[arg(long, value_name = "PATTERN")]
-    watch_overwritten: Vec<watch::Pattern>,
+    watch_overwritten: Vec<Pattern>,
     // Gains nothing, so never turn it on: everything is packed unasked. See journal/compression.md.
     /// No longer needed, and accepted so that old settings still work
     #[arg(long, hide = true)]
