@@ -45,7 +45,7 @@ fn later_states(files: Files, theirs: &Object, ours: &Object) -> Result<Vec<(Sid
         files.snapshot.files_begun(station, rank.of_span(), Written::Before(u64::MAX), MAX_LAST_FILES)?
     {
         let ends = files.ends_beside(file, theirs)?.into_iter().filter(|it| it.key.rank == rank);
-        let Some(end) = ends.max_by_key(Object::position) else { continue };
+        let Some(end) = ends.max_by_key(Object::ordinal) else { continue };
         let is_last = end.details.size > 0 && files.after(&end, |it| it.key.rank == rank)?.is_none();
         if !is_last || !(files.is_on_disk_of(theirs, &end)? || files.is_on_disk_of(&end, theirs)?) {
             continue;
