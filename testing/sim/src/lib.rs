@@ -80,6 +80,16 @@ pub fn run_cards(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     play(World::found(seed, verbose), true)
 }
 
+/// The same, while gateways give each object a priority at random. Odd seeds play the story that has the real reader.
+pub fn run_priorities(seed: u64, verbose: bool) -> Result<Tally, Violation> {
+    if seed % 2 == 1 {
+        return quorums::play_with(seed, verbose, true, machine::Machine::use_priorities);
+    }
+    let mut world = World::found(seed, verbose);
+    world.machines.iter_mut().for_each(machine::Machine::use_priorities);
+    play(world, false)
+}
+
 /// The same as [`run`], among more archives than tell each other everything at once.
 pub fn run_crowd(seed: u64, verbose: bool) -> Result<Tally, Violation> {
     let mut dice = fastrand::Rng::with_seed(seed);
