@@ -30,6 +30,7 @@ ROOT = Path(__file__).resolve().parents[2]
 FIRST_PORT = 10_000
 SITES = 5
 DAY_S = 86_400
+SETTLING_S = 120
 FRAME = re.compile(rb'frame kind="(\w+)" bytes=(\d+)')
 LENGTH_BYTES = 3
 
@@ -99,7 +100,7 @@ class Mesh:
                 left.pop()
             return not left
 
-        wait_until(f"all archives to {what}", is_so, seconds=600, poll_s=0.5)
+        wait_until(f"all archives to {what}", is_so, seconds=SETTLING_S, poll_s=0.5)
         return round(time.monotonic() - began, 1)
 
 

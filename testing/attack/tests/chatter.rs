@@ -193,7 +193,7 @@ fn among_sixty_archives_heartbeats_are_no_more_than_among_thirty_and_a_dark_one_
 
     // Nobody's word is needed, so nobody can hide it.
     mesh.ring.run_for(15 * SECOND);
-    mesh.tap(|_, it| matches!(it, Message::Unreachable(_)));
+    mesh.tap(|_, it| matches!(it, Message::Reach { .. }));
     mesh.cut_power(SPARES.start + 1);
     assert!(mesh.time_until(|it| it.holders.live == 58) <= 30 * SECOND);
 }

@@ -4,8 +4,9 @@
 //! Hearsay ends with its teller's removal, so it is never passed on as our own. What an archive has told us at first hand
 //! goes on under that archive's name. What came at second hand goes no further.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use blindmesh_roster::Role;
 use blindmesh_seal::MachineId;
 use blindmesh_store::{Run, Shelf};
 use rangemap::RangeSet;
@@ -29,7 +30,9 @@ type Stranded = BTreeMap<(MachineId, MachineId), Vec<ProducerRuns>>;
 #[derive(Default)]
 pub(super) struct DarkArchives {
     /// As our followers last heard them.
-    unreachable: Vec<MachineId>,
+    unreachable: BTreeSet<MachineId>,
+    /// Those that we have reached again since the last round, of which only some followers have heard.
+    found: BTreeSet<MachineId>,
     stranded: Stranded,
 }
 
@@ -45,16 +48,30 @@ impl DarkArchives {
 
     /// Brings a new follower up to date.
     pub fn share(&self, cx: &mut Cx, conn: ConnId) {
-        cx.send(conn, &Message::Unreachable(self.unreachable.clone()));
+        cx.send(conn, &Message::Unreachable(self.unreachable.iter().copied().collect()));
         send_stranded(cx, &[conn], self.stranded.clone());
     }
 
     /// Analysts pass their queries to an archive through us, so they are told at once that we can reach it.
+    /// Many archives wait for the next round: when all of them meet at once, each meeting would be told to each.
     pub fn on_opened(&mut self, cx: &mut Cx, archive: MachineId, followers: &[ConnId]) {
-        if self.unreachable.contains(&archive) {
-            self.unreachable.retain(|&other| other != archive);
-            cx.send_all(followers, &Message::Unreachable(self.unreachable.clone()));
+        if !self.unreachable.remove(&archive) {
+            return;
         }
+        let mut followers = followers.to_vec();
+        if !cx.is_small_mesh() {
+            followers.retain(|&conn| cx.conns.peer(conn).is_some_and(|peer| peer.role == Role::Analyst));
+            self.found.insert(archive);
+        }
+        self.tell_reach(cx, &followers, Vec::new(), vec![archive]);
+    }
+
+    fn tell_reach(&self, cx: &mut Cx, followers: &[ConnId], lost: Vec<MachineId>, found: Vec<MachineId>) {
+        if lost.is_empty() && found.is_empty() {
+            return;
+        }
+        let all = || Message::Unreachable(self.unreachable.iter().copied().collect());
+        cx.send_all(followers, &if cx.is_small_mesh() { all() } else { Message::Reach { lost, found } });
     }
 
     /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
@@ -81,11 +98,9 @@ impl DarkArchives {
 
     /// Shares whom we cannot reach, and what only they had, so that every node reports the same loss.
     pub fn announce(&mut self, cx: &mut Cx, claims: &Claims, followers: &[ConnId]) {
-        let unreachable = unheard_archives(cx);
-        if unreachable != self.unreachable {
-            self.unreachable = unreachable.clone();
-            cx.send_all(followers, &Message::Unreachable(unreachable));
-        }
+        let before = std::mem::replace(&mut self.unreachable, BTreeSet::from_iter(unheard_archives(cx)));
+        let found = &(&before | &std::mem::take(&mut self.found)) - &self.unreachable;
+        self.tell_reach(cx, followers, Vec::from_iter(&self.unreachable - &before), Vec::from_iter(found));
         save(cx, claims);
         let live =
             |producer| claims.live_runs(producer).flat_map(|(_, runs)| runs).map(Run::positions).collect();

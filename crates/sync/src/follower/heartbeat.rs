@@ -100,6 +100,8 @@ struct Pings {
     listed_at: Option<Now>,
     /// Whether the next has to ask for the whole list.
     needs_list: bool,
+    /// Whether it has been brought forward.
+    is_hurried: bool,
     /// The ping for which marks may yet come.
     unmarked: Option<u32>,
     /// How much of a have-list has come since our last ping.
@@ -136,6 +138,7 @@ impl Flow {
 impl Pings {
     fn hurry(&mut self, pause: Duration) {
         if let Some(last) = self.answered.filter(|_| self.unanswered.is_empty()) {
+            self.is_hurried |= last.at + pause < self.next_ping;
             self.next_ping = self.next_ping.min(last.at + pause);
         }
     }
@@ -182,7 +185,9 @@ impl Heartbeats {
         pings.list_bytes = 0;
         // Not all at once, since each answer comes behind the changes to a have-list. Whatever brought this ping
         // forward may have done so on every node, and they must not stay in step.
-        let is_in_turn = pings.answered.is_some_and(|last| cx.now >= last.at + asked.period / 2);
+        let was_hurried = std::mem::take(&mut pings.is_hurried) || is_afresh;
+        let is_in_turn =
+            !was_hurried && pings.answered.is_some_and(|last| last.period > asked.period * 3 / 4);
         let early =
             cx.random_time(if is_in_turn { asked.period / 4 } else { asked.period - HEARTBEAT * 3 / 4 });
         pings.next_ping = cx.now + asked.period - early;
@@ -195,11 +200,10 @@ impl Heartbeats {
         self.ping(cx, conn);
     }
 
-    /// We are answering the peer's ping. If ours is nearly due, it shares the packet.
+    /// We are answering the peer's ping. Unless we have only just sent ours, that shares the packet, and the two stay in step.
     pub fn ping_along(&mut self, cx: &mut Cx, conn: ConnId) {
-        let is_nearly_due =
-            |pings: &Pings| pings.unanswered.is_empty() && pings.next_ping < cx.now + period(cx) / 2;
-        if self.pings.get(&conn).is_some_and(is_nearly_due) {
+        let Some(pings) = self.pings.get(&conn).filter(|pings| pings.unanswered.is_empty()) else { return };
+        if pings.answered.is_some_and(|last| cx.now >= last.at + HEARTBEAT / 2) {
             self.ping(cx, conn);
         }
     }
@@ -283,10 +287,16 @@ impl Heartbeats {
 
     /// Excuses the archives whose answers may be behind what is arriving. The flow must have had no break since the last
     /// one was due, or it could be what a dead archive left in our buffers while we were paused.
-    pub fn excuse_the_flowing(&mut self, cx: &Cx, claims: &mut Claims, probes: &Probes) {
+    pub fn excuse_the_flowing(
+        &mut self,
+        cx: &Cx,
+        claims: &mut Claims,
+        probes: &Probes,
+        only: Option<ConnId>,
+    ) {
         let prompt = self.pings.iter().filter(|(_, pings)| pings.is_prompt(cx.now));
         let prompt: Vec<_> = prompt.map(|(&conn, _)| conn).collect();
-        for (conn, open) in cx.conns.archives() {
+        for (conn, open) in cx.conns.archives().filter(|&(conn, _)| only.is_none_or(|it| it == conn)) {
             let (Some(pings), Some(holder)) = (self.pings.get_mut(&conn), claims.get(open.peer)) else {
                 continue;
             };

@@ -41,9 +41,10 @@ impl Silences {
             Some((archive, since))
         });
         self.0 = silences.collect();
+        let witnesses = witnesses(cx);
         // An archive that only restarts has as long as a connection has to be made again.
         for (&archive, &since) in self.0.iter().filter(|&(_, &since)| cx.now >= since + LIVE_AFTER_CLOSE) {
-            if probes.is_lost_to(cx, archive, &witnesses(cx)) {
+            if probes.is_lost_to(cx, archive, &witnesses) {
                 claims.lose_contact(archive, since);
             }
         }

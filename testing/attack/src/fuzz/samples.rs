@@ -137,6 +137,7 @@ fn rare_messages() -> Vec<Message> {
         Message::AskAbout(CAST.signers[GATEWAY].id()),
         Message::FollowLike(vec![blindmesh_sync::wire::PartDigest([0; 16]); 2]),
         Message::HaveLike { same: vec![1], changes: runs.clone() },
+        Message::Reach { lost: vec![archive], found: vec![archive] },
         Message::WantReports,
         Message::Alarms(blindmesh_sync::wire::PartDigest([0; 16])),
         Message::Overlaps(vec![(archive, Default::default())]),
