@@ -203,7 +203,7 @@ impl Heartbeats {
     /// We are answering the peer's ping. Unless we have only just sent ours, that shares the packet, and the two stay in step.
     pub fn ping_along(&mut self, cx: &mut Cx, conn: ConnId) {
         let Some(pings) = self.pings.get(&conn).filter(|pings| pings.unanswered.is_empty()) else { return };
-        if pings.answered.is_some_and(|last| cx.now >= last.at + HEARTBEAT / 2) {
+        if pings.was_prompt && pings.answered.is_some_and(|last| cx.now >= last.at + HEARTBEAT / 2) {
             self.ping(cx, conn);
         }
     }
