@@ -57,6 +57,16 @@ pub(super) enum Hedge {
     Slow,
 }
 
+/// How often to ask for `Progress`. Each costs two packets, which counts on a slow radio.
+#[derive(Clone, Copy)]
+pub(super) enum Vigilance {
+    Usual,
+    /// The wait for a missed word is then most of what a failover costs.
+    WithStandby,
+    /// Archives often fail together.
+    AfterFailure,
+}
+
 /// Factors by which timeouts grow when leaving has not helped, since then no one archive is to blame.
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {
@@ -93,6 +103,9 @@ pub(super) struct Watch {
     /// When we asked for a prompt word, and how long that may take, until something is heard.
     prompt: Option<(Now, Duration)>,
     hedge: Option<Hedge>,
+    hedged_at: Now,
+    /// Whether a standby hears nothing from the archive. A late word is then no lost packet.
+    is_accused: bool,
     /// How much later its answers may be, for the queue that it says it has.
     queue_wait: Duration,
     /// How late it has been in all, since we last had nothing to publish.
@@ -102,10 +115,12 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// Each `Progress` costs two packets, which counts on a slow radio. But archives often fail together, so after
-    /// one has we ask twice as often.
-    pub fn new(now: Now, rtt: Duration, is_after_failure: bool) -> Self {
-        let interval = if is_after_failure { rtt } else { 2 * rtt };
+    pub fn new(now: Now, rtt: Duration, vigilance: Vigilance) -> Self {
+        let interval = match vigilance {
+            Vigilance::Usual => 2 * rtt,
+            Vigilance::WithStandby => (PROGRESS * 3 / 2).clamp(rtt, 2 * rtt),
+            Vigilance::AfterFailure => rtt,
+        };
         let progress_interval = interval.clamp(PROGRESS, 4 * PROGRESS);
         Self { progress_interval, waiting_since: Some(now), ..Self::default() }
     }
@@ -155,8 +170,23 @@ impl Watch {
         self.lateness = Duration::ZERO;
     }
 
-    pub fn begin_hedge(&mut self, hedge: Hedge) {
-        self.hedge = Some(hedge);
+    pub fn is_accused(&self) -> bool {
+        self.is_accused
+    }
+
+    /// Says whether that is a change.
+    pub fn set_accused(&mut self, is_accused: bool) -> bool {
+        std::mem::replace(&mut self.is_accused, is_accused) != is_accused
+    }
+
+    pub fn begin_hedge(&mut self, now: Now, hedge: Hedge) {
+        (self.hedge, self.hedged_at) = (Some(hedge), now);
+    }
+
+    /// If we are hedging against silence: when that began, and when we noticed it.
+    pub fn silence(&self, open: &Conn) -> Option<(Now, Now)> {
+        let Hedge::Silent(heard_at) = self.hedge(open)? else { return None };
+        Some((self.waiting_since?.max(heard_at), self.hedged_at))
     }
 
     /// The hedge, unless the archive has just ended it by speaking.
@@ -224,7 +254,8 @@ impl Watch {
             None => {
                 let interval = self.progress_interval.max(progress_in_queue(self.queue_wait));
                 let until_next_word = (open.heard_at + interval).saturating_sub(since);
-                until_next_word.max(open.rtt) + open.rtt / 3 + WORD_SLACK
+                let jitter = if self.is_accused { Duration::ZERO } else { open.rtt / 3 };
+                until_next_word.max(open.rtt) + jitter + WORD_SLACK
             }
         };
         match self.hedge {
