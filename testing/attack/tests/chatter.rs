@@ -135,6 +135,21 @@ fn a_gateway_that_keeps_writing_is_announced_once_in_a_while_and_no_write_looks_
 }
 
 #[test]
+fn a_row_every_few_seconds_and_the_last_of_a_burst_are_announced_within_a_second() {
+    let (mut mesh, mut written) = (Mesh::of(8), 0);
+    for count in [1, 1, 1, 6, 1, 2] {
+        mesh.write(count, SECOND / 4);
+        mesh.ring.run_for(SECOND * 3 / 4);
+        written += u64::from(count);
+        for archive in mesh.archives.clone() {
+            let announced = mesh.ring.engine(archive).announced(id(GATEWAY));
+            assert_eq!(announced.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), written);
+        }
+        mesh.ring.run_for(2 * SECOND);
+    }
+}
+
+#[test]
 fn copies_spread_and_are_counted_even_if_no_announcement_arrives() {
     let mut mesh = Mesh::of(16);
     mesh.keep_busy();

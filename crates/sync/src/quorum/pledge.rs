@@ -1,8 +1,8 @@
 //! Making announcements: three archives pledge a run, and the one that asked them tells all the others.
 //!
 //! The first archive does so once a batch has its three receipts, and never before: a batch that is half sent would look
-//! like one whose holders are dark. It announces only a producer's newest batch. Every archive checks four signatures for
-//! that, so the next waits for a *gap*, unless the producer waits for it, or has finished an upload.
+//! like one whose holders are dark. It announces only a producer's newest batch, and as a rule at once. But every archive
+//! checks four signatures for that. So while a producer is *busy*, it is announced only once in a *gap*, unless it waits for that.
 //! Whatever that leaves out, `sweep` finds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,10 +25,12 @@ use crate::{ConnId, Now, Refusal};
 
 /// The gap in a small mesh, and the least in any.
 pub(super) const SHORT_GAP: Duration = Duration::from_millis(500);
+/// A producer whose writes are at least this far apart is never busy.
+const SELDOM: Duration = Duration::from_millis(2_500);
 /// An upload has finished once its connection has been quiet for this long.
-const QUIET: Duration = Duration::from_millis(1_500);
-/// Less than this is a few live writes, and no upload.
-const UPLOAD_BYTES: u64 = 16 << 10;
+const QUIET: Duration = Duration::from_millis(700);
+/// Less than this is a row or two, and no upload.
+const UPLOAD_BYTES: u64 = 4 << 10;
 
 /// The time between two announcements of a producer that keeps writing.
 fn gap(cx: &Cx) -> Duration {
@@ -49,8 +51,11 @@ struct Queue {
     wishes: Vec<Wish>,
     round: Vec<Wish>,
     attempt: Option<Attempt>,
-    /// When the last round began, and how much the producer's connections had brought by then.
-    last_round: Option<(Now, u64)>,
+    last_round: Option<Now>,
+    /// When the last wish came, and how much the producer's connections had brought by then.
+    last_wish: Option<(Now, u64)>,
+    /// The producer is busy until it has been quiet for this long.
+    lull: Duration,
     /// Its publisher waits for the next round.
     is_awaited: bool,
 }
@@ -85,7 +90,9 @@ struct Request {
 /// The side that asks.
 impl Pledging {
     pub(super) fn wish(&mut self, cx: &mut Cx, producer: MachineId, wish: Wish) {
-        let wishes = &mut self.producers.entry(producer).or_default().wishes;
+        let queue = self.producers.entry(producer).or_default();
+        queue.note_pace(cx, producer);
+        let wishes = &mut queue.wishes;
         if wishes.iter().all(|earlier| earlier.run != wish.run) {
             wishes.insert(wishes.partition_point(|earlier| earlier.run.end <= wish.run.end), wish);
             wishes.drain(..wishes.len().saturating_sub(RUNS_PER_PRODUCER));
@@ -119,8 +126,7 @@ impl Pledging {
             }
             queue.attempt.iter_mut().for_each(|attempt| attempt.ask(cx));
         }
-        self.producers
-            .retain(|_, it| it.is_busy() || it.last_round.is_some_and(|(at, _)| cx.now < at + gap(cx)));
+        self.producers.retain(|_, it| it.is_busy() || it.last_round.is_some_and(|at| cx.now < at + gap(cx)));
         for announcements in in_frames(&made, ANNOUNCEMENT_PAGE_BYTES / 8) {
             cx.send_all(&cx.conns.archive_ids(), &Message::Announcements(announcements));
         }
@@ -229,23 +235,24 @@ impl Queue {
     fn has_work_due(&mut self, cx: &mut Cx, producer: MachineId) -> bool {
         if self.round.is_empty() && !self.wishes.is_empty() && cx.is_due(self.next_round(cx, producer)) {
             self.round = std::mem::take(&mut self.wishes);
-            (self.last_round, self.is_awaited) = (Some((cx.now, received_from(cx, producer))), false);
+            (self.last_round, self.is_awaited) = (Some(cx.now), false);
         }
         !self.round.is_empty()
     }
 
+    fn note_pace(&mut self, cx: &Cx, producer: MachineId) {
+        let received_bytes = received_from(cx, producer);
+        self.lull = match self.last_wish.replace((cx.now, received_bytes)) {
+            Some((at, before)) if cx.now < at + QUIET || received_bytes >= before + UPLOAD_BYTES => QUIET,
+            Some((at, _)) if cx.now < at + SELDOM => SELDOM,
+            _ => Duration::ZERO,
+        };
+    }
+
     fn next_round(&self, cx: &Cx, producer: MachineId) -> Now {
-        let Some((began, received_bytes)) = self.last_round.filter(|_| !self.is_awaited) else {
-            return Now::ZERO;
-        };
-        let finished_at = match cx.conns.of_peer(producer).map(|(_, open)| open.heard_at).max() {
-            None => Now::ZERO,
-            Some(heard_at) if received_from(cx, producer).abs_diff(received_bytes) >= UPLOAD_BYTES => {
-                heard_at + QUIET
-            }
-            Some(_) => Now::MAX,
-        };
-        finished_at.clamp(began + SHORT_GAP, began + gap(cx))
+        let Some(began) = self.last_round.filter(|_| !self.is_awaited) else { return Now::ZERO };
+        let heard_at = cx.conns.of_peer(producer).map(|(_, open)| open.heard_at).max();
+        heard_at.map_or(Now::ZERO, |at| at + self.lull).clamp(began + SHORT_GAP, began + gap(cx))
     }
 
     /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
