@@ -104,9 +104,10 @@ class Mesh:
         return round(time.monotonic() - began, 1)
 
 
-def start(nodes: list[Node]) -> None:
+def start(nodes: list[Node], over_s: float = 0) -> None:
     for node in nodes:
         node.launch()
+        time.sleep(over_s / len(nodes))
     wait_until("the nodes to start", lambda: not any(node.is_starting() for node in nodes), seconds=600)
 
 
@@ -148,7 +149,7 @@ def measure(mesh: Mesh, per_s: float, seconds: float) -> dict[str, Any]:
 
 def play(options: argparse.Namespace, mesh: Mesh) -> dict[str, Any]:
     report: dict[str, Any] = {"archives": options.archives, "gateways": options.gateways, "copies": options.copies}
-    start(mesh.archives)
+    start(mesh.archives, options.start_over)
     report["settled_s"] = mesh.seconds_until_all_archives("hear each other", ("holders", "live"), options.archives)
     if options.copies:
         mesh.laptop.must("copies", options.copies, "--yes")
@@ -170,6 +171,7 @@ def main() -> None:
     parser.add_argument("--copies", type=int, help="have each archive keep a share")
     parser.add_argument("--writes-per-s", type=float, default=11)
     parser.add_argument("--seconds", type=float, default=20, help="of each of the two spells")
+    parser.add_argument("--start-over", type=float, default=0, help="seconds over which to start the archives")
     parser.add_argument("--laptop", action="store_true", help="also run a laptop, and say what it receives")
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/blindmesh")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)

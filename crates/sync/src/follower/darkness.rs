@@ -13,11 +13,12 @@ use rangemap::RangeSet;
 
 use super::announce::in_frames;
 use super::claims::Word;
+use super::heartbeat::period;
 use super::need::Ours;
 use super::{Claims, unheard_archives};
 use crate::ConnId;
 use crate::cx::Cx;
-use crate::limits::STRANDED_RUNS;
+use crate::limits::{HEARTBEAT, STRANDED_RUNS};
 use crate::wire::{Message, ProducerRuns};
 
 /// What dark archives told us themselves, and what others told us of them.
@@ -70,8 +71,18 @@ impl DarkArchives {
         if lost.is_empty() && found.is_empty() {
             return;
         }
-        let all = || Message::Unreachable(self.unreachable.iter().copied().collect());
-        cx.send_all(followers, &if cx.is_small_mesh() { all() } else { Message::Reach { lost, found } });
+        if cx.is_small_mesh() {
+            return cx.send_all(followers, &Message::Unreachable(self.unreachable.iter().copied().collect()));
+        }
+        // Among many, whom we have found can wait, if the follower has an address and so meets that archive itself.
+        let is_urgent = |conn: &ConnId| {
+            let peer = cx.conns.peer(*conn).and_then(|peer| cx.roster.member(peer.id));
+            !lost.is_empty() || peer.is_none_or(|peer| peer.address.is_none()) || period(cx) == HEARTBEAT
+        };
+        let (urgent, others): (Vec<_>, Vec<_>) = followers.iter().copied().partition(is_urgent);
+        let message = Message::Reach { lost, found };
+        cx.send_all(&urgent, &message);
+        cx.send_unhurried(&others, &message);
     }
 
     /// Hearsay. It can show that objects exist, and so raise the alarm, but never counts as a copy.
