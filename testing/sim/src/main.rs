@@ -51,6 +51,9 @@ struct Args {
     /// Play the usual faults among 7 to 14 archives.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
     crowd: bool,
+    /// Instead, start this many archives, and say how long they take to meet, to count copies, and to miss one.
+    #[arg(long, exclusive = true, value_parser = clap::value_parser!(u16).range(4..=300))]
+    archives: Option<u16>,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -101,6 +104,16 @@ struct Totals {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if let Some(archives) = args.archives {
+        let outcome = blindmesh_sim::run_multitude(archives.into());
+        match &outcome {
+            Ok([met, counted, missed]) => {
+                println!("met in {met:?}, counted every copy in {counted:?}, missed one in {missed:?}")
+            }
+            Err(violation) => println!("{violation}"),
+        }
+        return ExitCode::from(u8::from(outcome.is_err()));
+    }
     if let Some(seed) = args.replay {
         let outcome = args.run(seed, true);
         outcome.as_ref().map_or_else(|violation| println!("{violation}"), |tally| println!("{tally:?}"));

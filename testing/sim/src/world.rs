@@ -43,6 +43,7 @@ pub struct World {
     has_cold_disks: bool,
     agenda: BTreeMap<(Now, u64), (Process, Happening)>,
     happenings: u64,
+    pub most_happenings: u64,
 }
 
 pub enum Happening {
@@ -94,6 +95,7 @@ impl World {
             has_cold_disks: false,
             agenda,
             happenings: 0,
+            most_happenings: HAPPENINGS,
         }
     }
 
@@ -152,7 +154,7 @@ impl World {
             let ((at, order), (process, happening)) = entry.remove_entry();
             self.now = at;
             let paused_until = self.machines[process.0].paused_until;
-            if self.happenings > HAPPENINGS {
+            if self.happenings > self.most_happenings {
                 return Err(Violation::Livelock);
             } else if paused_until > at {
                 // Keeping its place in the order keeps a connection's frames in theirs.

@@ -13,13 +13,12 @@ use rangemap::RangeSet;
 
 use super::announce::in_frames;
 use super::claims::Word;
-use super::heartbeat::period;
 use super::need::Ours;
 use super::{Claims, unheard_archives};
-use crate::ConnId;
 use crate::cx::Cx;
-use crate::limits::{HEARTBEAT, STRANDED_RUNS};
+use crate::limits::{HEARTBEAT, STRANDED_RUNS, heartbeat_among};
 use crate::wire::{Message, ProducerRuns};
+use crate::{ConnId, Now};
 
 /// What dark archives told us themselves, and what others told us of them.
 const STRANDED_FILE: &str = "stranded";
@@ -34,6 +33,8 @@ pub(super) struct DarkArchives {
     unreachable: BTreeSet<MachineId>,
     /// Those that we have reached again since the last round, of which only some followers have heard.
     found: BTreeSet<MachineId>,
+    /// A loss is not worth a packet to every follower before this.
+    next_outcry: Now,
     stranded: Stranded,
 }
 
@@ -67,17 +68,23 @@ impl DarkArchives {
         self.tell_reach(cx, &followers, Vec::new(), vec![archive]);
     }
 
-    fn tell_reach(&self, cx: &mut Cx, followers: &[ConnId], lost: Vec<MachineId>, found: Vec<MachineId>) {
+    fn tell_reach(&mut self, cx: &mut Cx, followers: &[ConnId], lost: Vec<MachineId>, found: Vec<MachineId>) {
         if lost.is_empty() && found.is_empty() {
             return;
         }
         if cx.is_small_mesh() {
             return cx.send_all(followers, &Message::Unreachable(self.unreachable.iter().copied().collect()));
         }
+        let period = heartbeat_among(cx.roster.archives().len());
+        // An overloaded archive loses connections all the time. If it told hundreds of each, it would overload them too.
+        let is_outcry = !lost.is_empty() && cx.now >= self.next_outcry;
+        if is_outcry {
+            self.next_outcry = cx.now + period.saturating_sub(2 * HEARTBEAT);
+        }
         // Among many, whom we have found can wait, if the follower has an address and so meets that archive itself.
         let is_urgent = |conn: &ConnId| {
             let peer = cx.conns.peer(*conn).and_then(|peer| cx.roster.member(peer.id));
-            !lost.is_empty() || peer.is_none_or(|peer| peer.address.is_none()) || period(cx) == HEARTBEAT
+            is_outcry || peer.is_none_or(|peer| peer.address.is_none()) || period == HEARTBEAT
         };
         let (urgent, others): (Vec<_>, Vec<_>) = followers.iter().copied().partition(is_urgent);
         let message = Message::Reach { lost, found };
