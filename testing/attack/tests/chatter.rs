@@ -143,7 +143,12 @@ fn a_row_every_few_seconds_and_the_last_of_a_burst_are_announced_within_a_second
         written += u64::from(count);
         for archive in mesh.archives.clone() {
             let announced = mesh.ring.engine(archive).announced(id(GATEWAY));
-            assert_eq!(announced.iter().map(|it| it.run.end - it.run.start).sum::<u64>(), written);
+            assert_eq!(
+                announced.iter().map(|it| it.run.end - it.run.start).sum::<u64>(),
+                written,
+                "of {} replicated",
+                mesh.ring.replicated.len()
+            );
         }
         mesh.ring.run_for(2 * SECOND);
     }

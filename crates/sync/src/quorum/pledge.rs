@@ -31,6 +31,8 @@ const SELDOM: Duration = Duration::from_millis(2_500);
 const QUIET: Duration = Duration::from_millis(700);
 /// Less than this is a row or two, and no upload.
 const UPLOAD_BYTES: u64 = 4 << 10;
+/// This much more is the start of another batch, and no mere visit.
+const PACKET_BYTES: u64 = 1 << 10;
 
 /// The time between two announcements of a producer that keeps writing.
 fn gap(cx: &Cx) -> Duration {
@@ -252,7 +254,14 @@ impl Queue {
     fn next_round(&self, cx: &Cx, producer: MachineId) -> Now {
         let Some(began) = self.last_round.filter(|_| !self.is_awaited) else { return Now::ZERO };
         let heard_at = cx.conns.of_peer(producer).map(|(_, open)| open.heard_at).max();
-        heard_at.map_or(Now::ZERO, |at| at + self.lull).clamp(began + SHORT_GAP, began + gap(cx))
+        let busy_until = match heard_at.zip(self.last_wish) {
+            Some((heard_at, (_, before))) if received_from(cx, producer) >= before + PACKET_BYTES => {
+                heard_at + self.lull
+            }
+            Some((_, (wished_at, _))) => wished_at + self.lull,
+            None => Now::ZERO,
+        };
+        busy_until.clamp(began + SHORT_GAP, began + gap(cx))
     }
 
     /// Begins on the newest wish that the book does not cover. Its announcement may well cover the others.
