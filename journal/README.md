@@ -30,6 +30,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Long uploads](long-uploads.md) | Resuming a large object after an outage, or at another archive |
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
+| [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
+| [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |
@@ -98,6 +100,8 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |
 | [What a label says of a name](displacing.md) | Two bits in every part; files aside; comparing bytes after a card is changed; the loggers' model test |
+| [Each row once](each-row-once.md) | Old copies, short and trimmed logs, rows with no dates, merged and compressed files, a last row |
+| [Several folders](several-folders.md) | One tree of names, and what is ignored |
 | [Whole records](whole-records.md) | Where to cut a file, and a snapshot of SQLite that takes no lock |
 | [Random marks](random-marks.md) | A catalog keeps nothing against which a guess can be checked |
 | [By hand](by-hand.md) | Six crates, and why our own few lines stayed |

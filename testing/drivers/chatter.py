@@ -30,6 +30,7 @@ ROOT = Path(__file__).resolve().parents[2]
 FIRST_PORT = 10_000
 SITES = 5
 DAY_S = 86_400
+SETTLING_S = 120
 FRAME = re.compile(rb'frame kind="(\w+)" bytes=(\d+)')
 LENGTH_BYTES = 3
 
@@ -99,13 +100,14 @@ class Mesh:
                 left.pop()
             return not left
 
-        wait_until(f"all archives to {what}", is_so, seconds=600, poll_s=0.5)
+        wait_until(f"all archives to {what}", is_so, seconds=SETTLING_S, poll_s=0.5)
         return round(time.monotonic() - began, 1)
 
 
-def start(nodes: list[Node]) -> None:
+def start(nodes: list[Node], over_s: float = 0) -> None:
     for node in nodes:
         node.launch()
+        time.sleep(over_s / len(nodes))
     wait_until("the nodes to start", lambda: not any(node.is_starting() for node in nodes), seconds=600)
 
 
@@ -147,7 +149,7 @@ def measure(mesh: Mesh, per_s: float, seconds: float) -> dict[str, Any]:
 
 def play(options: argparse.Namespace, mesh: Mesh) -> dict[str, Any]:
     report: dict[str, Any] = {"archives": options.archives, "gateways": options.gateways, "copies": options.copies}
-    start(mesh.archives)
+    start(mesh.archives, options.start_over)
     report["settled_s"] = mesh.seconds_until_all_archives("hear each other", ("holders", "live"), options.archives)
     if options.copies:
         mesh.laptop.must("copies", options.copies, "--yes")
@@ -169,6 +171,7 @@ def main() -> None:
     parser.add_argument("--copies", type=int, help="have each archive keep a share")
     parser.add_argument("--writes-per-s", type=float, default=11)
     parser.add_argument("--seconds", type=float, default=20, help="of each of the two spells")
+    parser.add_argument("--start-over", type=float, default=0, help="seconds over which to start the archives")
     parser.add_argument("--laptop", action="store_true", help="also run a laptop, and say what it receives")
     parser.add_argument("--program", type=Path, default=ROOT / "target/release/blindmesh")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name};
+use blindmesh_seal::{Displaces, Marks, Part, Takeover, aside_name, merged_name};
 
 use super::Files;
 use crate::Result;
@@ -23,6 +23,8 @@ pub(crate) enum Place {
     GoesOn(Box<Object>),
     /// It is an earlier version of its name.
     Overwritten,
+    /// Its gateway found all its rows in another file.
+    Merged,
 }
 
 impl Files<'_> {
@@ -34,6 +36,9 @@ impl Files<'_> {
             if self.goes_on(end, other)? {
                 return Ok(Place::GoesOn(Box::new(other.clone())));
             }
+        }
+        if is_merged(end) {
+            return Ok(Place::Merged);
         }
         let is_displaced = match self.successor(end)? {
             Some((_, Displaces::Version)) => return Ok(Place::Overwritten),
@@ -84,6 +89,9 @@ impl Files<'_> {
 
     /// Whether the file has left the name of this part, which is the last that is shown under that name.
     pub fn has_left_name(&self, last: &Object) -> Result<bool> {
+        if is_merged(last) {
+            return Ok(true);
+        }
         let later = self.later_ends(last)?;
         // A file that was renamed under old labels has always been listed under both names.
         if is_old(last) && later.iter().any(|it| is_old(it) && it.key.name != last.key.name) {
@@ -106,7 +114,7 @@ impl Files<'_> {
     pub fn later_ends(&self, end: &Object) -> Result<Vec<Object>> {
         let Some(file) = end.key_of_file() else { return Ok(Vec::new()) };
         let (mut spans, mut ends) = (self.snapshot.spans_of(file)?, Vec::<Object>::new());
-        spans.retain(|it| it.rank != end.key.rank || it.last > end.position());
+        spans.retain(|it| it.rank != end.key.rank || it.last > end.ordinal());
         spans.sort_unstable_by_key(|it| Reverse((it.rank, it.last)));
         for span in spans {
             let Some(other) = self.last_in(&span)? else { continue };
@@ -163,7 +171,17 @@ impl Files<'_> {
             Displaces::Unknown => matters_only_if_it_grew(next_part),
             Displaces::Log => false,
         };
-        Ok(if may_be_state && !self.had_grown(end)? { Displaces::Version } else { Displaces::Unknown })
+        // A log says that too when it is rotated onto its own copy.
+        let was_moved = || {
+            Ok::<_, crate::Error>(
+                !is_old(end) && self.start_of(end)?.is_some_and(|it| it.key.name != end.key.name),
+            )
+        };
+        Ok(if may_be_state && !self.had_grown(end)? && !was_moved()? {
+            Displaces::Version
+        } else {
+            Displaces::Unknown
+        })
     }
 
     /// What a file reads as under the name of its last part. If that part is retracted, the last one before it that is
@@ -181,7 +199,7 @@ impl Files<'_> {
                 && next.marks.zip(part.marks).is_none_or(|(next, part)| next.before == part.after);
             // Each renaming leaves an empty part at one offset, and the last of them is wanted.
             let is_empty = it.details.size == 0 && it.part_end() == Some(next.offset);
-            let place = |it: &Object| (it.key.rank, it.position());
+            let place = |it: &Object| (it.key.rank, it.ordinal());
             let is_better = rows.as_ref().is_none_or(|known| is_empty && place(known) < place(&it));
             if is_before && is_better && self.is_trusted(&it) {
                 if self.visibility.is_retracted(&it) {
@@ -209,6 +227,11 @@ impl Files<'_> {
 /// Whether it is a part whose label does not say what it displaces.
 pub(crate) fn is_old(object: &Object) -> bool {
     object.details.part.is_some_and(|part| part.displaces.is_none())
+}
+
+fn is_merged(end: &Object) -> bool {
+    let name = end.key.name.split_once('/').map_or("", |(_, name)| name);
+    name.starts_with('.') && end.key_of_file().is_some_and(|file| name == merged_name(file))
 }
 
 /// Whether an old label casts doubt only on a file that grew.

@@ -31,8 +31,14 @@ const CALM: Duration = Duration::from_secs(5);
 pub(crate) enum Priority {
     /// Control messages to an archive that are too long to go at once.
     Control,
-    /// First copies.
+    /// First copies of live writes.
+    Fresh,
+    /// First copies of what its producer sends ahead of the rest.
+    High,
+    /// Ordinary first copies.
     Urgent,
+    /// First copies of what its producer sends last, such as pictures, and uploads that are being forwarded.
+    Low,
     /// Further copies.
     Bulk,
     /// What is sent only to measure the line.
@@ -40,7 +46,8 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    const ALL: [Self; 4] = [Self::Control, Self::Urgent, Self::Bulk, Self::Padding];
+    pub const ALL: [Self; 7] =
+        [Self::Control, Self::Fresh, Self::High, Self::Urgent, Self::Low, Self::Bulk, Self::Padding];
 }
 
 pub(crate) struct Uplink {
@@ -64,10 +71,16 @@ struct Flow {
     unacknowledged_bytes: u64,
     /// What each byte takes of the budget. A far peer's are mostly on their way, and not in our line's queue.
     weight: f64,
+    round_trip: Duration,
     stalls_at: Now,
     /// When it took its place, and how much it has got through since.
     since: Now,
     arrived_bytes: u64,
+    /// The queue is in the order of these.
+    due: Now,
+    /// Since when the first copy that it is sending has waited. It then takes its next place when it next asks for a turn.
+    push: Option<Now>,
+    has_used_place: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,10 +106,20 @@ impl Flow {
             state: State::Waiting,
             unacknowledged_bytes: 0,
             weight: IN_FLIGHT.div_duration_f64(IN_FLIGHT.max(round_trip * 5 / 4)),
+            round_trip,
             stalls_at: cx.now,
             since: cx.now,
             arrived_bytes: 0,
+            due: cx.now,
+            push: None,
+            has_used_place: false,
         }
+    }
+
+    /// For how long the line may be booked when this takes a turn. A first copy is of no use until it is whole, so no
+    /// more go side by side than keep the line full.
+    fn in_flight(&self) -> Duration {
+        if self.push.is_some() { (2 * self.round_trip).clamp(IN_FLIGHT / 2, IN_FLIGHT) } else { IN_FLIGHT }
     }
 
     fn turn_bytes(&self) -> usize {
@@ -139,6 +162,11 @@ impl Uplink {
         self.gauge.bytes_per_s().max(LEAST_BYTES_PER_S)
     }
 
+    /// How long the line takes to carry this much.
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s() as f64)
+    }
+
     pub fn budget_bytes(&self) -> u64 {
         self.bytes_in(IN_FLIGHT)
     }
@@ -172,6 +200,28 @@ impl Uplink {
             self.give_turns(cx.now).into_iter().filter(|&it| it != conn).for_each(|it| cx.wake(it));
         }
         self.queue[index].turn_bytes()
+    }
+
+    /// Says, before a turn, since when a connection's first copy has waited, and how much of it has gone. Its places are
+    /// then by that age, and not at the back. So a large object is not passed again and again by what came later, and
+    /// yet falls back as it is served.
+    pub fn note_push(&mut self, cx: &Cx, conn: ConnId, priority: Priority, push: Option<(Now, u64)>) {
+        let index = self.join(cx, conn, priority);
+        let Some((since, sent_bytes)) = push else { return self.queue[index].push = None };
+        let due = cx.now.min(since + self.time_for(sent_bytes) / 2);
+        let flow = &mut self.queue[index];
+        if flow.push.replace(since) != Some(since) || flow.has_used_place {
+            self.move_to_place(cx.now, index, due);
+        }
+    }
+
+    fn move_to_place(&mut self, now: Now, index: usize, due: Now) {
+        let flow = Flow { due, has_used_place: false, ..self.queue.remove(index) };
+        let place = self.queue.partition_point(|other| other.due <= due);
+        self.queue.insert(place, flow);
+        if place != index {
+            self.handed_over_bytes = self.moving(now).map(Flow::cost_bytes).sum();
+        }
     }
 
     /// A connection may not begin yet. Its peer is told of the wait, as of any other.
@@ -220,9 +270,10 @@ impl Uplink {
         flow.arrived_bytes += arrived_bytes;
         // It keeps its place for about a parcel, which is of no use to anybody until it is whole.
         if flow.arrived_bytes >= place_bytes {
-            (flow.since, flow.arrived_bytes) = (cx.now, 0);
-            self.queue[index..].rotate_left(1);
-            self.handed_over_bytes = self.moving(cx.now).map(Flow::cost_bytes).sum();
+            (flow.since, flow.arrived_bytes, flow.has_used_place) = (cx.now, 0, true);
+            if flow.push.is_none() {
+                self.move_to_place(cx.now, index, cx.now);
+            }
         }
         self.advance(cx);
     }
@@ -271,7 +322,8 @@ impl Uplink {
         self.queue.retain(|flow| flow.state != State::Done || flow.unacknowledged_bytes > 0);
         let in_flight_bytes: f64 =
             self.moving(cx.now).map(|flow| flow.unacknowledged_bytes as f64 * flow.weight).sum();
-        self.has_run_low |= in_flight_bytes < (self.budget_bytes() / 2) as f64;
+        let allowed = self.queue.iter().map(Flow::in_flight).min().unwrap_or(IN_FLIGHT);
+        self.has_run_low |= in_flight_bytes < (self.bytes_in(allowed) / 2) as f64;
         self.give_turns(cx.now).into_iter().for_each(|conn| cx.wake(conn));
     }
 
@@ -300,7 +352,7 @@ impl Uplink {
     }
 
     fn has_room_for(&self, now: Now, next: &Flow) -> bool {
-        let budget_bytes = self.budget_bytes();
+        let budget_bytes = self.bytes_in(next.in_flight());
         let equals =
             || self.moving(now).filter(|flow| flow.priority == next.priority && flow.state != State::Held);
         let equals_bytes: u64 = equals().map(Flow::cost_bytes).sum();

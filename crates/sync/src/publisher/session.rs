@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use blindmesh_roster::{Role, Roster};
-use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId, Point};
+use blindmesh_seal::{BatchId, CapsuleId, Heads, MachineId};
 use blindmesh_store::Shelf;
 
 use super::flights::Flights;
+use super::grant::Grant;
 use super::pace::Pace;
 use super::watch::{Backoff, Hedge, Pending, Verdict, Vigilance, Watch};
 use crate::cx::Cx;
@@ -34,6 +35,7 @@ const MENDING_VISITS: u8 = 15;
 const MOST_PARKED_BYTES: u64 = 2 << 20;
 
 pub(super) struct Session {
+    pub sequels: crate::wire::Sequels,
     conn: ConnId,
     archive: MachineId,
     rtt: Duration,
@@ -54,6 +56,7 @@ pub(super) struct Session {
     /// What the latest welcome said.
     has_room: Option<bool>,
     was_referred: bool,
+    pub grant: Grant,
     /// Whether it has told of a queue, or of a thin line.
     has_given_excuse: bool,
     /// Whether the latest welcome asked us to stay and mend the archive, and how many have.
@@ -83,6 +86,7 @@ impl Session {
     ) -> Self {
         let rtt = cx.conns.get(conn).map_or(Duration::ZERO, |open| open.rtt);
         Self {
+            sequels: Default::default(),
             conn,
             archive,
             rtt,
@@ -96,6 +100,7 @@ impl Session {
             next_visit: cx.now,
             has_room: None,
             was_referred: false,
+            grant: Grant::default(),
             has_given_excuse: false,
             is_mending: false,
             mending_visits: 0,
@@ -127,7 +132,7 @@ impl Session {
     pub fn visit(
         &mut self,
         cx: &mut Cx,
-        (tip, shown): (Option<Point>, Option<u32>),
+        (eras, shown): (&super::Eras, Option<u32>),
         report: Option<Report>,
         witnesses: Option<Vec<MachineId>>,
     ) {
@@ -145,7 +150,11 @@ impl Session {
         let runs = held.iter().take(RUNS_PER_PRODUCER).copied().collect();
         let progress_ms = u16::try_from(self.watch.progress_interval().as_millis()).unwrap_or(u16::MAX);
         let report = report.map(Box::new);
-        cx.send(self.conn, &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses });
+        let (tip, other_ends) = (eras.tip(), Some(eras.other_ends()).filter(|ends| !ends.is_empty()));
+        cx.send(
+            self.conn,
+            &Message::Visit { challenge, runs, progress_ms, report, tip, shown, witnesses, other_ends },
+        );
         cx.wake_by(cx.now);
     }
 

@@ -14,12 +14,12 @@ use super::WRITES;
 use super::spooler::bytes_by_archive;
 use super::staging::{Place, Staged};
 use super::{ResumePoint, Transfer};
+use crate::Refusal;
 use crate::cx::Cx;
-use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES, STANDBYS};
-use crate::peers::{Peer, succession};
+use crate::limits::{DATA_FRAME_BYTES, LANE_BATCHES};
+use crate::peers::{Peer, standbys};
 use crate::refusal::Handled;
 use crate::wire::{self, Contents, Forward, Lane, Message};
-use crate::{ConnId, Refusal};
 
 /// Small objects that arrive sooner than this are cheap to send again, and are not forwarded.
 const SLOW_UPLOAD: Duration = Duration::from_millis(500);
@@ -33,23 +33,15 @@ fn frame_bytes(contents: Contents) -> usize {
     }
 }
 
-/// The archives that a gateway would try after this one. Small objects are not worth a copy of their own, so they
-/// go only to those that are near enough to be our partners.
-fn standbys_for(cx: &Cx, gateway: MachineId, contents: Contents) -> Vec<ConnId> {
-    let listens = |archive| cx.roster.member(archive).is_some_and(|it| it.address.is_some());
-    let mut dialable: Vec<_> = cx.conns.archives().filter(|(_, conn)| listens(conn.peer)).collect();
-    dialable.sort_by_cached_key(|(_, conn)| {
-        (conn.is_being_checked(), conn.is_thin, succession(cx, gateway, cx.me(), conn.peer))
-    });
-    dialable.truncate(STANDBYS);
-    if let Contents::Small { .. } = contents {
-        let near_rtt = cx.conns.near_rtt();
-        dialable.retain(|(_, conn)| conn.least_rtt <= near_rtt);
-    }
-    dialable.into_iter().map(|(id, _)| id).collect()
-}
-
 impl Transfer {
+    /// While our line is full, partners are chosen by their lines, and what had been forwarded would be wasted.
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.is_crowded = is_crowded;
+        if is_crowded {
+            self.outbound.values_mut().for_each(|outbound| outbound.turns.clear());
+        }
+    }
+
     /// A publisher's upload has grown by this many bytes.
     pub(super) fn forward_soon(&mut self, cx: &mut Cx, publisher: Peer, lane: Lane, bytes: u64) {
         let Some(staged) = self.staged(publisher.conn, lane) else { return };
@@ -59,10 +51,13 @@ impl Transfer {
             Contents::Small { .. } => cx.now >= staged.offered_at + SLOW_UPLOAD,
             Contents::Large { id, .. } => !self.is_proposed(id),
         };
-        if earned == 0 || !is_worth_it {
+        if earned == 0 || !is_worth_it || self.is_crowded {
             return;
         }
-        for standby in standbys_for(cx, publisher.id, staged.contents) {
+        for standby in standbys(cx, publisher.id) {
+            if cx.conns.get(standby).is_some_and(|open| open.is_crowded) {
+                continue;
+            }
             let turns = &mut self.outbound.entry(standby).or_default().turns;
             turns.extend(std::iter::repeat_n((publisher.conn, lane), earned.min(LANE_BATCHES - turns.len())));
             cx.wake(standby);

@@ -55,7 +55,7 @@ pub fn run_shares(seed: u64, verbose: bool) -> Result<Tally, Violation> {
 
 /// Plays one seed of the real reader, against archives that keep shares.
 pub fn run_reads_of_shares(seed: u64, verbose: bool) -> Result<Tally, Violation> {
-    crate::quorums::play(seed, verbose, true, Terms::draw)
+    crate::quorums::play_on(Terms::draw, seed, verbose, true, |_| ())
 }
 
 impl World {
