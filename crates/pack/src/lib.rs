@@ -20,6 +20,7 @@
 
 mod block;
 mod columns;
+pub mod delta;
 mod payload;
 mod zstd;
 

@@ -69,6 +69,10 @@ pub enum Error {
         "{0} cannot be opened, because its key was stored wrongly. An admin who has the recovery phrase can try `blindmesh recover keys`"
     )]
     Garbage(ObjectId),
+    #[error("{0} was saved as a change to earlier data, and fails its check when it is rebuilt from that")]
+    BadDelta(ObjectId),
+    #[error("{delta} was saved as a change to {base}, which has not arrived. Read it again later")]
+    NoBase { delta: ObjectId, base: ObjectId },
     #[error("{0} was saved in a way that this program does not know. Upgrade blindmesh to read it")]
     TooNew(ObjectId),
     #[error(

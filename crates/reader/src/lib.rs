@@ -27,6 +27,7 @@
 #![cfg_attr(not(test), deny(clippy::cast_possible_truncation))]
 
 mod answer;
+mod bases;
 mod catalog;
 mod coalesce;
 mod conflict;
@@ -55,6 +56,7 @@ mod pins;
 mod pipeline;
 mod ranges;
 mod reader;
+mod rebuild;
 mod repeats;
 mod resolve;
 mod rounds;

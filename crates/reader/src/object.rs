@@ -81,6 +81,11 @@ impl Opened {
     }
 
     pub fn plaintext_len(&self) -> u64 {
+        self.label.plaintext_len(self.payload_len)
+    }
+
+    /// What its payload unpacks to. That is its plaintext, unless it is a delta.
+    pub fn unpacked_len(&self) -> u64 {
         self.label.packed.unwrap_or(self.payload_len)
     }
 

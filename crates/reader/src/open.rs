@@ -6,7 +6,8 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchRef, ObjectId};
 use futures_util::future::{join, join_all};
 
-use crate::catalog::{Details, Snapshot};
+use crate::bases::bases_of;
+use crate::catalog::{Bases, Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, Lookup, fingerprint};
 use crate::naming::Files;
@@ -249,22 +250,24 @@ impl Reader {
         }
         let object = self.parts.opener.open(&located, self.demand()).await?;
         let stat = self.stat_of(&object);
-        let flaws = self.flaws_of(&object, &located).into_iter();
+        let bases = bases_of(&object, self).await?;
+        let flaws = self.flaws_of(&object, &located, &bases).into_iter();
         let mut doubts = known.only(Doubt::is_cut_off);
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
         Ok(Answer { value: File::new(self, Layout::whole(stat, located)), doubts })
     }
 
-    fn flaws_of(&self, object: &Opened, located: &Located) -> Vec<Flaw> {
+    fn flaws_of(&self, object: &Opened, located: &Located, bases: &Bases) -> Vec<Flaw> {
         let (visibility, part) = (Visibility::new(&*self.parts.store), object.label.part);
         let mut flaws = Vec::new();
-        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) {
+        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) || visibility.has_suspect_base(object.producer, bases) {
             flaws.push(Flaw::Suspect);
         }
-        if visibility.is_id_retracted(object.id, object.producer, part) {
+        if visibility.is_id_retracted(object.id, object.producer, part) || visibility.retracted_base(object.id, object.producer, bases).is_some() {
             flaws.push(Flaw::Retracted);
         }
         flaws.extend(visibility.lapse_of_id(object.id, object.producer, part));
+        flaws.extend(visibility.lapse_of_bases(object.producer, bases));
         if part.is_some_and(|part| part.offset > 0 || part.more_follows) {
             flaws.push(Flaw::OnePart(object.id));
         }

@@ -13,7 +13,8 @@ use futures_util::future::{BoxFuture, Ready, ready};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 
-use crate::object::{Located, Opened};
+use crate::object::Located;
+use crate::rebuild::Plaintext;
 use crate::slices::{Joiner, Portion, Slice, plannable};
 use crate::tasks::{ahead, blocking};
 use crate::window::read_ahead;
@@ -39,7 +40,7 @@ pub enum Step<M, T = Result<Bytes>> {
 type Flagged<M, T> = (Step<M, Result<T>>, Arc<AtomicBool>);
 
 /// What is to be fetched of one object.
-type Slices = BoxStream<'static, Result<(Arc<Opened>, Slice)>>;
+type Slices = BoxStream<'static, Result<(Arc<Plaintext>, Slice)>>;
 
 impl Reader {
     /// Reads some ranges of each of many files, in order. One file's failure stops no other.
@@ -65,9 +66,9 @@ impl Reader {
         let fetched = stage(flatten(slices), limit, move |(object, slice)| {
             let (size, ranges) = (slice.payload.end - slice.payload.start, ranges.clone());
             let fetch = async move {
-                let bytes = object.read_payload(slice.payload.clone()).await?;
-                ranges.window().note_delivery(size + OVERHEAD_BYTES);
-                Ok((object.id, slice, bytes))
+                let (bytes, fetched_bytes) = object.read(&slice).await?;
+                ranges.window().note_delivery(fetched_bytes + OVERHEAD_BYTES);
+                Ok((object.id(), slice, bytes))
             };
             (size + OVERHEAD_BYTES, if size < BRIEF_BYTES { fetch.boxed() } else { ahead(fetch).boxed() })
         });
@@ -134,7 +135,9 @@ fn is_wanted<M, T>((_, has_failed): &Flagged<M, T>) -> Ready<bool> {
 /// Opens an object, and plans the start of its read, which may need its index.
 fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static, Result<Slices>> {
     Box::pin(async move {
-        let object = Arc::new(reader.parts.opener.open(&object, reader.demand()).await?);
+        let object = reader.parts.opener.open(&object, reader.demand()).await?;
+        let bases = reader.open_bases(&object).await?;
+        let object = Arc::new(Plaintext::of(object, bases, |id, portion| unpack(id, portion).boxed()).await?);
         let plans = stream::iter(plannable(range)).then(move |range| {
             let object = object.clone();
             async move {

@@ -33,6 +33,13 @@ pub(crate) fn plannable(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     cut(range, PLANNED_BYTES, PLANNED_BYTES)
 }
 
+impl Slice {
+    /// Those of a range of plaintext that is not packed, ending at each multiple of `step`.
+    pub fn of_plaintext(range: Range<u64>, step: u64) -> Vec<Self> {
+        cut(range, step, step).map(|payload| Self { payload, packed: None, is_first: true }).collect()
+    }
+}
+
 impl Shape {
     /// `packed` is as the label has it.
     pub fn new(packed: Option<u64>, payload_len: u64) -> Result<Self, BadPacking> {

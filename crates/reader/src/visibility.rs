@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_roster::{Roster, Standing};
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, Part};
 
-use crate::catalog::{Object, is_unsent};
+use crate::catalog::{Bases, Object, is_unsent};
 use crate::{Flaw, Store};
 
 /// The roster's verdicts, for the length of one query.
@@ -67,7 +67,7 @@ impl<'a> Visibility<'a> {
         let is_out = || self.roster.standing(object.producer()) != Standing::Member;
         (self.is_present)(object)
             && object.twins.iter().all(|twin| {
-                (self.is_suspect(object), object.era())
+                (self.are_all_suspect(object.producer(), object.batches.iter()), object.era())
                     < (is_out() && self.is_suspect_batch(&twin.batch), twin.era)
             })
     }
@@ -82,7 +82,29 @@ impl<'a> Visibility<'a> {
     }
 
     pub fn is_retracted(&self, object: &Object) -> bool {
+        self.is_itself_retracted(object)
+            || self.retracted_base(object.key.id, object.producer(), &object.bases).is_some()
+    }
+
+    /// Whether it is retracted, and not only for what it rests on.
+    pub fn is_itself_retracted(&self, object: &Object) -> bool {
         self.is_id_retracted(object.key.id, object.producer(), object.details.part)
+    }
+
+    /// The flaw of a read that leaves out this object, if no admin has asked for that.
+    pub fn undermined(&self, object: &Object) -> Option<Flaw> {
+        let base = self.retracted_base(object.key.id, object.producer(), &object.bases)?;
+        (!self.is_itself_retracted(object)).then_some(Flaw::RestsOnRetracted { delta: object.key.id, base })
+    }
+
+    /// The nearest of a delta's bases that is retracted, and so hides it.
+    pub fn retracted_base(&self, delta: ObjectId, producer: MachineId, bases: &Bases) -> Option<ObjectId> {
+        let bases = bases.iter().map(|it| &it.base).filter(|_| self.heeds_retractions);
+        self.roster.retracted_base(delta, producer, bases)
+    }
+
+    pub fn has_suspect_base(&self, producer: MachineId, bases: &Bases) -> bool {
+        bases.iter().any(|it| !it.places.is_empty() && self.are_all_suspect(producer, it.batches()))
     }
 
     /// Whether the object is, or the growing file that it is a part of.
@@ -104,7 +126,13 @@ impl<'a> Visibility<'a> {
 
     /// The doubt about an object, or its file, of which only a former admin has said otherwise.
     pub fn lapse(&self, object: &Object) -> Option<Flaw> {
-        self.lapse_of_id(object.key.id, object.producer(), object.details.part)
+        let own = self.lapse_of_id(object.key.id, object.producer(), object.details.part);
+        own.or_else(|| self.lapse_of_bases(object.producer(), &object.bases))
+    }
+
+    pub fn lapse_of_bases(&self, producer: MachineId, bases: &Bases) -> Option<Flaw> {
+        let part_of = |file| Part { file, ..Part::default() };
+        bases.iter().find_map(|it| self.lapse_of_id(it.base.id, producer, it.base.file.map(part_of)))
     }
 
     pub fn lapse_of_id(&self, id: ObjectId, producer: MachineId, part: Option<Part>) -> Option<Flaw> {
@@ -138,6 +166,7 @@ impl<'a> Visibility<'a> {
 
     pub fn is_suspect(&self, object: &Object) -> bool {
         self.are_all_suspect(object.producer(), object.batches.iter())
+            || self.has_suspect_base(object.producer(), &object.bases)
     }
 
     /// One trusted batch clears an object, whatever its twins are.

@@ -129,6 +129,7 @@ impl Upload {
             packed,
             checksum,
             headers,
+            delta: None,
             unknown_field: None,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;

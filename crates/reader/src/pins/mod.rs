@@ -347,9 +347,9 @@ impl Pins {
 
     /// Whether an object's bytes, and the seals that open them, are all on this disk. Blocks.
     pub fn is_kept(&self, object: &Object) -> bool {
-        let is_kept_from = |reference: &BatchRef| {
+        let is_kept_from = |id, reference: &BatchRef| {
             let batch = self.store.batch(reference)?;
-            let Some(item) = batch.items().find(|item| item.id == object.key.id) else { return Ok(false) };
+            let Some(item) = batch.items().find(|item| item.id == id) else { return Ok(false) };
             let is_held = self.store.is_held(reference);
             self.locker.with(|shelves| {
                 for capsule in batch.capsules() {
@@ -361,7 +361,10 @@ impl Pins {
             })
         };
         // What cannot be looked at could not be read either.
-        object.is_unsent() || object.all_batches().any(|batch| is_kept_from(batch).unwrap_or(false))
+        let is_kept_from = |id, batch| is_kept_from(id, batch).unwrap_or(false);
+        object.is_unsent()
+            || object.all_batches().any(|batch| is_kept_from(object.key.id, batch))
+                && object.bases.iter().all(|it| it.batches().any(|batch| is_kept_from(it.base.id, batch)))
     }
 
     pub fn prefixes(&self) -> Result<Vec<String>> {

@@ -9,6 +9,7 @@ mod shelf;
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::fs;
+use std::future::ready;
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use tempfile::TempDir;
 
 use self::chains::Chains;
 use self::shelf::Shelf;
+use crate::bases::bases_of;
 use crate::catalog::{Catalog, Snapshot};
 use crate::evidence::Evidence;
 use crate::indexer::describe;
@@ -33,6 +35,7 @@ use crate::layout::{Layout, Lookup, each_version};
 use crate::naming::{Files, Reach};
 use crate::object::{Body, Located, Opened};
 use crate::overlap::Finding;
+use crate::rebuild::{Plaintext, Unpack};
 use crate::resolve::{Resolved, Which, resolve};
 use crate::seeds::Seeds;
 use crate::slices::{Joiner, plannable};
@@ -350,20 +353,36 @@ impl Salvage {
 
     /// Writes a range of an object's plaintext.
     async fn write_object(&self, object: &Located, range: Range<u64>, out: &mut dyn Write) -> Result<()> {
-        let mut intact =
-            object.places.iter().filter_map(|(batch, index)| self.shelf.object(batch.id, *index).transpose());
-        let (batch, index, ciphertext) = intact.next().ok_or(Error::NotIntact(object.id))??;
-        let (opened, mut joiner) =
-            (self.open_object(object.id, (&batch, index), ciphertext)?, Joiner::default());
+        let (opened, mut joiner) = (self.open_intact(object).await?, Joiner::default());
+        let mut bases = Vec::new();
+        for base in bases_of(&opened, self).await?.iter() {
+            bases.push(self.open_intact(&base.located()).await?);
+        }
+        let unpack: Unpack = |id, portion| Box::pin(ready(portion.into_plaintext().or(Err(Error::Garbage(id)))));
+        let plaintext = Plaintext::of(opened, bases, unpack).await?;
         for range in plannable(range) {
-            for slice in opened.plan(range).await? {
-                let bytes = opened.read_payload(slice.payload.clone()).await?;
+            for slice in plaintext.plan(range).await? {
+                let (bytes, _) = plaintext.read(&slice).await?;
                 for portion in joiner.push(slice, bytes) {
                     out.write_all(&portion.into_plaintext().map_err(|_| Error::Garbage(object.id))?)?;
                 }
             }
         }
         Ok(())
+    }
+
+    async fn open_intact(&self, object: &Located) -> Result<Opened> {
+        let mut failure = Error::NotIntact(object.id);
+        for (batch, index) in &object.places {
+            let Some((batch, index, ciphertext)) = self.shelf.object(batch.id, *index)? else { continue };
+            match self.open_object(object.id, (&batch, index), ciphertext) {
+                // A thief can list the same ciphertext again under another key.
+                Ok(opened) if object.places.len() == 1 || opened.decryptor().await.is_ok() => return Ok(opened),
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 
     fn open_object(
@@ -437,7 +456,7 @@ impl SalvagedFile<'_> {
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
         match at_once(self.write_range(0..self.stat().size, out)) {
             // Here there is no other seal to try, and no other copy.
-            Err(Error::Garbage(id)) => Err(Error::NotIntact(id)),
+            Err(Error::Garbage(id) | Error::BadDelta(id) | Error::NoBase { base: id, .. }) => Err(Error::NotIntact(id)),
             Err(Error::Store(error)) => {
                 tracing::debug!(%error, "an object cannot be read from the folder");
                 Err(Error::NotIntact(self.stat().id))

@@ -60,7 +60,7 @@ impl Item<'_> {
 
     /// The length of what was saved, given its opened label.
     pub fn plaintext_len(&self, label: &Label) -> u64 {
-        label.packed.or(self.payload_len()).unwrap_or_default()
+        label.plaintext_len(self.payload_len().unwrap_or_default())
     }
 
     /// A copy that outlives the batch.

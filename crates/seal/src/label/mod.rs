@@ -1,10 +1,12 @@
 //! What an object is called, and what else its producer says of it. Only readers ever see it unsealed.
 
 mod cipher;
+mod delta;
 mod encoding;
 mod name;
 
 pub use cipher::LabelCipher;
+pub use delta::{Base, Delta, MAX_DELTA_BYTES};
 pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
 
 use minicbor::{Decode, Encode};
@@ -65,6 +67,8 @@ pub struct Label {
     pub checksum: Option<Checksum>,
     /// HTTP headers to give back with the object: lower-case names, and their values.
     pub headers: Vec<(String, String)>,
+    /// Set if the object has only the bytes that an earlier one lacks.
+    pub delta: Option<Delta>,
     /// The number of a field that must be understood, and that this build does not know. The object is listed, and not read.
     pub unknown_field: Option<u64>,
 }
@@ -203,6 +207,11 @@ impl Label {
         self.unknown_field.map_or(Ok(()), |number| Err(Error::UnknownField(number)))
     }
 
+    /// The length of the object's plaintext, given that of its payload.
+    pub fn plaintext_len(&self, payload_len: u64) -> u64 {
+        self.delta.map(|delta| delta.size).or(self.packed).unwrap_or(payload_len)
+    }
+
     /// Checks all that a reader will check.
     pub fn validate(&self) -> Result<(), Error> {
         if !self.media_type.as_deref().is_none_or(is_media_type) {
@@ -214,6 +223,7 @@ impl Label {
         if self.packed.is_some_and(|size| size > MAX_OBJECT_BYTES) {
             return Err(Error::OutOfBounds("packed size"));
         }
+        self.delta.iter().try_for_each(Delta::validate)?;
         check_headers(&self.headers)?;
         Self::check_name(&self.name)
     }
