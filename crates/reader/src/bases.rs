@@ -7,11 +7,16 @@ use crate::layout::Lookup;
 use crate::object::{Located, Opened};
 use crate::{Error, Reader, Result};
 
-/// It fails if the catalog lacks any.
-pub(crate) async fn bases_of(object: &Opened, catalog: &impl Lookup) -> Result<Bases> {
+/// As far as the catalog has them. This is the one way from an opened object to its bases.
+pub(crate) async fn listed_bases(object: &Opened, catalog: &impl Lookup) -> Result<Bases> {
     let Some(delta) = object.label.delta else { return Ok(Bases::default()) };
     let producer = object.producer;
-    let bases = catalog.query(move |snapshot, _| snapshot.bases(producer, Some(delta.base))).await?;
+    catalog.query(move |snapshot, _| snapshot.bases(producer, Some(delta.base))).await
+}
+
+/// The same, but it fails if the catalog lacks any.
+pub(crate) async fn bases_of(object: &Opened, catalog: &impl Lookup) -> Result<Bases> {
+    let bases = listed_bases(object, catalog).await?;
     bases.missing().map_or(Ok(bases), |base| Err(Error::NoBase { delta: object.id, base: base.id }))
 }
 

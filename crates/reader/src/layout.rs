@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use blindmesh_seal::ObjectId;
 
-use crate::catalog::{Object, Snapshot};
+use crate::catalog::{Bases, Object, Snapshot};
 use crate::object::Located;
 use crate::versions::{Content, FilePart, Joint, Piece, Stitched, Stitcher, Tips, size_of};
 use crate::visibility::Visibility;
@@ -54,6 +54,14 @@ impl Layout {
             last: None,
             takes_retracted: false,
         }
+    }
+
+    /// Of one [`whole`](Self::whole) object. It is all a gap if something that it rests on has not arrived.
+    pub fn resting_on(mut self, bases: &Bases) -> Self {
+        if bases.missing().is_some() {
+            self.pieces[0].content = Content::Gap;
+        }
+        self
     }
 
     pub fn gaps(&self) -> impl Iterator<Item = Range<u64>> {
@@ -269,10 +277,7 @@ impl<'a> Parts<'a> {
         let Self { last, visibility, .. } = self;
         let (stat, mut lapse) = (Stat::of(last), visibility.lapse(last));
         let Some(end) = file_part(last, locate(last), false) else {
-            let mut layout = Layout::whole(stat, locate(last));
-            if last.bases.missing().is_some() {
-                layout.pieces[0].content = Content::Gap;
-            }
+            let layout = Layout::whole(stat, locate(last)).resting_on(&last.bases);
             let flaws = layout.gaps().map(Flaw::Gap).chain(lapse).collect();
             return Ok(Found { layout, flaws, ambiguous: Vec::new() });
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use blindmesh_seal::{BatchRef, ObjectId};
 use futures_util::future::{join, join_all};
 
-use crate::bases::bases_of;
+use crate::bases::listed_bases;
 use crate::catalog::{Bases, Details, Snapshot};
 use crate::error::Hint;
 use crate::layout::{Layout, Lookup, fingerprint};
@@ -250,20 +250,26 @@ impl Reader {
         }
         let object = self.parts.opener.open(&located, self.demand()).await?;
         let stat = self.stat_of(&object);
-        let bases = bases_of(&object, self).await?;
+        let bases = listed_bases(&object, self).await?;
         let flaws = self.flaws_of(&object, &located, &bases).into_iter();
         let mut doubts = known.only(Doubt::is_cut_off);
         doubts.extend(flaws.map(|flaw| Doubt::Flaw(stat.name.clone(), flaw)));
-        Ok(Answer { value: File::new(self, Layout::whole(stat, located)), doubts })
+        let layout = Layout::whole(stat, located).resting_on(&bases);
+        doubts.extend(layout.gaps().map(|gap| Doubt::Flaw(layout.stat.name.clone(), Flaw::Gap(gap))));
+        Ok(Answer { value: File::new(self, layout), doubts })
     }
 
     fn flaws_of(&self, object: &Opened, located: &Located, bases: &Bases) -> Vec<Flaw> {
         let (visibility, part) = (Visibility::new(&*self.parts.store), object.label.part);
         let mut flaws = Vec::new();
-        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch)) || visibility.has_suspect_base(object.producer, bases) {
+        if visibility.are_all_suspect(object.producer, located.places.iter().map(|(batch, _)| batch))
+            || visibility.has_suspect_base(object.producer, bases)
+        {
             flaws.push(Flaw::Suspect);
         }
-        if visibility.is_id_retracted(object.id, object.producer, part) || visibility.retracted_base(object.id, object.producer, bases).is_some() {
+        if visibility.is_id_retracted(object.id, object.producer, part)
+            || visibility.retracted_base(object.id, object.producer, bases).is_some()
+        {
             flaws.push(Flaw::Retracted);
         }
         flaws.extend(visibility.lapse_of_id(object.id, object.producer, part));

@@ -106,7 +106,8 @@ impl Chain {
         }
         let scraps = self.scraps_of(spans.clone()).ok_or_else(bad)?;
         let rebuilt = Mutex::new(vec![0; saturating_usize(spans.end - spans.start)]);
-        let fills = self.layers.iter().zip(scraps).map(|(layer, scraps)| layer.fill(scraps, &rebuilt, self.unpack));
+        let fills =
+            self.layers.iter().zip(scraps).map(|(layer, scraps)| layer.fill(scraps, &rebuilt, self.unpack));
         let fetched_bytes = try_join_all(Vec::from_iter(fills)).await?.into_iter().sum();
         let rebuilt = rebuilt.into_inner();
         let recipe = self.layers[0].recipe.as_ref().expect("the first layer is a delta");
@@ -121,7 +122,9 @@ impl Chain {
         for layer in &self.layers {
             let (mut own, mut of_base) = (Vec::new(), Vec::new());
             for scrap in wanted {
-                if scrap.bytes.end > layer.object.plaintext_len() || count + own.len() + of_base.len() > MAX_SCRAPS {
+                if scrap.bytes.end > layer.object.plaintext_len()
+                    || count + own.len() + of_base.len() > MAX_SCRAPS
+                {
                     return None;
                 }
                 let Some(recipe) = &layer.recipe else {

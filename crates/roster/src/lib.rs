@@ -44,6 +44,7 @@ mod appointments;
 mod armor;
 mod arrivals;
 mod author;
+mod bases;
 mod cbor;
 mod choices;
 mod cutoffs;

@@ -163,6 +163,12 @@ impl ObjectId {
         Self(blake3::derive_key("blindmesh/5 settled", self.as_bytes()))
     }
 
+    /// What a retraction names beside a write-off of this producer's losses, if it has had `count` before.
+    pub fn of_write_offs(producer: MachineId, count: u64) -> Self {
+        let material = [&producer.as_bytes()[..], &count.to_le_bytes()].concat();
+        Self(blake3::derive_key("blindmesh/7 write-offs", &material))
+    }
+
     /// What a retraction names to show this delta again, though something that it rests on is retracted.
     pub fn as_spared(self) -> Self {
         Self(blake3::derive_key("blindmesh/7 spared", self.as_bytes()))

@@ -35,7 +35,7 @@ fn open_first_version(key: &LessSafeKey, sealed: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Gives back what was saved, for an object that is all in memory. The caller must be willing to hold as
-/// much as the label says.
+/// much as the label says. Of a delta it gives what [`blindmesh_pack::delta::rebuild`] takes.
 pub fn open_plaintext(
     mesh: MeshId,
     producer: MachineId,

@@ -3,10 +3,11 @@
 from collections import defaultdict, deque
 from dataclasses import dataclass, field, replace
 from functools import partial
+from tempfile import SpooledTemporaryFile
 
 from blake3 import blake3
 
-from . import labels, objects
+from . import deltas, labels, objects
 from .batches import AccountBatch, read_batch, Item
 from .capsules import Capsule, Dot
 from .conflicts import History
@@ -36,6 +37,9 @@ class Object:
     suspect: bool = True
     past_cutoff: bool = True
     places: list = field(default_factory=list)
+    # Of a delta: all that it rests on, the nearest first, or None if any is missing.
+    bases: list | None = field(default_factory=list, compare=False, repr=False)
+    undermined: bool = False
 
     @property
     def id(self):
@@ -55,14 +59,23 @@ class Object:
 
     def ids(self):
         """Its own id, that id as its producer lists it, and its file's."""
-        part = self.label.part
-        listing = derive("blindmesh/4 listing", self.producer + self.id)
-        return {self.id, listing, part and derive("blindmesh/2 file", self.producer + part.file.to_bytes(8, "little"))}
+        return _ids(self.producer, self.id, self.label.part and self.label.part.file)
 
     def sound_place(self):
+        return self._own_sound_place() if self.bases is not None and all(o._own_sound_place() for o in self.bases) else None
+
+    def _own_sound_place(self):
         return next((place for place in self.places if _hash_at(place, self.item.size) == self.id), None)
 
     def plaintext(self, place):
+        if not (delta := self.label.delta):
+            yield from self._unpacked(place)
+            return
+        of_base = self.bases[0].plaintext(self.bases[0]._own_sound_place())
+        with _spooled(of_base) as base, _spooled(self._unpacked(place)) as unpacked:
+            yield from deltas.rebuild(base, unpacked, delta.size, delta.own_len)
+
+    def _unpacked(self, place):
         with open(place.path, "rb") as file:
             file.seek(place.offset)
             yield from objects.plaintext(self.bound, self.item, self.label, file)
@@ -164,6 +177,8 @@ class Dataset:
         passed_over = latest_first[: latest_first.index(latest)]
         if any(o.suspect for o in passed_over):
             doubts.append("has a later version that is suspect, and was left out")
+        if passed_over and passed_over[0].undermined:
+            doubts.append("has a later version that rests on a retracted one, and was left out")
         history, own = self._histories[latest.producer], [o for o in shown if o.producer == latest.producer]
         while later := next((o for o in own if history.is_proved_later(o, latest)), None):
             latest = later
@@ -173,7 +188,8 @@ class Dataset:
             doubts.append("has a latest version that is not all here")
             earlier = next((o for o in _tips(shown) if o is not latest and not _is_unfinished(o)), None)
             is_version = earlier and (said(latest) != "log" or file_of(earlier) == file_of(latest))
-            if is_version and earlier.size() >= (gap_end or latest.size() + 1) and self._is_whole(earlier):
+            least = 0 if latest.bases is None else gap_end or latest.size() + 1
+            if is_version and earlier.size() >= least and self._is_whole(earlier):
                 latest = earlier
         if latest.label.part and any(o.hidden for o in self._parts[latest.producer, latest.label.part.file]):
             doubts.append("has retracted parts, which were left out")
@@ -245,6 +261,7 @@ class Dataset:
         last, retracted = latest, []
         while last and last.label.part:
             parts = [o for o in self._parts[last.producer, last.label.part.file] if o.hidden and o.label.part.offset < o.end()]
+            parts = [o for o in parts if not o.undermined]
             file = derive("blindmesh/2 file", last.producer + last.label.part.file.to_bytes(8, "little"))
             retracted += parts[-1:] if file in self._retracted else parts
             start = said(last) == "unknown" and self._start_of(last)
@@ -399,7 +416,25 @@ class Dataset:
                     known.past_cutoff = False
                 if self._with_hidden or (batch.id in trusted and not self._retracted & known.ids()):
                     known.hidden = False
+        self._find_bases(found)
         return list(found.values())
+
+    def _find_bases(self, found):
+        suspects = {key for key, known in found.items() if known.suspect}
+        for delta in (o for o in found.values() if o.label.delta):
+            last, bases, is_spared, is_retracted = delta, [], self._with_hidden, False
+            while last and last.label.delta and len(bases) < deltas.MOST_BASES:
+                base, producer = last.label.delta.base, delta.producer
+                is_spared = is_spared or derive("blindmesh/7 spared", last.id) in self._retracted
+                is_retracted = is_retracted or not is_spared and bool(_ids(producer, base.id, base.file) & self._retracted)
+                last = found.get((producer, base.id))
+                if last and base.rests_on != (last.label.delta and last.label.delta.base_hash):
+                    last = None
+                bases.append(last)
+            delta.bases = bases if last and not last.label.delta else None
+            delta.suspect = delta.suspect or any(o and (o.producer, o.id) in suspects for o in bases)
+            delta.undermined = is_retracted and not self._retracted & delta.ids()
+            delta.hidden = delta.hidden or delta.suspect or is_retracted
 
     def _open(self, batch, chains):
         try:
@@ -438,6 +473,18 @@ class Dataset:
         return past
 
 
+def _ids(producer, id, file):
+    of_file = None if file is None else derive("blindmesh/2 file", producer + file.to_bytes(8, "little"))
+    return {id, derive("blindmesh/4 listing", producer + id), of_file}
+
+
+def _spooled(pieces):
+    file = SpooledTemporaryFile(64 << 20)
+    for piece in pieces:
+        file.write(piece)
+    return file
+
+
 def _walk_back(batches, machine, start, end, next_id):
     while (batch := batches.get(next_id)) and (batch.producer, batch.end) == (machine, end) and batch.first >= start:
         yield batch
@@ -453,7 +500,7 @@ def _is_joined(last):
 
 
 def _is_unfinished(last):
-    return bool(last.label.part and last.label.part.more_follows)
+    return last.bases is None or bool(last.label.part and last.label.part.more_follows)
 
 
 def _has_a_version_to_read(latest_first):

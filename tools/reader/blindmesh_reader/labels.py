@@ -7,6 +7,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
 from .conventions import Fields, Refused, chacha20, keyed, require
+from .deltas import Delta, read_field
 
 _CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
 _TOKEN = re.compile("[a-z0-9!#$%&'*+.^_`|~-]+")
@@ -40,6 +41,7 @@ class Label(NamedTuple):
     written_ns: int | None = None
     digest: int | None = None
     is_understood: bool = True
+    delta: Delta | None = None
 
 
 def open_label(bound, object_id, sealed, version):
@@ -62,7 +64,7 @@ def _version_2(bound, object_id, sealed):
         packed=_at_most(fields.varint(), 2**44) if flags & 8 else None,
         checksum=_checksum(fields) if flags & 32 else None,
         headers=_headers(fields) if flags & 64 else (),
-        is_understood=_skip_optional_fields(fields) if flags & 4096 else True,
+        **(_optional_fields(fields) if flags & 4096 else {}),
         name=_name(fields.rest()),
     )
     takeover = label.part and _TAKEOVERS.get(label.headers[:1])
@@ -105,15 +107,16 @@ def _marked_part(fields, flags):
     return Part(file, offset, before, after, bool(flags & 16), bool(flags & 128), None, _DISPLACES.get(flags & 3072))
 
 
-def _skip_optional_fields(fields):
-    """Whether none of them must be understood."""
-    count, numbers = fields.varint(), []
+def _optional_fields(fields):
+    count, numbers, delta = fields.varint(), [], None
     require(count, "malformed")
     for _ in range(count):
         numbers.append(fields.varint())
         require(len(numbers) == 1 or numbers[-2] < numbers[-1], "malformed")
-        fields.take(fields.varint())
-    return not any(number % 2 for number in numbers)
+        data = fields.take(fields.varint())
+        if numbers[-1] == 1:
+            delta = read_field(data)
+    return {"delta": delta, "is_understood": not any(number % 2 for number in numbers if number != 1)}
 
 
 def _checksum(fields):

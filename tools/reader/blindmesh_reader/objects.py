@@ -50,6 +50,8 @@ def payload_length(size, label_version):
 
 
 def plaintext_length(item, label):
+    if label.delta:
+        return label.delta.size
     return payload_length(item.size, item.label_version) if label.packed is None else label.packed
 
 

@@ -5,7 +5,7 @@ import json
 import unittest
 from pathlib import Path
 
-from blindmesh_reader import labels, lines, objects, packing
+from blindmesh_reader import deltas, labels, lines, objects, packing
 from blindmesh_reader.batches import Batch, read_batch, read_head
 from blindmesh_reader.capsules import Capsule, Note
 from blindmesh_reader.conventions import OpeningKey, Refused, hashed
@@ -13,7 +13,7 @@ from blindmesh_reader.phrase import RecoveryKey
 from blindmesh_reader.roster import Roster
 
 VECTORS = Path(__file__).parents[3] / "testing/vectors/frozen"
-NOT_HEXADECIMAL = {"phrase", "slices", "size", "request", "ticket"}
+NOT_HEXADECIMAL = {"phrase", "slices", "size", "own_len", "request", "ticket"}
 
 
 def as_bytes(value):
@@ -60,7 +60,16 @@ def run_label_2(mesh, producer, key, id, sealed):
     fields = label._asdict() | {"part": part}
     if not fields.pop("is_understood"):
         raise Refused("unknown-version")
+    assert fields.pop("delta") is None
     return fields
+
+
+def run_delta_label(mesh, producer, key, id, sealed):
+    return labels.open_label(objects.bind(key, mesh, producer), id, sealed, 2).delta._asdict()
+
+
+def run_delta(base, unpacked, size, own_len):
+    return {"plaintext_blake3": hashed(b"".join(deltas.rebuild(io.BytesIO(base), io.BytesIO(unpacked), size, own_len)))}
 
 
 def run_capsule(mesh, capsule, phrase=None, opening_seed=None, analyst=None):
@@ -148,6 +157,8 @@ def run_line(request=None, ticket=None):
 
 RUNNERS = {
     "phrases": run_phrase,
+    "delta-labels": run_delta_label,
+    "deltas": run_delta,
     "objects": run_object,
     "labels": run_label,
     "capsules": run_capsule,

@@ -13,7 +13,7 @@ pub(super) fn to_s3(error: impl Into<Error>) -> S3Error {
     let code = match &error {
         Error::Read(NotFound { .. } | NotAtHand(_) | Hidden(_)) => S3ErrorCode::NoSuchKey,
         Error::Read(OutOfRange { .. }) => S3ErrorCode::InvalidRange,
-        Error::Read(Garbage(_) | TooNew(_)) => S3ErrorCode::InternalError,
+        Error::Read(Garbage(_) | TooNew(_) | BadDelta(_)) => S3ErrorCode::InternalError,
         Error::Read(_) | Error::Stopped => S3ErrorCode::ServiceUnavailable,
         Error::CannotRead | Error::CannotWrite | Error::Removed => S3ErrorCode::AccessDenied,
         Error::Seal(_) => S3ErrorCode::InvalidArgument,

@@ -74,15 +74,15 @@ impl Bucket {
 
     /// Saves nothing once the client has gone, since that may have written the key again.
     pub(super) async fn write(&self, heading: Heading, mut body: Body, client: Client) -> S3Result<Written> {
-        let mut upload = self.writer()?;
+        let mut upload = self.writer(&heading)?;
         while let Some(bytes) = upload.wait_for(body.next()).await? {
             upload.write(bytes).await?;
         }
         heading.save(&self.node, upload, body.finish()?, Vec::new(), || client.has_gone()).await
     }
 
-    pub(super) fn writer(&self) -> S3Result<Writer> {
-        Writer::new(&self.node, &self.turns, &self.spools)
+    pub(super) fn writer(&self, heading: &Heading) -> S3Result<Writer> {
+        Writer::new(&self.node, &heading.meta, &self.turns, &self.spools)
     }
 }
 

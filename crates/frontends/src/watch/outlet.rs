@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::{Node, OutboxMarks, Saving, Upload};
+use blindmesh_node::{Memos, Node, OutboxMarks, Saving, Upload};
 
 use super::piece::Piece;
 use super::round::Outlet;
@@ -63,8 +63,16 @@ impl Outlet for Node {
     }
 
     async fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> bool {
-        let verified = self.verify_saved(positions).await;
+        let bases = self.memos().map(|memos| memos.unreleased_bases(&positions)).unwrap_or_default();
+        let mut verified = self.verify_saved(positions).await;
+        for base in bases {
+            verified = verified.and(self.verify_saved(base..base + 1).await);
+        }
         verified.map_err(|error| trouble.note("reading back what was saved", error)).is_ok()
+    }
+
+    fn memos(&self) -> Option<&Memos> {
+        Some(self.saver().ok()?.memos()?)
     }
 
     async fn let_go(&self) {
@@ -83,7 +91,7 @@ async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>,
 
 /// `None` if the file was rotated or rewritten since the scan, which the next scan will sort out.
 async fn read(node: &Node, piece: &Piece) -> Result<Option<Upload>, Error> {
-    let (mut upload, mut reader) = (node.upload()?, piece.reader());
+    let (mut upload, mut reader) = (node.upload()?.of(&piece.meta(&node.digest_key())), piece.reader());
     while !reader.is_done() {
         let Some(bytes) = node.step(|| reader.next_block()).await? else { return Ok(None) };
         upload.write(&bytes).await?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use blindmesh_node::OutboxMarks;
+use blindmesh_node::{Memos, OutboxMarks};
 
 use super::piece::Piece;
 use super::tracker::Tracker;
@@ -34,6 +34,10 @@ pub trait Outlet {
     fn verify(&self, positions: Range<u64>, trouble: &mut Trouble) -> impl Future<Output = bool>;
     /// Lets the held objects go as they are.
     fn let_go(&self) -> impl Future<Output = ()>;
+    /// What it remembers of earlier pieces, if it saves deltas.
+    fn memos(&self) -> Option<&Memos> {
+        None
+    }
 }
 
 /// Saves what is new. The tracker then has whatever trouble there was.
@@ -47,6 +51,9 @@ pub async fn round(outlet: &impl Outlet, tracker: &mut Tracker) {
     drop(saved);
     if tracker.is_deletion_due() {
         delete_finished(outlet, tracker).await;
+    }
+    if let Some(memos) = outlet.memos() {
+        outlet.step(|| tracker.tend(memos)).await;
     }
 }
 

@@ -59,7 +59,7 @@ impl Admin {
     /// Undoes retractions: of an id, or of every version of a name. Those that have lapsed count too.
     pub async fn restore(&self, targets: &[String]) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let (mut objects, mut named) = (Vec::new(), Vec::new());
+        let (mut objects, mut named, mut spared) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             let mut found = match target.parse() {
                 Ok(id) => vec![id],
@@ -72,12 +72,26 @@ impl Admin {
                 named.len() > before
             });
             if found.is_empty() {
-                return Err(AdminError::NotRetracted(target.clone()).into());
+                let delta = self.hidden_by_its_base(target).await;
+                let delta = delta.ok_or_else(|| AdminError::NotRetracted(target.clone()))?;
+                spared.push(delta.as_spared());
+                objects.push(delta);
             }
             objects.append(&mut found);
         }
-        self.sign(roster, |roster, signer| roster.restore(signer, &named)).await?;
+        self.sign(roster, |roster, signer| {
+            roster.restore(signer, &named)?;
+            roster.retract(signer, &spared)
+        })
+        .await?;
         Ok(objects)
+    }
+
+    /// The id that this is, if that is not retracted itself and yet reads as retracted.
+    async fn hidden_by_its_base(&self, target: &str) -> Option<ObjectId> {
+        let (id, reader, mut doubts) = (target.parse().ok()?, self.reader.get().ok()?, Doubts::default());
+        reader.demanding(Demand::AtHand).open(&Target::Id(id)).await.ok()?.tell(&mut doubts);
+        doubts.iter().any(|doubt| matches!(doubt, Doubt::Flaw(_, Flaw::Retracted))).then_some(id)
     }
 
     /// Ends the warnings that name these versions or joins, or with `undo` brings them back. Nothing is hidden.
@@ -118,8 +132,12 @@ impl Admin {
 
     /// Accepts these losses for the whole mesh. Reads then only say that they are lost.
     pub async fn write_off(&self, losses: &[blindmesh_reader::Loss]) -> Result<()> {
-        let named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
-        self.sign(self.authority.roster()?, |roster, signer| roster.retract(signer, &named)).await?;
+        let roster = self.authority.roster()?;
+        let mut named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
+        // This is how a gateway learns that it may no longer rest deltas on what it has sent.
+        let producers = BTreeSet::from_iter(losses.iter().filter(|it| it.objects > 0).map(|it| it.producer));
+        named.extend(producers.into_iter().map(|it| ObjectId::of_write_offs(it, roster.write_offs_of(it))));
+        self.sign(roster, |roster, signer| roster.retract(signer, &named)).await?;
         Ok(())
     }
 

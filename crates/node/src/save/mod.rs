@@ -3,6 +3,7 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod deltas;
 mod held;
 mod marks;
 mod packer;
@@ -14,6 +15,7 @@ mod upload;
 use blindmesh_seal::{ObjectId, Part, Priority};
 use serde::{Deserialize, Serialize};
 
+pub use deltas::{Memos, hash_name};
 pub use held::Gatherer;
 pub use marks::OutboxMarks;
 pub use saver::{Saver, Saving, Tally, Unsaved};

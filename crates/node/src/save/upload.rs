@@ -9,6 +9,7 @@ use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
+use super::deltas::Differ;
 use super::packer::Packer;
 use super::{Meta, Saved, Saver, Saving, Unsaved};
 use crate::threads::joined;
@@ -22,7 +23,10 @@ const GATEWAY_SPILL_BYTES: usize = 64 << 10;
 /// An object that is being written.
 pub struct Upload {
     saver: Arc<Saver>,
+    differ: Option<Box<Differ>>,
     packer: Packer,
+    /// How many bytes the packer has been given. Of a delta, those are not its plaintext.
+    unpacked_len: u64,
     encryptor: Encryptor,
     size: u64,
     ciphertext: Vec<u8>,
@@ -43,7 +47,9 @@ struct Spill {
 impl Upload {
     pub(super) fn new(saver: Arc<Saver>, packer: Packer, encryptor: Encryptor) -> Self {
         Self {
+            differ: None,
             packer,
+            unpacked_len: 0,
             encryptor,
             saver,
             size: 0,
@@ -54,15 +60,34 @@ impl Upload {
         }
     }
 
+    /// Lets a gateway save only what it has not saved before. Of `meta`, only the name, the part and the priority need be known yet.
+    #[must_use]
+    pub fn of(self, meta: &Meta) -> Self {
+        assert_eq!(self.size, 0, "it comes before the first write");
+        let differ = |memos: &Arc<_>| Box::new(Differ::new(Arc::clone(memos), meta, meta.priority));
+        Self { differ: self.saver.memos().map(differ), ..self }
+    }
+
     /// Adds to the plaintext. After an error, the object cannot be finished.
     pub async fn write(&mut self, plaintext: &[u8]) -> Result<()> {
         self.begin_writing()?;
         self.size += plaintext.len() as u64;
-        let mut rest = plaintext;
-        while self.packer.fill(&mut rest) {
-            self.end_block().await?;
+        for plaintext in plaintext.chunks(BLOCK_BYTES) {
+            let own = match &mut self.differ {
+                Some(differ) => Box::pin(differ.update(plaintext)).await,
+                None => plaintext.into(),
+            };
+            self.pack(&own).await?;
         }
         self.is_writing = false;
+        Ok(())
+    }
+
+    async fn pack(&mut self, mut bytes: &[u8]) -> Result<()> {
+        self.unpacked_len += bytes.len() as u64;
+        while self.packer.fill(&mut bytes) {
+            self.end_block().await?;
+        }
         Ok(())
     }
 
@@ -110,12 +135,20 @@ impl Upload {
     /// Ends the object, and leaves it to the caller to have it saved.
     pub async fn seal(mut self, meta: Meta) -> Result<Unsaved> {
         self.begin_writing()?;
+        let (rest, delta) = match &mut self.differ {
+            Some(differ) => Box::pin(differ.end()).await,
+            None => Default::default(),
+        };
+        self.pack(&rest).await?;
+        drop(rest);
         self.end_block().await?;
-        let Self { saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
+        let Self {
+            saver, differ, unpacked_len, packer, mut encryptor, size, mut ciphertext, mut file, ..
+        } = self;
         let mut packed = None;
         if let Some(index) = packer.finish() {
             encryptor.update(&index, &mut ciphertext);
-            packed = Some(size);
+            packed = Some(unpacked_len);
         }
         let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority: _ } = meta;
         let label = Label {
@@ -129,7 +162,7 @@ impl Upload {
             packed,
             checksum,
             headers,
-            delta: None,
+            delta,
             unknown_field: None,
         };
         let sealed = encryptor.finish(&label, &mut ciphertext)?;
@@ -143,8 +176,10 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
+        let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, false));
+        let own_bytes = delta.map_or(size, |delta| delta.own_len);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved })
+        Ok(Unsaved { sealed, body, saved, memo, own_bytes })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -79,7 +79,8 @@ impl Matcher {
         let (blocks, block_bytes) = (self.sketch.blocks(), self.sketch.block_bytes);
         // Of equal blocks, the one that was in this place makes the longest copy.
         let passed = usize::try_from(self.offset - self.resumes.0).unwrap_or(0);
-        let mut expected = (passed.wrapping_neg() % block_bytes, self.resumes.1 + passed.div_ceil(block_bytes));
+        let mut expected =
+            (passed.wrapping_neg() % block_bytes, self.resumes.1 + passed.div_ceil(block_bytes));
         // Otherwise a weak hash that zeros share with some block would have each of their offsets hashed again.
         let mut refuted = None;
         for (start, weak) in Roller::new(bytes, block_bytes).enumerate() {
@@ -97,7 +98,8 @@ impl Matcher {
             }
             let numbers = self.table[slots(weak, self.table.len())].iter().take_while(|&&it| it != FREE);
             for number in numbers.map(|&number| number as usize).filter(is_like) {
-                let run = || blocks[number..].iter().take(LEAST_RUN).filter(|it| **it == blocks[number]).count();
+                let run =
+                    || blocks[number..].iter().take(LEAST_RUN).filter(|it| **it == blocks[number]).count();
                 if (!only_repeats(block()) || run() == LEAST_RUN) && is_it(number) {
                     return Some((start, number));
                 }

@@ -1,7 +1,7 @@
 //! What follows a delta's own bytes: its map, and a check of each *span* of the file that the map rebuilds.
 
-use super::Map;
-use crate::{BLOCK_BYTES, Result, require};
+use super::{Map, Stretch};
+use crate::{BLOCK_BYTES, BadPacking, Result, require};
 
 /// No span is longer. It is what a reader rebuilds to give one byte.
 pub const MAX_SPAN_BYTES: u64 = 4 << 20;
@@ -30,6 +30,22 @@ pub struct Checker {
 /// The length of each span but the last, in a file of this size.
 pub fn span_bytes(size: u64) -> u64 {
     size.div_ceil(SPANS).clamp(BLOCK_BYTES as u64, MAX_SPAN_BYTES).next_power_of_two()
+}
+
+/// Rebuilds a file that fits in memory, from its base's plaintext and what its own payload unpacks to.
+pub fn rebuild(base: &[u8], unpacked: &[u8], size: u64, own_len: u64) -> Result<Vec<u8>> {
+    let index = |at: u64| usize::try_from(at).unwrap_or(usize::MAX);
+    let (own, recipe) = unpacked.split_at_checked(index(own_len)).ok_or(BadPacking)?;
+    let (recipe, mut file) = (Recipe::parse(recipe, size, own_len)?, Vec::new());
+    recipe.map.each_stretch(0..size, |_, stretch| {
+        let (source, range) = match stretch {
+            Stretch::Own(range) => (own, range),
+            Stretch::Base(range) => (base, range),
+        };
+        file.extend_from_slice(source.get(index(range.start)..index(range.end)).unwrap_or_default());
+    });
+    require(file.len() as u64 == size)?;
+    recipe.check(0, &file).map(|()| file)
 }
 
 impl Recipe {

@@ -28,7 +28,8 @@ pub struct Sketcher {
 impl Sketch {
     /// Takes back what [`into_bytes`](Self::into_bytes) gave.
     pub fn from_bytes(seed: u64, mut entries: Vec<u8>) -> Result<Self> {
-        let block_bytes = entries.pop().and_then(|power| 1usize.checked_shl(power.into())).ok_or(BadPacking)?;
+        let block_bytes =
+            entries.pop().and_then(|power| 1usize.checked_shl(power.into())).ok_or(BadPacking)?;
         require((LEAST_BLOCK_BYTES..=MAX_BLOCK_BYTES).contains(&block_bytes))?;
         let sketch = Self { seed, block_bytes, entries };
         require(sketch.blocks().len() <= MAX_BLOCKS)?;

@@ -27,16 +27,9 @@ fn delta(old: &[u8], to_base: Map, new: &[u8], step: usize) -> (Vec<u8>, Recipe)
 }
 
 fn rebuild(base: &[u8], (own, recipe): &(Vec<u8>, Recipe)) -> Vec<u8> {
-    let mut file = Vec::new();
-    recipe.map.each_stretch(0..own.len() as u64 + recipe.map.copied_bytes(), |at, stretch| {
-        assert_eq!(at, file.len() as u64);
-        file.extend(match stretch {
-            Stretch::Own(it) => &own[it.start as usize..it.end as usize],
-            Stretch::Base(it) => &base[it.start as usize..it.end as usize],
-        });
-    });
-    recipe.check(0, &file).unwrap();
-    file
+    let (mut unpacked, own_len) = (own.clone(), own.len() as u64);
+    recipe.encode(&mut unpacked);
+    super::rebuild(base, &unpacked, own_len + recipe.map.copied_bytes(), own_len).unwrap()
 }
 
 /// Where, how much goes, how much comes, and whether that is zeros.

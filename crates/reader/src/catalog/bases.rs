@@ -84,7 +84,8 @@ impl Snapshot<'_> {
         places.retain(|(batch, _)| batch.producer == producer);
         places.sort_by_key(|(batch, index)| batch.first.saturating_add((*index).into()) != base.position);
         let next = base.rests_on.map(|hash| self.base_with(hash)).transpose()?.flatten();
-        let (support, mut remembered) = (Arc::new(Support { base, places, next }), self.supports.0.borrow_mut());
+        let (support, mut remembered) =
+            (Arc::new(Support { base, places, next }), self.supports.0.borrow_mut());
         if remembered.len() == REMEMBERED {
             remembered.clear();
         }

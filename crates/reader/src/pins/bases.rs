@@ -1,68 +1,44 @@
 //! Keeping what a pinned delta rests on, which may have another name.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use blindmesh_seal::{Base, Batch, MachineId};
+use blindmesh_seal::{MachineId, ObjectId};
 
-use super::Pins;
-use crate::Result;
+use super::keeper::Stop;
+use super::{Pins, Scope};
 use crate::layout::Lookup;
-use crate::ranges::Ciphertext;
 
-/// A pinned delta.
-#[derive(Clone)]
-pub(super) struct Resting {
-    /// The number by which its batch is owed.
-    pub number: i64,
-    pub name: String,
-    pub producer: MachineId,
-    pub base: Base,
-}
-
-/// An object that some deltas of one name rest on.
-pub(super) struct Needed {
-    pub name: String,
-    pub batch: Batch,
-    pub ciphertext: Ciphertext,
-    /// Those of the deltas' batches.
-    pub numbers: Vec<i64>,
+/// A base is noted as a growing file is, under a number that is made from its id.
+pub(super) fn number_of(base: ObjectId) -> u64 {
+    u64::from_le_bytes(*base.as_bytes().first_chunk().expect("an id has 32 bytes"))
 }
 
 impl Pins {
-    /// Also gives the numbers of the batches that stay owed, since a base is not listed yet.
-    pub(super) async fn bases_of(&self, deltas: Vec<Resting>) -> Result<(Vec<Needed>, Vec<i64>)> {
-        if deltas.is_empty() {
-            return Ok(Default::default());
+    /// Has a base kept under its delta's name, whether the walk has passed it over or it is still to arrive.
+    pub(super) async fn keep_base(
+        &self,
+        scope: &Arc<Scope>,
+        producer: MachineId,
+        base: ObjectId,
+        name: String,
+    ) -> Result<(), Stop> {
+        let wanted = name.clone();
+        let is_seen_to = self.within(scope, move |shelves| {
+            Ok(shelves.has_object(&wanted, base)?
+                || shelves.names_of(producer, number_of(base))?.contains(&wanted))
+        });
+        if is_seen_to.await? {
+            return Ok(());
         }
         self.indexer.catch_up().await?;
-        let found = self.indexer.query(move |snapshot, _| {
-            let (mut places, mut unlisted) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-            for delta in &deltas {
-                let bases = snapshot.bases(delta.producer, Some(delta.base))?;
-                unlisted.extend(bases.missing().map(|base| (delta.number, delta.producer, base.position)));
-                for support in bases.iter() {
-                    for &place in &support.places {
-                        places.entry((delta.name.clone(), support.base.id, place)).or_default().push(delta.number);
-                    }
-                }
-            }
-            Ok((places, unlisted))
-        });
-        let ((places, unlisted), mut needed) = (found.await?, Vec::new());
-        let mut owed = Vec::from_iter(unlisted.into_iter().map(|(number, ..)| number));
-        for ((name, id, (reference, index)), numbers) in places {
-            // One that has rotted here arrives anew.
-            let Ok(batch) = self.store.batch(&reference) else {
-                owed.extend(numbers);
-                continue;
-            };
-            let size = batch.items().nth(index as usize).filter(|item| item.id == id).map(|item| item.size);
-            if let Some(size) = size.filter(|_| !self.store.is_written_off(&reference)) {
-                let ciphertext = Ciphertext { id, size, batch: reference, index };
-                let numbers = if self.store.is_suspect(&reference) { Vec::new() } else { numbers };
-                needed.push(Needed { name, batch, ciphertext, numbers });
-            }
-        }
-        Ok((needed, owed))
+        let (places, ours) =
+            (self.indexer.query(move |snapshot, _| snapshot.places(&base)).await?, scope.clone());
+        self.within(scope, move |shelves| {
+            let mut batches =
+                places.iter().map(|(batch, _)| batch).filter(|batch| batch.producer == producer);
+            batches.try_for_each(|batch| shelves.owe(&ours, batch))?;
+            shelves.put_file(producer, number_of(base), &name)
+        })
+        .await
     }
 }

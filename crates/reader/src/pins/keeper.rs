@@ -43,6 +43,8 @@ struct Named {
     name: String,
     /// The growing file that it is a part of.
     file: Option<u64>,
+    /// What it rests on, if it is a delta.
+    base: Option<blindmesh_seal::ObjectId>,
     ciphertext: Ciphertext,
 }
 
@@ -134,7 +136,7 @@ impl Pins {
     }
 
     /// Works on the locker, if this walk is still the one under way. So nothing is put back after an `unpin`.
-    async fn within<R: Send + 'static>(
+    pub(super) async fn within<R: Send + 'static>(
         &self,
         scope: &Arc<Scope>,
         work: impl Fn(Shelves<'_>) -> Result<R> + Send + 'static,
@@ -245,7 +247,12 @@ impl Pins {
             let aside = file
                 .map(|file| aside_name(&name, file))
                 .filter(|it| !scope.has_name(&name) && scope.has_name(it));
-            Some(Named { name: aside.unwrap_or(name), file, ciphertext })
+            Some(Named {
+                name: aside.unwrap_or(name),
+                file,
+                base: label.delta.map(|it| it.base.id),
+                ciphertext,
+            })
         });
         let objects = Vec::from_iter(objects);
         let pinned = objects.iter().filter(|object| scope.has_name(&object.name));
@@ -255,18 +262,25 @@ impl Pins {
             self.keep_file(scope, producer, file, name).await?;
         }
         let ours = scope.clone();
-        self.within(scope, move |shelves| {
+        let wanted = self.within(scope, move |shelves| {
             let mut wanted = Vec::new();
             for object in &objects {
-                let names = match object.file {
+                let mut names = match object.file {
                     Some(file) => shelves.names_of(producer, file)?,
                     None => Vec::from_iter(ours.has_name(&object.name).then(|| object.name.clone())),
                 };
+                names.extend(shelves.names_of(producer, super::bases::number_of(object.ciphertext.id))?);
                 wanted.extend(names.into_iter().map(|name| Named { name, ..object.clone() }));
             }
             Ok(wanted)
-        })
-        .await
+        });
+        let wanted = wanted.await?;
+        for (base, name) in wanted.iter().filter_map(|it| Some((it.base?, &it.name))) {
+            if !wanted.iter().any(|it| it.ciphertext.id == base && it.name == *name) {
+                self.keep_base(scope, producer, base, name.clone()).await?;
+            }
+        }
+        Ok(wanted)
     }
 
     /// Has all of a growing file kept under a name, with the parts that the walk has passed over under other names.

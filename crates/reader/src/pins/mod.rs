@@ -6,6 +6,7 @@
 //!
 //! `keeper` follows the store's arrivals and fetches what is to be kept, and `locker` holds it, in a `folder`.
 
+mod bases;
 mod folder;
 mod keeper;
 mod locker;

@@ -358,7 +358,8 @@ impl Salvage {
         for base in bases_of(&opened, self).await?.iter() {
             bases.push(self.open_intact(&base.located()).await?);
         }
-        let unpack: Unpack = |id, portion| Box::pin(ready(portion.into_plaintext().or(Err(Error::Garbage(id)))));
+        let unpack: Unpack =
+            |id, portion| Box::pin(ready(portion.into_plaintext().or(Err(Error::Garbage(id)))));
         let plaintext = Plaintext::of(opened, bases, unpack).await?;
         for range in plannable(range) {
             for slice in plaintext.plan(range).await? {
@@ -377,7 +378,9 @@ impl Salvage {
             let Some((batch, index, ciphertext)) = self.shelf.object(batch.id, *index)? else { continue };
             match self.open_object(object.id, (&batch, index), ciphertext) {
                 // A thief can list the same ciphertext again under another key.
-                Ok(opened) if object.places.len() == 1 || opened.decryptor().await.is_ok() => return Ok(opened),
+                Ok(opened) if object.places.len() == 1 || opened.decryptor().await.is_ok() => {
+                    return Ok(opened);
+                }
                 Ok(_) => {}
                 Err(error) => failure = error,
             }
@@ -456,7 +459,9 @@ impl SalvagedFile<'_> {
     pub fn write_to(&self, out: &mut dyn Write) -> Result<()> {
         match at_once(self.write_range(0..self.stat().size, out)) {
             // Here there is no other seal to try, and no other copy.
-            Err(Error::Garbage(id) | Error::BadDelta(id) | Error::NoBase { base: id, .. }) => Err(Error::NotIntact(id)),
+            Err(Error::Garbage(id) | Error::BadDelta(id) | Error::NoBase { base: id, .. }) => {
+                Err(Error::NotIntact(id))
+            }
             Err(Error::Store(error)) => {
                 tracing::debug!(%error, "an object cannot be read from the folder");
                 Err(Error::NotIntact(self.stat().id))

@@ -332,7 +332,7 @@ impl Losses {
         let (roster, (runs, mut holes)) = (self.logs.roster(), self.log_of(producer));
         let (station, earlier) =
             (roster.station_of(producer).name, EarlierWriteOffs::load(&*self.store.disk()));
-        let loss = |objects, why, ids| Loss { station: station.clone(), objects, why, ids };
+        let loss = |objects, why, ids| Loss { producer, station: station.clone(), objects, why, ids };
         holes.retain(|hole| hole.fate != Fate::Backlog && !hole.is_accepted(&roster, producer, &earlier));
         let mut losses = Vec::new();
         for hole in holes {

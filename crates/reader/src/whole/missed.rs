@@ -42,6 +42,7 @@ impl MissedRuns {
         }
         let station = self.logs.roster().station_of(missed.producer).name;
         let loss = |gone: Range<u64>| Loss {
+            producer: missed.producer,
             station: station.clone(),
             objects: gone.end - gone.start,
             why: Absence::Vanished,

@@ -12,6 +12,8 @@ use super::Absence;
 /// Something that is missing, and that an admin may give up.
 #[derive(Clone, Debug)]
 pub struct Loss {
+    /// The machine that saved it.
+    pub producer: MachineId,
     /// Whose it is.
     pub station: StationName,
     /// How many objects it has, at least. With none, it only ends the alert of its gateway.

@@ -56,7 +56,8 @@ impl Base {
     }
 
     fn read(fields: &mut Fields) -> Result<Self, Error> {
-        let (id, position, flags) = (ObjectId::from_bytes(fields.array()?), fields.varint()?, fields.varint()?);
+        let (id, position, flags) =
+            (ObjectId::from_bytes(fields.array()?), fields.varint()?, fields.varint()?);
         if flags & !(IS_PART | IS_DELTA) != 0 {
             return Err(Error::Malformed("base"));
         }
@@ -75,12 +76,14 @@ impl Delta {
 
     pub(super) fn parse(bytes: &[u8]) -> Result<Self, Error> {
         let mut fields = Fields(bytes);
-        let delta = Self { base: Base::read(&mut fields)?, size: fields.varint()?, own_len: fields.varint()? };
+        let delta =
+            Self { base: Base::read(&mut fields)?, size: fields.varint()?, own_len: fields.varint()? };
         fields.finish().map(|()| delta)
     }
 
     pub(super) fn validate(&self) -> Result<(), Error> {
-        let fits = self.own_len < self.size && self.size <= MAX_DELTA_BYTES && self.base.position < MAX_POSITION;
+        let fits =
+            self.own_len < self.size && self.size <= MAX_DELTA_BYTES && self.base.position < MAX_POSITION;
         if fits { Ok(()) } else { Err(Error::OutOfBounds("delta")) }
     }
 }

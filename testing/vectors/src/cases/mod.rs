@@ -2,6 +2,7 @@
 
 mod archive;
 mod batches;
+mod deltas;
 mod first_version;
 mod heads;
 mod keys;
@@ -25,7 +26,7 @@ pub use objects::three_chunks;
 use crate::{Case, Judge, Verdict};
 
 /// What makes each kind of case, in the order of [`crate::KINDS`].
-pub const MAKERS: [fn() -> Cases; 18] = [
+pub const MAKERS: [fn() -> Cases; 20] = [
     keys::phrases,
     objects::objects,
     objects::labels,
@@ -44,6 +45,8 @@ pub const MAKERS: [fn() -> Cases; 18] = [
     heads::batches,
     heads::heads,
     heads::accounts,
+    deltas::labels,
+    deltas::deltas,
 ];
 
 const OTHER_MESH: MeshId = MeshId::from_bytes([0xaa; 32]);

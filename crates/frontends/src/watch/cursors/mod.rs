@@ -29,7 +29,7 @@ pub type NameHash = ByteArray<32>;
 pub type Fsync = Box<dyn Fn(&File) -> io::Result<()> + Send>;
 
 pub fn hash_name(name: &str) -> NameHash {
-    blake3::derive_key("blindmesh/1 watched name", name.as_bytes()).into()
+    blindmesh_node::hash_name(name).into()
 }
 
 #[derive(Encode, Decode)]

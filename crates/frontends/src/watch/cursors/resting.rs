@@ -52,7 +52,7 @@ impl Resting {
         self.numbers.contains(&number)
     }
 
-    pub(super) fn key_of(&self, number: u64) -> Option<Key> {
+    pub fn key_of(&self, number: u64) -> Option<Key> {
         let mut all = self.has(number).then(|| self.all.iter())?;
         all.find(|(_, rest)| rest.number == number).map(|(&key, _)| key)
     }
@@ -60,6 +60,10 @@ impl Resting {
     /// Whether the file of one of them may have this inode.
     pub fn may_have(&self, stamp: Stamp) -> bool {
         self.all.values().any(|rest| rest.gone.is_none() && rest.inode == stamp.short_inode())
+    }
+
+    pub fn get(&self, key: Key) -> Option<&Rest> {
+        self.all.get(&key)
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Rest> {

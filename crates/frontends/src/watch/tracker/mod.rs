@@ -3,6 +3,7 @@
 mod cutting;
 mod deletion;
 mod intake;
+mod memos;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;

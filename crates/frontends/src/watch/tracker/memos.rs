@@ -1,0 +1,39 @@
+//! Keeping the node's memos in step with the folder. A memo is what lets a file's next version be saved as a delta.
+
+use std::collections::HashSet;
+
+use blindmesh_node::Memos;
+
+use super::Tracker;
+use crate::watch::cursors::resting::key_of;
+use crate::watch::cursors::{Cursor, NameHash, Origin};
+
+impl Tracker {
+    /// Forgets the memos of the files that have gone. Any file that a retraction of an earlier version hides is saved again.
+    pub(in crate::watch) fn tend(&mut self, memos: &Memos) {
+        let cursors = &mut self.cursors;
+        let present = cursors.iter().filter(|(_, cursor)| !cursor.is_gone);
+        let names: HashSet<_> = present.filter_map(|(_, cursor)| cursor.name).collect();
+        memos.forget_files(|number, name| {
+            let name = NameHash::from(name);
+            let is_here = match cursors.resting.get(key_of(name)) {
+                Some(rest) => rest.gone.is_none(),
+                None => {
+                    names.contains(&name) || cursors.get(number).map_or(cursors.has(number), |it| !it.is_gone)
+                }
+            };
+            !is_here
+        });
+        for number in memos.undermined_files() {
+            cursors.resting.key_of(number).and_then(|key| cursors.wake(key));
+            cursors.update(number, Cursor::save_again);
+        }
+    }
+}
+
+impl Cursor {
+    /// Unlike after a loss, readers have its parts, and know what it displaced.
+    fn save_again(&mut self) {
+        (self.origin, self.is_announced, self.held) = (Origin::Lost, false, None);
+    }
+}

@@ -1,0 +1,289 @@
+//! The memos that a gateway has, and the one place that says whether a delta may still rest on one.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{MachineId, ObjectId};
+use blindmesh_store::Outbox;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+use super::locks::{Key, Window};
+use super::memo::{Losses, Memo, Prospect, Subject};
+use super::shelf::Shelf;
+use crate::context::Context;
+use crate::roster_copy::RosterCopy;
+use crate::threads::blocking;
+
+/// The memory of all comparisons that are under way. An object that finds none left is saved whole.
+const ROOM_BYTES: usize = 8 << 20;
+/// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
+const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
+
+/// What a gateway remembers of its recent objects.
+pub struct Memos {
+    /// Under which windows are hashed.
+    pub(super) secret: Key,
+    /// Under which blocks are.
+    pub(super) seed: u64,
+    pub(super) room: Arc<Semaphore>,
+    shelf: Shelf,
+    /// The oldest first. They are read when they are first needed.
+    entries: OnceLock<Mutex<Vec<Entry>>>,
+    /// The memos of the objects that are queued for the disk.
+    queued: Mutex<Vec<Arc<Memo>>>,
+    left_queue: Notify,
+    me: MachineId,
+    outbox: Arc<Outbox>,
+    roster: Arc<RosterCopy>,
+}
+
+struct Entry {
+    memo: Arc<Memo>,
+    bytes: u64,
+    /// The encrypted part, unless it is on the shelf.
+    unwritten: Option<Vec<u8>>,
+    /// The roster by which [`Memos::undermined_files`] last judged it.
+    judged_by: Weak<Roster>,
+}
+
+/// The memo of an object that is not saved yet, and so has no position.
+pub(in crate::save) struct Draft {
+    memos: Arc<Memos>,
+    memo: Arc<Memo>,
+    sealed: Vec<u8>,
+}
+
+impl Prospect {
+    /// How many memos are kept, and how many bytes of them.
+    fn room(self) -> (usize, u64) {
+        match self {
+            Self::Changing => (256, 32 << 20),
+            Self::Packable => (128, 8 << 20),
+            Self::Dense => (16, 4 << 20),
+        }
+    }
+}
+
+impl Memos {
+    /// Nothing may have been saved since the outbox was opened.
+    pub(crate) fn open(cx: &Context, outbox: Arc<Outbox>, roster: Arc<RosterCopy>) -> Self {
+        let derive = |purpose| blake3::derive_key(purpose, &*cx.signer.key().to_seed());
+        let seed = derive("blindmesh/7 blocks");
+        let (entries, queued, left_queue) = Default::default();
+        let memos = Self {
+            secret: derive("blindmesh/7 windows"),
+            seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
+            room: Arc::new(Semaphore::new(ROOM_BYTES)),
+            shelf: Shelf { folder: cx.folder.data_dir().join("memos"), secret: derive("blindmesh/7 memos") },
+            me: cx.signer.id(),
+            entries,
+            queued,
+            left_queue,
+            outbox,
+            roster,
+        };
+        // A folder that is copied while its node runs can get memos of objects that its outbox never had.
+        let mut strange = memos.shelf.positions();
+        strange.retain(|&position| !memos.has_had(position));
+        if !strange.is_empty() {
+            strange.into_iter().for_each(|position| memos.shelf.remove(position));
+            memos.shelf.sync();
+        }
+        memos
+    }
+
+    fn has_had(&self, position: u64) -> bool {
+        (self.outbox.start()..self.outbox.maybe_held_from().unwrap_or(self.outbox.end())).contains(&position)
+    }
+
+    /// Whether the object at this position is replicated, or else counted as lost.
+    pub(super) fn is_released(&self, position: u64) -> bool {
+        position < self.outbox.cursor().position
+    }
+
+    pub(super) fn losses(&self) -> Losses {
+        let write_offs = self.roster.get().write_offs_of(self.me);
+        Losses { rotted: self.outbox.rotted(), unread: self.outbox.unread(), write_offs }
+    }
+
+    /// Whether an object may be saved as a delta of this memo's.
+    pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
+        let roster = self.roster.get();
+        let may_be_lost = memo.losses != self.losses();
+        let is_hidden =
+            roster.is_base_retracted(self.me, memo.latest()) || self.retracted_base(memo, &roster).is_some();
+        let may_be_an_old_card = self.outbox.with_trail(|trail| trail.has_news());
+        // It would have to follow its base into another log than the settings give it.
+        let would_change_logs =
+            memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
+        !(may_be_lost || is_hidden || may_be_an_old_card || would_change_logs)
+    }
+
+    fn retracted_base(&self, memo: &Memo, roster: &Roster) -> Option<ObjectId> {
+        roster.retracted_base(memo.latest().id, self.me, memo.chain.iter().rev().skip(1).map(|it| &it.base))
+    }
+
+    /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
+    /// is queued, so that a copy can follow its original at once.
+    pub(super) async fn like(self: &Arc<Self>, subject: &Subject, windows: &[Window]) -> Vec<Arc<Memo>> {
+        if self.entries.get().is_none() {
+            let memos = self.clone();
+            blocking(move || _ = memos.entries()).await;
+        }
+        let is_like =
+            |memo: &&Arc<Memo>| memo.subject.name_hash == subject.name_hash || memo.fitting(windows) > 0;
+        loop {
+            let left_queue = self.left_queue.notified();
+            if !self.queued.lock().iter().any(|memo| memo.fitting(windows) > 0) {
+                return self
+                    .entries()
+                    .lock()
+                    .iter()
+                    .rev()
+                    .map(|it| &it.memo)
+                    .filter(is_like)
+                    .cloned()
+                    .collect();
+            }
+            left_queue.await;
+        }
+    }
+
+    /// A memo's encrypted part.
+    pub(super) async fn sealed_part(self: &Arc<Self>, memo: &Arc<Memo>) -> Option<Vec<u8>> {
+        let unwritten =
+            self.entries().lock().iter().find(|it| Arc::ptr_eq(&it.memo, memo))?.unwritten.clone();
+        if unwritten.is_some() {
+            return unwritten;
+        }
+        let (memos, position) = (self.clone(), memo.latest().position);
+        blocking(move || memos.shelf.sealed_part(position).ok()).await
+    }
+
+    fn entries(&self) -> &Mutex<Vec<Entry>> {
+        let entry =
+            |(memo, bytes)| Entry { memo: Arc::new(memo), bytes, unwritten: None, judged_by: Weak::new() };
+        self.entries.get_or_init(|| Mutex::new(self.shelf.load().into_iter().map(entry).collect()))
+    }
+}
+
+/// Each of these may wait for the disk.
+impl Memos {
+    /// Forgets every memo, so that each file goes whole once more.
+    pub(crate) fn forget_all(&self) {
+        self.retain(|_| false);
+    }
+
+    /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
+    pub fn forget_files(&self, has_gone: impl Fn(u64, [u8; 32]) -> bool) {
+        self.retain(|it| {
+            !it.memo.latest().file.is_some_and(|file| has_gone(file, it.memo.subject.name_hash))
+        });
+    }
+
+    /// The keys of the files that are hidden only because an earlier object is retracted. Each is given once for a roster.
+    pub fn undermined_files(&self) -> Vec<u64> {
+        let (roster, mut files) = (self.roster.get(), Vec::new());
+        for Entry { memo, judged_by, .. } in self.entries().lock().iter_mut() {
+            let is_judged = std::mem::replace(judged_by, Arc::downgrade(&roster)).ptr_eq(judged_by);
+            if !is_judged
+                && !roster.is_base_retracted(self.me, memo.latest())
+                && self.retracted_base(memo, &roster).is_some()
+            {
+                files.extend(memo.latest().file);
+            }
+        }
+        files
+    }
+
+    /// The positions of all that is not replicated yet, and that the objects in this stretch rest on.
+    pub fn unreleased_bases(&self, positions: &std::ops::Range<u64>) -> Vec<u64> {
+        let entries = self.entries().lock();
+        let chains = entries.iter().filter(|it| positions.contains(&it.memo.latest().position));
+        let bases = chains.flat_map(|it| &it.memo.chain).map(|it| it.base.position);
+        bases.filter(|position| !positions.contains(position) && !self.is_released(*position)).collect()
+    }
+
+    /// Writes the memos that are only in memory.
+    pub(crate) fn write_all(&self) {
+        let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
+        let Some(entries) = self.entries.get() else { return };
+        let unwritten = Vec::from_iter(entries.lock().iter_mut().filter_map(take));
+        for (memo, sealed) in unwritten {
+            self.shelf.write(&memo, &sealed);
+        }
+    }
+
+    fn add(&self, mut memo: Memo, sealed: Vec<u8>) {
+        let (subject, size, is_whole) = (memo.subject, memo.size, memo.chain.len() == 1);
+        self.retain(|Entry { memo: old, .. }| {
+            // The start of a file that is slowly written again must leave the old memo for the rest.
+            let overlap = old.overlap_with(&subject, size);
+            let is_replaced =
+                overlap > old.size / 2 || overlap > 0 && is_whole && old.subject.offset == subject.offset;
+            if is_replaced {
+                memo.prospect = Prospect::Changing;
+            }
+            !is_replaced
+        });
+        let (prospect, bytes) = (memo.prospect, sealed.len() as u64);
+        let is_worth_a_write = size >= WORTH_A_WRITE_BYTES || !is_whole;
+        if is_worth_a_write && !self.shelf.write(&memo, &sealed) {
+            return;
+        }
+        let unwritten = Some(sealed).filter(|_| !is_worth_a_write);
+        self.entries().lock().push(Entry { memo: Arc::new(memo), bytes, unwritten, judged_by: Weak::new() });
+
+        let ((most, most_bytes), mut count, mut bytes) = (prospect.room(), 0, 0);
+        self.retain(|entry| {
+            if entry.memo.prospect != prospect {
+                return true;
+            }
+            (count, bytes) = (count + 1, bytes + entry.bytes);
+            count <= most && bytes <= most_bytes
+        });
+    }
+
+    /// Asks about the newest first.
+    fn retain(&self, mut is_kept: impl FnMut(&Entry) -> bool) {
+        let mut entries = self.entries().lock();
+        entries.reverse();
+        let gone = Vec::from_iter(entries.extract_if(.., |entry| !is_kept(entry)));
+        entries.reverse();
+        drop(entries);
+        for entry in gone.iter().filter(|entry| entry.unwritten.is_none()) {
+            self.shelf.remove(entry.memo.latest().position);
+        }
+    }
+}
+
+impl Draft {
+    pub(super) fn new(memos: Arc<Memos>, memo: Memo, sealed: Vec<u8>) -> Self {
+        Self { memos, memo: Arc::new(memo), sealed }
+    }
+
+    /// The memory that it takes.
+    pub fn weight_bytes(&self) -> usize {
+        self.sealed.len() + size_of_val(&self.memo.locks[..]) + size_of_val(&self.memo.chain[..])
+    }
+
+    /// Its object will now be saved, or fail, with no more help from its maker.
+    pub fn note_queued(&self) {
+        self.memos.queued.lock().push(self.memo.clone());
+    }
+
+    /// Its object is durable, and will keep this position. It may wait for the disk.
+    pub fn note_saved(mut self, position: u64) {
+        let mut memo = Memo::clone(&self.memo);
+        memo.chain.last_mut().expect("a chain ends with the object itself").base.position = position;
+        self.memos.add(memo, std::mem::take(&mut self.sealed));
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        self.memos.queued.lock().retain(|memo| !Arc::ptr_eq(memo, &self.memo));
+        self.memos.left_queue.notify_waiters();
+    }
+}
