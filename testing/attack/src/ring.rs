@@ -127,7 +127,8 @@ impl Ring {
         if role != Role::Archive {
             self.outboxes.insert(who, Arc::new(Outbox::open(disk, mesh, &mut self.entropy).unwrap()));
         }
-        let (signer, outbox) = (CAST.signers[who].clone(), self.outboxes.get(&who).cloned());
+        let (signer, outbox) =
+            (CAST.signers[who].clone(), self.outboxes.get(&who).map(|it| Arc::new(it.clone().into())));
         let entropy = Box::new(SeededEntropy::new([100 + who as u8; 32]));
         let engine = Engine::new(config, signer, self.roster.clone(), store, outbox, entropy, self.now);
         self.engines.insert(who, engine);
@@ -177,7 +178,7 @@ impl Ring {
         } else {
             SavedBody::Small(ciphertext.into())
         };
-        let saved = Saved { item: sealed.item, link, record, body };
+        let saved = Saved { item: sealed.item, link, record, body, awaits: None };
         self.outboxes[&who].save(chain.capsule(), &[saved]).unwrap();
         self.engine(who).saved(now);
         id

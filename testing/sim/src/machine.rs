@@ -114,8 +114,15 @@ impl Machine {
             .inspect(Outbox::recover_trail)
             .map(Arc::new);
         let (config, signer, roster) = (self.config.clone(), self.signer.clone(), self.roster.clone());
-        let engine =
-            Engine::new(config, signer, roster, store, outbox.clone(), Box::new(entropy(dice)), Now::ZERO);
+        let engine = Engine::new(
+            config,
+            signer,
+            roster,
+            store,
+            outbox.clone().map(|it| Arc::new(it.into())),
+            Box::new(entropy(dice)),
+            Now::ZERO,
+        );
         self.life += 1;
         self.node = Some(Node {
             engine,
@@ -168,7 +175,7 @@ impl Machine {
             } else {
                 SavedBody::Small(ciphertext.into())
             };
-            saved.push(Saved { item: sealed.item, link, record, body });
+            saved.push(Saved { item: sealed.item, link, record, body, awaits: None });
         }
         write(outbox, chain.capsule(), &saved)?;
         outbox.note_trail();

@@ -31,6 +31,7 @@ class Object:
     bound: bytes
     label: labels.Label
     position: int
+    ordinal: int
     era: tuple
     dot: Dot | None
     hidden: bool = True
@@ -55,7 +56,7 @@ class Object:
     def lateness(self):
         part = self.label.part
         time, end = (part.file, self.end()) if part else (self.label.time_ns, -1)
-        return self.era or (-1, min(time, _LATEST_TIME), end), self.position, self.id
+        return self.era or (-1, min(time, _LATEST_TIME), end), self.ordinal, self.id
 
     def ids(self):
         """Its own id, that id as its producer lists it, and its file's."""
@@ -407,7 +408,8 @@ class Dataset:
             for index, offset, item, bound, label in self._open(batch, chains):
                 self._opened[batch.id] += 1
                 dot = None if not batch.has_life else Dot(batch.capsule[:8], batch.first_link + index + 1, False)
-                new = Object(item, batch.producer, bound, label, batch.first + index, batch.era_id, dot)
+                position, ordinal = batch.first + index, batch.ordinal + index
+                new = Object(item, batch.producer, bound, label, position, ordinal, batch.era_id, dot)
                 known = found.setdefault((batch.producer, item.id), new)
                 known.places += [Place(place.path, place.offset + offset) for place in places[batch.id]]
                 if self._with_hidden or batch.id in trusted:

@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use blindmesh_pack::BLOCK_BYTES;
 use blindmesh_roster::Role;
-use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label};
+use blindmesh_seal::{Encryptor, LARGE_OBJECT_BYTES, Label, Priority};
 use blindmesh_store::outbox::{SavedBody, StagedWriter};
 use tokio::task::JoinHandle;
 
-use super::deltas::Differ;
+use super::deltas::{Differ, Resting};
 use super::packer::Packer;
 use super::{Meta, Saved, Saver, Saving, Unsaved};
 use crate::threads::joined;
@@ -150,7 +150,7 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(unpacked_len);
         }
-        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority: _ } = meta;
+        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority } = meta;
         let label = Label {
             name,
             time_ns: now_ns(),
@@ -176,10 +176,15 @@ impl Upload {
         } else {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
-        let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, false));
+        let Resting { awaits, repeated_bytes } = differ.as_ref().map(|it| it.resting()).unwrap_or_default();
+        let own_priority =
+            saver.priority_of(priority, &label.name, sealed.item.size.saturating_sub(repeated_bytes));
+        // A delta must not be replicated before its base, so it follows that into its log.
+        let priority = awaits.map_or(own_priority, Priority::at);
+        let memo = differ.and_then(|differ| differ.into_draft(&label, &sealed.item, priority > own_priority));
         let own_bytes = delta.map_or(size, |delta| delta.own_len);
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved, memo, own_bytes })
+        Ok(Unsaved { sealed, body, saved, priority, awaits, memo, own_bytes })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -64,6 +64,7 @@ struct Notes {
 }
 
 /// What a delta's base means for the log that it goes in.
+#[derive(Default)]
 pub(in crate::save) struct Resting {
     /// The position of the first object of its chain that is not replicated yet. All the others are in the same log.
     pub awaits: Option<u64>,

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use blindmesh_roster::Roster;
 use blindmesh_seal::{MachineId, ObjectId};
-use blindmesh_store::Outbox;
+use blindmesh_store::{Outbox, Outboxes};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
@@ -17,6 +17,8 @@ use crate::threads::blocking;
 
 /// The memory of all comparisons that are under way. An object that finds none left is saved whole.
 const ROOM_BYTES: usize = 8 << 20;
+/// Held objects get no more memos once theirs take this much memory.
+const HELD_BYTES: usize = 1 << 20;
 /// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
 const WORTH_A_WRITE_BYTES: u64 = 256 << 10;
 
@@ -33,8 +35,10 @@ pub struct Memos {
     /// The memos of the objects that are queued for the disk.
     queued: Mutex<Vec<Arc<Memo>>>,
     left_queue: Notify,
+    /// Those of the objects that are held. Nothing may rest on one until it is let go, since it may be replaced instead.
+    held: Mutex<Vec<(Memo, Vec<u8>)>>,
     me: MachineId,
-    outbox: Arc<Outbox>,
+    outboxes: Arc<Outboxes>,
     roster: Arc<RosterCopy>,
 }
 
@@ -67,10 +71,10 @@ impl Prospect {
 
 impl Memos {
     /// Nothing may have been saved since the outbox was opened.
-    pub(crate) fn open(cx: &Context, outbox: Arc<Outbox>, roster: Arc<RosterCopy>) -> Self {
+    pub(crate) fn open(cx: &Context, outboxes: Arc<Outboxes>, roster: Arc<RosterCopy>) -> Self {
         let derive = |purpose| blake3::derive_key(purpose, &*cx.signer.key().to_seed());
         let seed = derive("blindmesh/7 blocks");
-        let (entries, queued, left_queue) = Default::default();
+        let (entries, queued, left_queue, held) = Default::default();
         let memos = Self {
             secret: derive("blindmesh/7 windows"),
             seed: u64::from_le_bytes(std::array::from_fn(|index| seed[index])),
@@ -80,7 +84,8 @@ impl Memos {
             entries,
             queued,
             left_queue,
-            outbox,
+            held,
+            outboxes,
             roster,
         };
         // A folder that is copied while its node runs can get memos of objects that its outbox never had.
@@ -94,17 +99,22 @@ impl Memos {
     }
 
     fn has_had(&self, position: u64) -> bool {
-        (self.outbox.start()..self.outbox.maybe_held_from().unwrap_or(self.outbox.end())).contains(&position)
+        let settled = |outbox: &Arc<Outbox>| outbox.start()..outbox.maybe_held_from().unwrap_or(outbox.end());
+        self.outboxes.at(position).is_some_and(|outbox| settled(outbox).contains(&position))
     }
 
     /// Whether the object at this position is replicated, or else counted as lost.
     pub(super) fn is_released(&self, position: u64) -> bool {
-        position < self.outbox.cursor().position
+        self.outboxes.at(position).is_some_and(|outbox| position < outbox.cursor().position)
     }
 
     pub(super) fn losses(&self) -> Losses {
         let write_offs = self.roster.get().write_offs_of(self.me);
-        Losses { rotted: self.outbox.rotted(), unread: self.outbox.unread(), write_offs }
+        Losses {
+            rotted: self.outboxes.total(Outbox::rotted),
+            unread: self.outboxes.total(Outbox::unread),
+            write_offs,
+        }
     }
 
     /// Whether an object may be saved as a delta of this memo's.
@@ -113,7 +123,7 @@ impl Memos {
         let may_be_lost = memo.losses != self.losses();
         let is_hidden =
             roster.is_base_retracted(self.me, memo.latest()) || self.retracted_base(memo, &roster).is_some();
-        let may_be_an_old_card = self.outbox.with_trail(|trail| trail.has_news());
+        let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
         // It would have to follow its base into another log than the settings give it.
         let would_change_logs =
             memo.subject.priority != subject.priority && !self.is_released(memo.latest().position);
@@ -127,9 +137,9 @@ impl Memos {
     /// The memos of this name, and those that any of these windows fits, the newest first. It waits for any of those that
     /// is queued, so that a copy can follow its original at once.
     pub(super) async fn like(self: &Arc<Self>, subject: &Subject, windows: &[Window]) -> Vec<Arc<Memo>> {
-        if self.entries.get().is_none() {
+        if self.entries.get().is_none() || !self.held.lock().is_empty() {
             let memos = self.clone();
-            blocking(move || _ = memos.entries()).await;
+            blocking(move || memos.add_those_let_go()).await;
         }
         let is_like =
             |memo: &&Arc<Memo>| memo.subject.name_hash == subject.name_hash || memo.fitting(windows) > 0;
@@ -172,7 +182,22 @@ impl Memos {
 impl Memos {
     /// Forgets every memo, so that each file goes whole once more.
     pub(crate) fn forget_all(&self) {
+        self.held.lock().clear();
         self.retain(|_| false);
+    }
+
+    /// The held objects are about to be replaced.
+    pub(crate) fn forget_held(&self) {
+        self.add_those_let_go();
+        self.held.lock().clear();
+    }
+
+    fn add_those_let_go(&self) {
+        self.entries();
+        let is_let_go =
+            |(memo, _): &mut (Memo, _)| memo.latest().position < self.outboxes.normal().held().start;
+        let let_go = Vec::from_iter(self.held.lock().extract_if(.., is_let_go));
+        let_go.into_iter().for_each(|(memo, sealed)| self.add(memo, sealed));
     }
 
     /// Forgets the memos of the parts whose files have gone, given a file's key and the hash of its name.
@@ -209,6 +234,7 @@ impl Memos {
     pub(crate) fn write_all(&self) {
         let take = |entry: &mut Entry| Some((entry.memo.clone(), entry.unwritten.take()?));
         let Some(entries) = self.entries.get() else { return };
+        self.add_those_let_go();
         let unwritten = Vec::from_iter(entries.lock().iter_mut().filter_map(take));
         for (memo, sealed) in unwritten {
             self.shelf.write(&memo, &sealed);
@@ -275,9 +301,26 @@ impl Draft {
 
     /// Its object is durable, and will keep this position. It may wait for the disk.
     pub fn note_saved(mut self, position: u64) {
+        let (memo, sealed) = self.take_at(position);
+        self.memos.add_those_let_go();
+        self.memos.add(memo, sealed);
+    }
+
+    /// Its object is durable, and is held at this position.
+    pub fn note_held(mut self, position: u64) {
+        let (memo, sealed) = self.take_at(position);
+        self.memos.add_those_let_go();
+        let mut held = self.memos.held.lock();
+        held.retain(|(old, _)| old.overlap_with(&memo.subject, memo.size) == 0);
+        if held.iter().map(|(_, sealed)| sealed.len()).sum::<usize>() < HELD_BYTES {
+            held.push((memo, sealed));
+        }
+    }
+
+    fn take_at(&mut self, position: u64) -> (Memo, Vec<u8>) {
         let mut memo = Memo::clone(&self.memo);
         memo.chain.last_mut().expect("a chain ends with the object itself").base.position = position;
-        self.memos.add(memo, std::mem::take(&mut self.sealed));
+        (memo, std::mem::take(&mut self.sealed))
     }
 }
 
