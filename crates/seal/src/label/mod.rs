@@ -7,7 +7,9 @@ mod name;
 
 pub use cipher::LabelCipher;
 pub use delta::{Base, Delta, MAX_DELTA_BYTES};
-pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
+pub use name::{
+    MAX_NAME_BYTES, aside_name, ending_start, escape_name, merged_name, name_before_aside, unescape_name,
+};
 
 use minicbor::{Decode, Encode};
 
