@@ -34,6 +34,7 @@ mod records;
 mod roots;
 mod round;
 mod source;
+mod states;
 mod succession;
 #[cfg(test)]
 mod tests;

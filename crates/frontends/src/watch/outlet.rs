@@ -36,8 +36,8 @@ impl Outlet for Node {
     /// Queues every piece before it waits for any, so that they share fsyncs.
     async fn save(&self, pieces: Vec<Piece>, hold: bool, trouble: &mut Trouble) -> Vec<(Piece, u64)> {
         let (mut queued, mut saved) = (Vec::new(), Vec::new());
-        for piece in pieces {
-            match queue(self, &piece, hold).await {
+        for mut piece in pieces {
+            match queue(self, &mut piece, hold).await {
                 Ok(saving) => queued.extend(saving.map(|saving| (piece, saving))),
                 Err(error) => trouble.note(&piece.name, error),
             }
@@ -82,9 +82,10 @@ impl Outlet for Node {
     }
 }
 
-async fn queue(node: &Node, piece: &Piece, hold: bool) -> Result<Option<Saving>, Error> {
+async fn queue(node: &Node, piece: &mut Piece, hold: bool) -> Result<Option<Saving>, Error> {
     let Some(upload) = read(node, piece).await? else { return Ok(None) };
     let part = upload.seal(piece.meta(&node.digest_key())).await?;
+    piece.copied_bytes = piece.size().saturating_sub(part.own_bytes());
     let saver = node.saver()?;
     Ok(Some(if hold { saver.queue_held(part).await? } else { saver.queue(part).await? }))
 }

@@ -20,8 +20,12 @@ const MOST_ALLOWANCE: f64 = (16 << 20) as f64;
 /// It gains this much in the time that it takes a file to be finished.
 const REFILL: f64 = (4 << 20) as f64;
 
-/// How much may be sent of files that never rest, and must be sent whole at each change. Without a limit, a busy
-/// database would cross the radio at every look.
+/// A delta counts for at least this much, and for this fraction of its file, since the card has to read or copy all of that.
+const LEAST_CHARGE: u64 = 64 << 10;
+const CHARGED_FRACTION: u64 = 16;
+
+/// How much may be saved of files that never rest, and are changed in place. Without a limit, a busy database would be
+/// copied and sent at every look.
 #[derive(Default)]
 pub struct Allowance {
     spent_bytes: f64,
@@ -37,6 +41,12 @@ impl Allowance {
 
     pub fn is_left(&self) -> bool {
         self.spent_bytes < MOST_ALLOWANCE
+    }
+
+    /// Gives back what a piece of this size turned out not to need.
+    pub fn refund(&mut self, size: u64, copied_bytes: u64) {
+        let least = LEAST_CHARGE.max(size / CHARGED_FRACTION);
+        self.spent_bytes = (self.spent_bytes - copied_bytes.min(size.saturating_sub(least)) as f64).max(0.0);
     }
 
     pub fn spend(&mut self, bytes: u64) {

@@ -19,6 +19,7 @@ use self::cutting::WallClock;
 use super::cards::{Folder, is_silence};
 use super::cursors::resting::{Key, key_of};
 use super::cursors::{Cursor, Cursors, Fsync, NameHash};
+use super::database::Database;
 use super::files::Listed;
 use super::found::{Found, ToSave};
 use super::handles::Handles;
@@ -152,8 +153,10 @@ impl Tracker {
     /// Whether these pieces are rows that could later be gathered, with those that are `held` already.
     pub(super) fn may_hold(&self, pieces: &[Piece], held: Range<u64>) -> bool {
         let with_cursors = pieces.iter().filter_map(|piece| Some((piece, self.cursors.get(piece.number)?)));
-        // A file that is rewritten at every scan would have a hold begun and given up each time.
-        !self.has_displaced
+        let holds_states =
+            self.listed().any(|(_, _, it)| it.held_among(&held).is_some_and(|it| it.states.is_some()));
+        // Any other file that is rewritten at every scan would have a hold begun and given up each time.
+        (!self.has_displaced || pieces.iter().any(|piece| piece.is_a_state) || holds_states)
             && !self.has_deferred
             && !self.listed().any(|(_, _, cursor)| cursor.is_renamed_while(&held))
             // A part that only gives a file its name must not be gathered into the rows before or after it.
@@ -163,14 +166,27 @@ impl Tracker {
             && gathering::has_room(with_cursors, self.cursors.iter().map(|(_, cursor)| cursor), &held)
     }
 
-    /// Records the pieces that were saved, each with its position.
-    pub(super) fn settle(&mut self, saved: &[(Piece, u64)], held: Range<u64>) {
+    /// Records some pieces that were saved, each with its position.
+    pub(super) fn note_saved(&mut self, saved: &[(Piece, u64)], held: &Range<u64>) {
         for (piece, position) in saved {
-            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, &held));
+            self.cursors.update(piece.number, |cursor| cursor.note_saved(piece, *position, held));
+            if piece.is_on_allowance {
+                self.allowance.refund(piece.size(), piece.copied_bytes);
+            }
             if let Some(found) = self.found.get_mut(&piece.name) {
                 found.note_saved(piece);
             }
         }
+        // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
+        if saved.iter().any(|(piece, _)| piece.size() > 0) {
+            self.cursors.sync_soon();
+        }
+        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(saved.len());
+    }
+
+    /// Records the last pieces of a round.
+    pub(super) fn settle(&mut self, saved: &[(Piece, u64)], held: Range<u64>) {
+        self.note_saved(saved, &held);
         for number in std::mem::take(&mut self.offered) {
             self.cursors.update(number, |cursor| cursor.offered = None);
         }
@@ -183,12 +199,7 @@ impl Tracker {
                 self.trouble.note(name, "it is rewritten each time before it can be read");
             }
         }
-        // A power cut that took back both a cursor and its file, on a share, would leave no sign that rows had gone.
-        if saved.iter().any(|(piece, _)| piece.size() > 0) {
-            self.cursors.sync_soon();
-        }
         self.has_backlog &= !saved.is_empty();
-        self.unsaved_pieces = self.unsaved_pieces.saturating_sub(saved.len());
         self.note_held_names();
         self.commit();
     }
@@ -208,11 +219,18 @@ impl Tracker {
         if !gathering::are_all_of(self.listed().map(|(_, _, cursor)| cursor), held) {
             return None;
         }
+        let files = self.listed().filter(|(_, _, cursor)| cursor.held_among(held).is_some()).count();
+        if !(1..held.end - held.start).contains(&(files as u64)) {
+            return None;
+        }
         let mut pieces = Vec::new();
         for (name, number, cursor) in self.listed() {
             let Some(rows) = cursor.held_among(held) else { continue };
+            if cursor.is_awaited(held) {
+                return None;
+            }
             pieces.push(Piece {
-                bytes: self.bytes_of(name, number),
+                bytes: self.bytes_to_gather(name, number, cursor)?,
                 name: self.held_names.get(&rows.name)?.clone(),
                 number,
                 origin: cursor.origin,
@@ -224,10 +242,37 @@ impl Tracker {
                 written_ns: rows.written_ns,
                 more_follows: false,
                 is_of_a_stream: true,
+                is_a_state: false,
+                is_on_allowance: false,
+                copied_bytes: 0,
                 displaces: rows.displaces.unwrap_or(Displaces::Log),
             });
         }
-        (1..held.end - held.start).contains(&(pieces.len() as u64)).then_some(pieces)
+        Some(pieces)
+    }
+
+    fn bytes_to_gather(&self, name: &str, number: u64, cursor: &Cursor) -> Option<Bytes> {
+        let bytes = self.bytes_of(name, number);
+        if cursor.snapshot_len.is_none() {
+            return Some(bytes);
+        }
+        let database =
+            Database { folder: &self.folder, name, file: &bytes.open().ok()?, is_long_still: false };
+        Some(Bytes::In(database.snapshot(&self.state).ok()??.source))
+    }
+
+    /// Whether this piece is the state that is to take the place of some that are held.
+    pub(super) fn is_awaited(&self, piece: &Piece, held: &Range<u64>) -> bool {
+        piece.is_a_state && self.cursors.get(piece.number).is_some_and(|cursor| cursor.is_awaited(held))
+    }
+
+    /// Whether a round is needed before the held objects can be gathered.
+    pub(super) fn awaits_a_state(&self, held: &Range<u64>) -> bool {
+        !self.is_standing_in && self.listed().any(|(_, _, cursor)| cursor.is_awaited(held))
+    }
+
+    pub(super) fn has_held_enough(&self, held: &Range<u64>) -> bool {
+        self.listed().any(|(_, _, cursor)| cursor.has_held_enough(held, self.options.finished_after))
     }
 
     /// Learns the names of held rows while their files still have them, and forgets those of rows that have gone.

@@ -9,6 +9,8 @@ mod locks;
 mod memo;
 mod memos;
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 pub(super) use differ::{Differ, Resting};
 pub(super) use memos::Draft;

@@ -183,3 +183,19 @@ fn once_three_archives_have_had_a_batch_their_receipts_are_fetched_again_without
     }
     panic!("it is not replicated");
 }
+
+#[test]
+fn a_delta_is_replicated_only_once_its_base_is() {
+    let (mut gateway, three) = (Gateway::new(), &ARCHIVES[..3]);
+    let (position, base) = (gateway.outbox.end(), gateway.save(100));
+    let conn = gateway.check_in(ARCHIVES[0]);
+    let mut batches = gateway.upload(conn).batches;
+    let delta = blindmesh_store::outbox::Saved { awaits: Some(position), ..gateway.seal(100) };
+    let delta_id = delta.item.id;
+    gateway.outbox.save(gateway.chain.capsule(), &[delta]).unwrap();
+    let row = gateway.save(100);
+    batches.extend(gateway.upload(conn).batches);
+
+    assert_eq!(gateway.receipts(conn, &batches[1], three), [row]);
+    assert_eq!(gateway.receipts(conn, &batches[0], three), [base, delta_id]);
+}

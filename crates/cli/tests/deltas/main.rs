@@ -1,0 +1,111 @@
+//! Only what has changed crosses the radio, and every way of reading gives the whole file.
+
+mod model;
+mod put;
+mod watched;
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use blindmesh_lab::harness::{Fleet, Node, files_under, noise_bytes, wait_until};
+
+type Result<T = ()> = anyhow::Result<T>;
+
+/// What one change may cost.
+const CHANGE_BYTES: usize = 4000;
+
+struct Site {
+    fleet: Fleet,
+    folder: PathBuf,
+    /// A proxy that never answers, and so keeps the gateway offline.
+    dead_end: TcpListener,
+}
+
+impl Site {
+    fn new() -> Result<Self> {
+        let fleet = Fleet::running(env!("CARGO_BIN_EXE_blindmesh"), 1, 3, 1)?;
+        let site =
+            Self { folder: fleet.root().join("logger"), dead_end: TcpListener::bind("127.0.0.1:0")?, fleet };
+        fs::create_dir(&site.folder)?;
+        site.restart(true)?;
+        Ok(site)
+    }
+
+    fn gateway(&self) -> &Node {
+        &self.fleet["gateway-0"]
+    }
+
+    fn analyst(&self) -> &Node {
+        &self.fleet["analyst-0"]
+    }
+
+    fn restart(&self, is_online: bool) -> Result {
+        self.gateway().stop();
+        self.gateway()
+            .set_flags([format!("--watch={}", self.folder.display()), "--watch-interval=10ms".into()]);
+        if !is_online {
+            self.gateway().add_flags([format!("--proxy=socks5://{}", self.dead_end.local_addr()?)]);
+        }
+        Ok(self.gateway().start()?)
+    }
+
+    fn ask(&self, args: &[&str]) -> Result<Vec<u8>> {
+        Ok(self.analyst().output(self.analyst().plain_command(args))?)
+    }
+
+    /// The length of an object's ciphertext.
+    fn cost_of(&self, id: impl std::fmt::Display) -> Result<usize> {
+        Ok(self.gateway().get_raw(id)?.len())
+    }
+
+    fn memos(&self) -> Vec<PathBuf> {
+        files_under(&self.gateway().data_dir().join("memos"))
+    }
+
+    fn wait_to_read(&self, name: &str, bytes: &[u8]) -> Result {
+        Ok(wait_until(&format!("{name} to read as it is"), || {
+            self.gateway().sync()?;
+            Ok(self.analyst().get(format!("gateway-0/{name}")).is_ok_and(|read| read == bytes))
+        })?)
+    }
+
+    /// The ids of a name's versions, the latest first.
+    fn versions(&self, name: &str) -> Result<Vec<String>> {
+        let mut ids = Vec::new();
+        self.analyst().each_line(
+            &["ls", "--versions", "--stale", &format!("gateway-0/{name}")],
+            |line: serde_json::Value| {
+                ids.extend(line["id"].as_str().map(str::to_owned));
+            },
+        )?;
+        Ok(ids)
+    }
+
+    /// Adds records to a watched file that counts them in its header, as NetCDF and WAV do. Returns all its bytes.
+    fn record(&self, name: &str, len: usize) -> Result<Vec<u8>> {
+        let file =
+            fs::File::options().create(true).truncate(false).write(true).open(self.folder.join(name))?;
+        let end = file.metadata()?.len();
+        file.write_all_at(&(end + len as u64).to_be_bytes(), 0)?;
+        file.write_all_at(&noise_bytes(end, len), end.max(8))?;
+        Ok(fs::read(self.folder.join(name))?)
+    }
+
+    /// Spoils every large object that waits to be sent. Says whether there was any.
+    fn rot_outbox(&self) -> Result<bool> {
+        let mut large = files_under(&self.gateway().data_dir().join("outbox"));
+        large.retain(|path| {
+            path.to_string_lossy().contains("/large-") && fs::metadata(path).is_ok_and(|it| it.len() > 0)
+        });
+        for path in &large {
+            fs::File::options().write(true).open(path)?.write_all_at(b"rotten", 5000)?;
+        }
+        Ok(!large.is_empty())
+    }
+}
+
+fn with_insertion(file: &[u8], at: usize) -> Vec<u8> {
+    [&file[..at], b"one more reading", &file[at..]].concat()
+}
