@@ -48,7 +48,8 @@ fn a_copy_costs_little_and_its_pin_keeps_the_original() -> Result {
     let photo = noise_bytes(0, 400_000);
     let edited = with_insertion(&photo, 390_000);
     let files = [("all/1.jpg", &photo), ("all/2.jpg", &edited), ("latest.jpg", &edited)];
-    let saved = site.gateway().put_many(files.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)))?;
+    let mut saved = Vec::new();
+    site.gateway().put_many(&[], files.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)), |it| saved.push(it))?;
     assert!(site.cost_of(saved[1].id)? + site.cost_of(saved[2].id)? < CHANGE_BYTES);
     site.gateway().sync()?;
 
