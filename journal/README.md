@@ -91,6 +91,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The reader's parts](reader-parts.md) | Private state; why a read does not just wait for the follower; long files, a page at a time |
 | [Folders](folders.md) | Knowing that a copy is current, with no record beside it |
 | [Pins](pins.md) | Reading with no link, and what a thief gains by it |
+| [Deltas](deltas.md) | Sending only what changed: blocks' hashes that the file itself unlocks, and chains that merge by size |
 | [Gathering rows](gathering.md) | Hold them at the end of the outbox, and replace them with one rename; for a minute if the link is up |
 | [The watched folder](watched-folder.md) | A file is known by its bytes |
 | [One file, one number](one-file-one-key.md) | Nothing is joined; what tells a log from a file of state; following a file out of the folder |

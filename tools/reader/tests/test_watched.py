@@ -82,6 +82,18 @@ class Watched(unittest.TestCase):
             self.assertEqual((self.root / "doubted").read_bytes(), doubted)
             return version
 
+    def test_a_file_that_is_saved_as_deltas_is_rebuilt(self):
+        self.start_archives()
+        rows = b"".join(b"%d,%d\n" % (number, number**3 % 99991) for number in range(40_000))
+        for change in range(12):
+            rows = rows[:1000] + b"%d\n" % change + rows[1000:]
+            self.log.write_bytes(rows)
+            saved = subprocess.run(self.mesh.command("gauge", "put", self.log), capture_output=True, check=True)
+        raw = self.root / "raw"
+        subprocess.run(self.mesh.command("gauge", "get", "--raw", json.loads(saved.stdout)["id"], "-o", raw), check=True)
+        self.assertLess(raw.stat().st_size, 4000)
+        self.assert_both_read(rows)
+
     def test_deleted_rows_stay_listed_behind_later_files(self):
         self.start_archives()
         with self.watching():

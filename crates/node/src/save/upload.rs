@@ -64,7 +64,8 @@ impl Upload {
     #[must_use]
     pub fn of(self, meta: &Meta) -> Self {
         assert_eq!(self.size, 0, "it comes before the first write");
-        let differ = |memos: &Arc<_>| Box::new(Differ::new(Arc::clone(memos), meta, meta.priority));
+        let priority = self.saver.priority_of(meta.priority, &meta.name, 0);
+        let differ = |memos: &Arc<_>| Box::new(Differ::new(Arc::clone(memos), meta, priority));
         Self { differ: self.saver.memos().map(differ), ..self }
     }
 

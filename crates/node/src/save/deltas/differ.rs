@@ -73,7 +73,7 @@ pub(in crate::save) struct Resting {
 }
 
 impl Differ {
-    pub fn new(memos: Arc<Memos>, meta: &Meta, priority: Option<Priority>) -> Self {
+    pub fn new(memos: Arc<Memos>, meta: &Meta, priority: Priority) -> Self {
         let subject = Subject {
             name_hash: leaving_no_plaintext(|| hash_name(&meta.name)),
             offset: meta.part.map_or(0, |part| part.offset),

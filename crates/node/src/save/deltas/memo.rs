@@ -40,9 +40,9 @@ pub struct Subject {
     /// Where it begins in its file.
     #[n(1)]
     pub offset: u64,
-    /// The priority that it has whatever its size.
+    /// The priority that it has if it is small.
     #[n(2)]
-    pub priority: Option<Priority>,
+    pub priority: Priority,
     /// Whether its file is known to take the place of another.
     #[n(3)]
     pub overwrites: bool,

@@ -19,7 +19,7 @@ fn memo_of(file: &[u8]) -> (Memo, Vec<u8>, Vec<u8>) {
     sketcher.update(file);
     let base = Base { id: ObjectId::from_bytes([1; 32]), position: 0, file: None, rests_on: None };
     let mut memo = Memo {
-        subject: Subject { name_hash: [0; 32], offset: 0, priority: None, overwrites: false },
+        subject: Subject { name_hash: [0; 32], offset: 0, priority: Default::default(), overwrites: false },
         size: file.len() as u64,
         chain: vec![Version { base, sent_bytes: 0, is_demoted: false }],
         losses: Losses { rotted: 0, unread: 0, write_offs: 0 },
