@@ -63,7 +63,7 @@ def rebuild(base: IO[bytes], unpacked: IO[bytes], size: int, own_len: int) -> It
 
 
 def _recipe(data: bytes) -> tuple[list[tuple[int, int, int]], bytes]:
-    """For each copy, how many own bytes come before it, where it begins in the base, and its length. Then the checks."""
+    """For each copy: the own bytes before it, where it begins in the base, and its length. Then the checks."""
     require(len(data) <= 2**21, "bad-packing")
     fields, copies, source_end = Fields(data), [], 0
     count = _number(fields)

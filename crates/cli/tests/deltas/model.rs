@@ -103,8 +103,12 @@ impl Life {
     }
 
     fn read_back(&mut self) -> Result {
-        // A `sync` fails after a loss, and this does not.
-        wait_until("all to be sent", || Ok(self.site.gateway().put_replicated("mark", b"").is_ok()))?;
+        // A `sync` fails until a loss is written off.
+        let gateway = self.site.gateway();
+        wait_until("all to be sent", || {
+            gateway.output(gateway.command(["write-off"])).ok();
+            Ok(gateway.sync().is_ok())
+        })?;
         for (id, bytes) in self.unchecked.drain(..) {
             match self.site.analyst().get(&id) {
                 Ok(read) => ensure!(read == bytes, "{id} has other bytes than were saved"),

@@ -49,7 +49,9 @@ fn a_copy_costs_little_and_its_pin_keeps_the_original() -> Result {
     let edited = with_insertion(&photo, 390_000);
     let files = [("all/1.jpg", &photo), ("all/2.jpg", &edited), ("latest.jpg", &edited)];
     let mut saved = Vec::new();
-    site.gateway().put_many(&[], files.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)), |it| saved.push(it))?;
+    site.gateway().put_many(&[], files.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)), |it| {
+        saved.push(it)
+    })?;
     assert!(site.cost_of(saved[1].id)? + site.cost_of(saved[2].id)? < CHANGE_BYTES);
     site.gateway().sync()?;
 
@@ -111,6 +113,7 @@ fn a_delta_is_lost_with_its_base_and_the_next_version_goes_whole() -> Result {
     assert!(analyst.get("gateway-0/a.db").is_err());
     let Err(Error::Failed { stderr, .. }) = analyst.get(orphan) else { panic!("it read without its base") };
     assert!(stderr.contains("has a gap"), "{stderr}");
+    gateway.output(gateway.command(["write-off"]))?;
 
     let third = with_insertion(&first, 20);
     assert!(site.cost_of(gateway.put_replicated("a.db", &third)?.id)? > third.len());
