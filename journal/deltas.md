@@ -21,7 +21,9 @@ TCP payload on loopback, for one reading added to 105,120, as the mean of three.
 | A preallocated table | 4.2 MB | 901 |
 | A CSV that is slowly uploaded again in place | 4.5 MB | 2,666 |
 
-MEASURED
+The machine was very busy for the next two, and the build was not optimised. An SQLite file of 7 MB, with an index that each row changes at a random place, was `put` after each of 3,469 readings.
+Each cost 1,632 bytes on average, merges included, where the whole file cost 1.3 MB. The last version then read in 0.07 s and a range of it in 0.02 s, against 0.10 s and 0.04 s for the first. The read that had to list the new batches took 0.78 s.
+A sparse file of 2,000 MiB, changed in two places, cost 35.5 kB and 3.2 s a time. The gateway's peak memory was under 8 MiB, not counting its code.
 
 ## Finding what is the same
 

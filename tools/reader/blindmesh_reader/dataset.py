@@ -133,6 +133,8 @@ class Dataset:
                 listed[name] = end, *self._choose([end, shown] if end.hidden else [end])
         for name, versions in named.items():
             latest, doubts = self._choose(versions) if _has_a_version_to_read(versions) else (None, [])
+            if not latest and versions[0].undermined:
+                self._report(name, "rests on a retracted version, and was left out")
             if latest and not (latest.label.part and self._places.has_left_name(latest)):
                 listed[name] = latest, latest, doubts
         files = {}

@@ -48,8 +48,8 @@ fn a_gateway_over_its_budget_still_tells_what_waits() -> Result<()> {
     let mesh = mesh()?;
     let (gateway, analyst) = (&mesh["gateway-0"], &mesh["analyst-0"]);
     gateway.put_replicated("first", b"1.42")?;
-    for name in ["second", "third"] {
-        gateway.put(name, &noise_bytes(0, 100_000))?;
+    for (seed, name) in (0..).zip(["second", "third"]) {
+        gateway.put(name, &noise_bytes(seed, 100_000))?;
     }
     gateway.set_flags(["--monthly-budget", "1kB"]);
     gateway.start()?;

@@ -323,7 +323,7 @@ fn verify_reads_the_disk_and_not_what_the_kernel_remembers_of_it() -> Result<()>
         let (gateway, node, photo) = (&fleet["gateway-0"], &fleet[name], noise_bytes(0, 50_000));
         gateway.put_replicated("photo", &photo)?;
         fleet.nodes().iter().for_each(|node| _ = node.stop());
-        gateway.put("photo", &photo)?;
+        gateway.put("photo", &noise_bytes(1, photo.len()))?;
         let Some(card) = move_to_card(node, 128 * MIB, 4096)? else { return Ok(()) };
         assert!(Command::new("sync").arg("-f").arg(node.dir()).status()?.success());
         assert_eq!(exit_code(node, &["verify"])?, 0);

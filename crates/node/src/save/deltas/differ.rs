@@ -298,7 +298,8 @@ impl Differ {
     /// Takes its share of the room that all comparisons have, with this much more plaintext. Says whether it could.
     fn find_room(&mut self, more_bytes: usize) -> bool {
         let of_stage = match &self.stage {
-            Stage::Head | Stage::Seeking(_) => self.waiting.capacity() + more_bytes,
+            // What waits is copied once more as it is let go.
+            Stage::Head | Stage::Seeking(_) => 2 * (self.waiting.len() + more_bytes),
             Stage::Matching(matcher) => matcher.footprint_bytes(),
             Stage::Done(_) => 0,
         };

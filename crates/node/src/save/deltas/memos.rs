@@ -16,7 +16,7 @@ use crate::roster_copy::RosterCopy;
 use crate::threads::blocking;
 
 /// The memory of all comparisons that are under way. An object that finds none left is saved whole.
-const ROOM_BYTES: usize = 8 << 20;
+const ROOM_BYTES: usize = 6 << 20;
 /// Held objects get no more memos once theirs take this much memory.
 const HELD_BYTES: usize = 1 << 20;
 /// The memo of a new file that is smaller than this is written only when the node stops. Thousands may come each second.
@@ -120,7 +120,9 @@ impl Memos {
     /// Whether an object may be saved as a delta of this memo's.
     pub(super) fn may_rest_on(&self, memo: &Memo, subject: &Subject) -> bool {
         let roster = self.roster.get();
-        let may_be_lost = memo.losses != self.losses();
+        // What is set aside is behind the cursor, and yet not replicated.
+        let has_strays = self.outboxes.total(|outbox| outbox.aside().strays) > 0;
+        let may_be_lost = memo.losses != self.losses() || has_strays;
         let is_hidden =
             roster.is_base_retracted(self.me, memo.latest()) || self.retracted_base(memo, &roster).is_some();
         let may_be_an_old_card = self.outboxes.normal().with_trail(|trail| trail.has_news());
