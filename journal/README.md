@@ -15,6 +15,9 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [Batch and page](batch-and-page.md) | What one signature covers, and when it is made |
 | [A batch with a head](batch-head.md) | Proving a place in a log without the batch, and room for what comes next |
 | [Logs of losses](logs-of-losses.md) | A loss as a signed batch, health as one register, and a write-off as a deed |
+| [Packing binary records](binary-records.md) | TOB files and miniSEED as numbers |
+| [Rewraps under shares](rewraps-under-shares.md) | Asking fellow holders, in the place of one tree of all rewraps |
+| [A rescue from several folders](rescue-from-several.md) | Merging folders, and saying what none of them has |
 | [One protocol](one-protocol.md) | Why older programs are no longer served, and how a version can grow |
 | [Batch size](batch-size.md) | When to cut a batch |
 | [The first three copies](first-three-copies.md) | Who sends what to whom, before the receipts |
@@ -28,6 +31,7 @@ before any of this is in [RESEARCH.md](../docs/RESEARCH.md). [The bugs](#the-bug
 | [The last resort](last-resort.md) | When a gateway publishes on one archive's roster |
 | [Transport](transport.md) | TCP and TLS 1.3 with raw keys and a window of our own on radios, and not QUIC |
 | [A log for each priority](priorities.md) | Readings before photographs, with order still proved, and a reserve of the budget |
+| [What a lone row costs the radio](lone-row.md) | A batch that follows the last, and two signatures for three receipts |
 | [Radio bytes](radio-bytes.md) | Every byte of an empty sync, and the packets that an upload can do without |
 | [Announcements and roll calls](announcements.md) | How a quorum learns of a write, and how two books are compared |
 | [Handing the list of archives over](lists.md) | Who may vote, what a removed admin can do, and the first list |

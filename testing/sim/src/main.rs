@@ -51,6 +51,9 @@ struct Args {
     /// Also have gateways give each object a priority at random.
     #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
     priorities: bool,
+    /// Play the usual faults among 7 to 14 archives.
+    #[arg(long, conflicts_with_all = ["erasure", "theft", "eclipse", "siege", "cards", "mishaps", "tricks", "quorums", "reads"])]
+    crowd: bool,
     /// Instead, replay this one seed and tell its story.
     #[arg(long)]
     replay: Option<u64>,
@@ -76,6 +79,8 @@ impl Args {
             blindmesh_sim::run_reads(seed, verbose)
         } else if self.priorities {
             blindmesh_sim::run_priorities(seed, verbose)
+        } else if self.crowd {
+            blindmesh_sim::run_crowd(seed, verbose)
         } else if self.cards {
             blindmesh_sim::run_cards(seed, verbose)
         } else {

@@ -13,6 +13,7 @@ mod pins;
 mod priorities;
 mod proof;
 mod reported;
+mod rescues;
 mod slow_links;
 mod superseded;
 mod times;

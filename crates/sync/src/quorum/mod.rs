@@ -3,7 +3,7 @@
 //! - `rule` is the arithmetic, and `lists` says which lists of archives it applies to. `succession` and `hand_over` change those,
 //!   and `absence` tells when they should be. An `inquiry` is a read of the roster for a gateway that has just started.
 //! - An `announcement` says that three archives hold a run. `pledge` makes them, and `sweep` finds what was left out.
-//! - The `book` keeps them, and `book_file` stores that. With the lists, they are a node's `knowledge`.
+//! - The `book` keeps them, `links` keeps that short, and `book_file` stores it. With the lists, they are a node's `knowledge`.
 //! - A roll `call` asks the archives what they know, or has them store what we do. It has a `line` to each, counts their
 //!   `rounds`, and ends in a `roll`. `respond` is the archives' side.
 //! - An archive calls the roll to `catch_up` after a start, and to `confirm` to a publisher that its runs are announced.
@@ -19,6 +19,7 @@ mod hand_over;
 mod inquiry;
 mod knowledge;
 mod line;
+mod links;
 mod lists;
 mod pledge;
 mod respond;
@@ -39,6 +40,7 @@ pub(crate) use self::absence::Absences;
 use self::announcement::{Announcement, Verified};
 pub(crate) use self::book::Book;
 use self::book_file::Saved;
+pub use self::book_file::announced_in;
 use self::call::{Call, verify_all};
 use self::catch_up::CatchUp;
 pub use self::confirm::Awaited;
@@ -46,6 +48,7 @@ use self::confirm::Confirmations;
 pub(crate) use self::hand_over::{HandOver, Outlook, at_best};
 pub(crate) use self::inquiry::Inquiries;
 pub(crate) use self::knowledge::Knowledge;
+use self::links::Links;
 pub(crate) use self::lists::LiveLists;
 use self::pledge::{Pledging, Wish};
 use self::respond::Responses;
@@ -61,7 +64,7 @@ use crate::limits::QUERY_TIMEOUT;
 use crate::news::News;
 use crate::peers::{Dialler, Peer};
 use crate::refusal::Handled;
-use crate::wire::{self, Passes, Piece, Pledge};
+use crate::wire::{self, Piece, Pledge};
 use crate::{ConnId, Nonce, Refusal};
 
 /// Announcements and roll calls, on an archive or a laptop. A gateway has neither.
@@ -71,8 +74,9 @@ pub(crate) struct RollCalls {
     calls: BTreeMap<CallId, Call>,
     // The rest is only an archive's.
     responses: Responses,
-    pledging: Pledging,
+    pub pledging: Pledging,
     sweep: Sweep,
+    links: Links,
     catch_up: CatchUp,
     confirmations: Confirmations,
 }
@@ -84,7 +88,6 @@ pub(crate) struct View<'a> {
     pub dialler: &'a Dialler,
     /// Whether the disk has the whole roster.
     pub is_roster_stored: bool,
-    pub line_bytes_per_s: u64,
 }
 
 /// The outcome of a job. Announcements are `None` if any signature was false.
@@ -153,7 +156,7 @@ impl RollCalls {
 
     pub fn on_new_archive(&mut self, cx: &mut Cx, archive: MachineId) {
         if cx.role == Role::Archive {
-            self.catch_up.on_new_archive(archive);
+            self.catch_up.on_new_archive(cx, &self.knowledge.book, archive);
             self.sweep.on_new_archive(cx);
         }
     }
@@ -171,6 +174,7 @@ impl RollCalls {
         if cx.role == Role::Archive {
             self.responses.expire(cx);
             self.sweep.keep_house(cx, view, &mut self.knowledge, &mut self.pledging);
+            self.links.keep_house(cx, view, &mut self.knowledge);
         }
     }
 
@@ -194,7 +198,7 @@ impl RollCalls {
         match finished {
             Finished::Saved(saved) => self.knowledge.on_saved(cx, saved),
             Finished::Made(made) => {
-                self.knowledge.add(cx, made.ok_or(Refusal::BadStatement)?);
+                self.knowledge.add_fresh(cx, made.ok_or(Refusal::BadStatement)?);
                 if self.confirmations.is_checking() {
                     cx.wake_by(cx.now);
                 }
@@ -265,7 +269,7 @@ impl RollCalls {
         if let Some(id) = self.catch_up.next_read(cx) {
             self.begin_as(cx, (id, Caller::CatchUp), (Aim::Quorum(Purpose::Read), Scope::All), None);
         }
-        if let Some(archive) = self.catch_up.next_comparison(cx, view) {
+        if let Some(archive) = self.catch_up.next_comparison(cx, view, &self.knowledge.book) {
             let id = CallId(cx.next_number());
             self.begin_as(
                 cx,
@@ -355,18 +359,17 @@ impl RollCalls {
         }
     }
 
-    pub fn on_want_pledge(&mut self, cx: &mut Cx, view: View, conn: ConnId, batch: BatchRef, passes: Passes) {
-        self.pledging.on_want_pledge(cx, view, conn, batch, passes);
-    }
-
     pub fn on_pledged(
         &mut self,
         cx: &mut Cx,
-        conn: ConnId,
+        archive: Peer,
         batch: BatchRef,
-        pledge: Option<Pledge>,
+        answer: Option<Pledge>,
     ) -> Handled {
-        self.pledging.on_pledged(cx, conn, batch, pledge)
+        if let Some(pledge) = answer {
+            self.links.on_pledged(cx, &mut self.knowledge, archive, batch, pledge);
+        }
+        self.pledging.on_pledged(cx, archive.conn, batch, answer)
     }
 
     pub fn on_await(&mut self, cx: &mut Cx, view: View, publisher: Peer, runs: Vec<Run>) -> Handled {

@@ -2,11 +2,13 @@
 
 mod crawls;
 mod newest;
+mod parking;
 mod priorities;
 mod receipts;
 mod referrals;
 mod sessions;
 mod shifts;
+mod standbys;
 mod strays;
 mod witnesses;
 
