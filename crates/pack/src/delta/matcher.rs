@@ -134,7 +134,6 @@ fn only_repeats(block: &[u8]) -> bool {
 }
 
 fn slots(weak: u32, table_len: usize) -> Range<usize> {
-    #[expect(clippy::cast_possible_truncation, reason = "it is less than the table's length")]
     let first = ((u64::from(weak.wrapping_mul(0x85eb_ca6b)) * (table_len - PROBES) as u64) >> 32) as usize;
     first..first + PROBES
 }
