@@ -10,7 +10,7 @@ use crate::membership::Share;
 use crate::query::Asker;
 use crate::quorum::{CallId, Caller, Roll};
 use crate::statement::VerifiedReceipt;
-use crate::transfer::Stored;
+use crate::transfer::{Outline, Stored};
 use crate::wire::{Query, Reply};
 use crate::{ConnId, Nonce, Now};
 
@@ -24,6 +24,8 @@ pub(crate) enum News {
     Penalise(ConnId),
     /// An archive is late, and any that has been silent since this time may have failed with it.
     CheckArchives(Now),
+    /// An archive that owes us something has been silent for a while.
+    CheckArchive(ConnId),
     /// The connection's frames are to wait for a check.
     Hold(ConnId),
     // From membership.
@@ -67,7 +69,8 @@ pub(crate) enum News {
     Push {
         conn: ConnId,
         batch: BatchRef,
-        size: u64,
+        outline: Outline,
+        since: Now,
     },
     /// A partner need no longer be sent it.
     Unpush {

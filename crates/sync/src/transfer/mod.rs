@@ -3,14 +3,16 @@
 //! The batch comes last, because it holds the page, and a page must follow its bodies. Until then the
 //! bytes are unverified, and wait in memory or in a spool file.
 //!
-//! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `send` reads
-//! parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
+//! `receive`, `staging` and `spooler` take the bytes in, and `accept` checks and stores them. `push` puts first copies
+//! in a `queue`, and `send` reads parcels out of the store. `forward` passes on what is still arriving, and `duplicates` turns away what is
 //! arriving already. `parking` keeps bodies whose batches have to wait.
 
 mod accept;
 mod duplicates;
 mod forward;
 mod parking;
+mod push;
+mod queue;
 mod receive;
 mod send;
 mod spooler;
@@ -21,10 +23,11 @@ mod tests;
 use std::collections::BTreeMap;
 
 pub(crate) use self::duplicates::LEAST_BYTES_PER_S;
+pub(crate) use self::push::Outline;
 pub(crate) use self::send::UNASKED_BYTES;
 use accept::Arrival;
 pub(crate) use accept::{Hashed, Stored, VerifiedParcel};
-use blindmesh_seal::{Batch, LARGE_OBJECT_BYTES};
+use blindmesh_seal::{Batch, BatchRef, LARGE_OBJECT_BYTES};
 use blindmesh_store::Bodies;
 use receive::Inbound;
 use send::Outbound;
@@ -48,20 +51,38 @@ pub(crate) struct Transfer {
     spooler: Spooler,
     /// Parcels that cannot be stored until the disk has been read, and how long they may wait.
     cold: Vec<(Arrival, Bodies, Now)>,
+    /// The same for batches that partners have pulled.
+    cold_pulls: BTreeMap<(ConnId, BatchRef), Now>,
     /// The size of the last upload that there was no room for, and when it was offered.
     turned_away: Option<(u64, Now)>,
+    /// All that publishers have ever uploaded.
+    uploaded_bytes: u64,
+    /// First copies fill our line, so nothing is forwarded.
+    is_crowded: bool,
 }
 
 impl Transfer {
     /// `store` is asked which large objects had begun to arrive before the restart.
     pub fn new(store: &blindmesh_store::Store) -> Self {
-        let (inbound, outbound, spooler, cold, turned_away) = Default::default();
-        Self { inbound, outbound, staging: Staging::new(store.spools()), spooler, cold, turned_away }
+        let (inbound, outbound, spooler, cold, cold_pulls, turned_away, uploaded_bytes, is_crowded) =
+            Default::default();
+        Self {
+            inbound,
+            outbound,
+            staging: Staging::new(store.spools()),
+            spooler,
+            cold,
+            cold_pulls,
+            turned_away,
+            uploaded_bytes,
+            is_crowded,
+        }
     }
 
     /// Goes on with whatever was waiting for the disk.
     pub fn on_warmed(&mut self, cx: &mut Cx) {
         self.store_cold_parcels(cx);
+        self.serve_cold_pulls(cx);
         self.retry(cx);
     }
 
