@@ -58,6 +58,9 @@ pub struct Draft {
     pub items: Vec<OwnedItem>,
     /// An access record for each.
     pub records: Vec<AccessRecord>,
+    /// Those that are deltas of objects which were not replicated yet, each with the first position of its outbox that
+    /// it rests on. It is not signed.
+    pub awaits: Vec<(ObjectId, u64)>,
     /// Their era, which the publisher settles just before it signs.
     pub era: Era,
     /// See [`Batch::outbox_start`]. It is no greater than `first`.
@@ -75,6 +78,7 @@ impl Draft {
     pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
         let (items, records, era, outbox_start, is_before_lives, priority, lead) = Default::default();
         Self {
+            awaits: Vec::new(),
             first,
             capsule,
             first_link,

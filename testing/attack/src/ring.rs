@@ -178,7 +178,7 @@ impl Ring {
         } else {
             SavedBody::Small(ciphertext.into())
         };
-        let saved = Saved { item: sealed.item, link, record, body };
+        let saved = Saved { item: sealed.item, link, record, body, awaits: None };
         self.outboxes[&who].save(chain.capsule(), &[saved]).unwrap();
         self.engine(who).saved(now);
         id
