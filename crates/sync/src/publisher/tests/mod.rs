@@ -97,7 +97,7 @@ impl Gateway {
         } else {
             SavedBody::Small(ciphertext.into())
         };
-        Saved { item: sealed.item, link, record, body }
+        Saved { item: sealed.item, link, record, body, awaits: None }
     }
 
     fn save(&mut self, size: usize) -> ObjectId {
