@@ -24,6 +24,7 @@ mod reads;
 mod refills;
 #[cfg(test)]
 mod scenes;
+mod shares;
 #[cfg(test)]
 mod slow_meshes;
 #[cfg(test)]
@@ -43,6 +44,7 @@ pub use mishaps::run_mishaps;
 pub use multitude::run_multitude;
 pub use quorums::run_quorums;
 pub use reads::run_reads;
+pub use shares::{run_reads_of_shares, run_shares};
 pub use theft::{run_eclipse, run_siege, run_theft};
 pub use tricks::run_tricks;
 use world::World;

@@ -20,6 +20,7 @@ fn shares(copies: usize, archives: usize, describe: impl Fn(usize, &mut Archive)
             seed: Seed::of(id),
             site: None,
             offer,
+            listens: true,
             is_seasoned: true,
             counts: true,
             is_full: false,
@@ -115,4 +116,28 @@ fn all_archives_are_keepers_until_an_admin_sets_a_number() {
     assert_eq!(keepers(&kit), ARCHIVES.len());
     kit.set_copies(3);
     assert_eq!(keepers(&kit), 3);
+}
+
+#[test]
+fn in_a_national_mesh_a_dark_third_leaves_next_to_nothing_unreadable_and_a_dark_site_nothing() {
+    let shares = shares(6, 120, |n, it| {
+        let room = match n {
+            ..20 => 120 * TB,
+            20..60 => 24 * TB,
+            60.. => 8 * TB,
+        };
+        it.offer = Offer { room: NonZeroU64::new(room), is_fast: n < 20, sleeps: false };
+        it.site = Some(format!("site-{}", n % 5));
+    });
+    let all = all_keepers(&shares);
+    assert!(all.iter().all(|keepers| (0..5).all(|site| places(keepers, |n| n % 5 != site) >= 4)));
+    let (thirds, mut unreadable) = (1000, 0);
+    for third in 0..thirds {
+        let mut archives = Vec::from_iter(0..120);
+        archives.sort_by_cached_key(|n| *blake3::hash(format!("{third} {n}").as_bytes()).as_bytes());
+        unreadable += all.iter().filter(|keepers| keepers.iter().all(|n| archives[..40].contains(n))).count();
+    }
+    let percent = 100.0 * unreadable as f64 / (thirds * all.len()) as f64;
+    println!("{percent:.3}% of the producers have all their keepers in a third that is dark");
+    assert!(percent < 0.15);
 }
