@@ -60,3 +60,19 @@ fn an_announced_write_that_no_folder_has_is_named() -> Result<()> {
     assert!(code == 0 && files["level"] == "newer", "{code}: {said}");
     Ok(())
 }
+
+#[test]
+fn a_second_folder_excuses_neither_a_lost_roster_nor_a_folder_that_is_no_archives() -> Result<()> {
+    let fleet = mesh()?;
+    fleet["gateway-0"].put_replicated("level", b"1.42")?;
+    stop_archives(&fleet);
+    assert_eq!(rescue_with_second(&fleet)?.0, 0);
+    assert_eq!(rescue(&fleet, &["--from", fleet["gateway-0"].dir().to_str().unwrap()])?.0, UNHEALTHY);
+    for path in files_under(&fleet["archive-0"].data_dir()) {
+        if path.file_name().unwrap().to_string_lossy().starts_with("roster") {
+            fs::write(path, b"cut")?;
+        }
+    }
+    assert_eq!(rescue_with_second(&fleet)?.0, UNHEALTHY);
+    Ok(())
+}

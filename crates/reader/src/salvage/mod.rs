@@ -311,7 +311,9 @@ impl Salvage {
                 }
                 Ok::<_, Error>(())
             })?;
-            unreadable.push(damaged + forged + lost_small_files(&**disk, has_any));
+            unreadable.push(damaged + forged);
+// No other folder can show that its roster is as new as this one's was.
+chains.damaged += lost_small_files(&**disk, has_any);
             *has_batches |= has_any;
         }
         writer.add(page, None)?;

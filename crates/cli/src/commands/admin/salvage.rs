@@ -117,7 +117,7 @@ impl Read {
         doubts.iter().try_for_each(remark)?;
         let is_short = doubts.any_lack() || why_skipped.is_some() || has_rot;
         // A missing folder lists as an empty one, and only an archive is meant to have everything.
-        let is_others = folders.iter().all(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
+        let is_others = folders.iter().any(|folder| folder.role().is_ok_and(|role| role != Role::Archive));
         if failed == 0 && !is_short && (is_others || salvage.is_empty()) {
             let what = if is_others {
                 "is not an archive's, so files may be missing:"
@@ -125,7 +125,7 @@ impl Read {
                 "has no data: see that its disk is mounted, or"
             };
             return Err(Failure {
-                message: format!("this folder {what} try an archive's that has it"),
+                message: format!("{} {what} try an archive's that has it", if folders.len() > 1 { "one of these folders" } else { "this folder" }),
                 is_lack: true,
             }
             .into());
