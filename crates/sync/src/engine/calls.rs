@@ -17,7 +17,7 @@ const WAITS: usize = 64;
 const RETRY: Duration = Duration::from_millis(500);
 
 /// The waits for announcements whose objects are not all replicated yet, each with the position after those.
-pub(super) type Waits = VecDeque<(SyncId, Option<u64>)>;
+pub(super) type Waits = VecDeque<(SyncId, Option<Vec<u64>>)>;
 
 /// What an archive's `sync` waits for. One read is under way at a time, however many wait.
 #[derive(Default)]
@@ -64,17 +64,17 @@ impl Engine {
         if self.waits.len() >= WAITS {
             self.waits.remove(1);
         }
-        let saved_end = self.side.with_publisher(|it| it.saved_end(cx!(self)));
-        self.waits.push_back((id, saved_end));
+        let saved_ends = self.side.with_publisher(|it| it.saved_ends(cx!(self)));
+        self.waits.push_back((id, saved_ends));
         self.out.wake_by(now);
         id
     }
 
     pub(super) fn tick_waits(&mut self) {
-        while let Some((wait, saved_end)) = self.waits.front_mut() {
+        while let Some((wait, saved_ends)) = self.waits.front_mut() {
             if let Side::Gateway { publisher } | Side::Analyst { publisher, .. } = &mut self.side {
-                *saved_end = saved_end.or_else(|| publisher.saved_end(cx!(self)));
-                if saved_end.and_then(|end| publisher.landed_through(cx!(self), end)).is_none() {
+                *saved_ends = saved_ends.take().or_else(|| publisher.saved_ends(cx!(self)));
+                if saved_ends.as_ref().and_then(|ends| publisher.landed_through(cx!(self), ends)).is_none() {
                     return;
                 }
                 publisher.await_announced(cx!(self), *wait);

@@ -36,8 +36,8 @@ pub(super) struct Announcing {
 struct Unconfirmed {
     /// Each with a number that stands for the three archives that hold all of it. The oldest come first.
     #[n(0)] runs: Vec<(Run, u32)>,
-    /// The last batch that had landed when this was saved.
-    #[n(1)] landed: Option<BatchId>,
+    /// The last batch of each log that had landed when this was saved.
+    #[cbor(n(2), default)] landed: Vec<BatchId>,
 }
 
 struct Asked {
@@ -55,15 +55,16 @@ impl Announcing {
             // A range that has overtaken a backlog names a batch that is only planned. Our store has what was replicated.
             let kept = cx.store.at(Shelf::Listed, cx.me(), position.saturating_sub(1)).unwrap_or_default();
             let is_replicated = |tip| kept.iter().any(|batch| batch.id == tip && batch.end() == position);
-            if let Some(tip) = prev.filter(|&tip| Some(tip) != self.unconfirmed.landed && is_replicated(tip))
+            if let Some(tip) =
+                prev.filter(|&tip| !self.unconfirmed.landed.contains(&tip) && is_replicated(tip))
             {
                 self.unconfirmed.add(Run { start: position - 1, end: position, base: None, tip }, 0);
             }
         }
     }
 
-    pub fn save(&mut self, cx: &mut Cx, landed: OutboxCursor) {
-        self.unconfirmed.landed = landed.prev;
+    pub fn save(&mut self, cx: &mut Cx, landed: Vec<BatchId>) {
+        self.unconfirmed.landed = landed;
         cx.save_state_if_changed(FILE, &self.unconfirmed);
     }
 
@@ -164,7 +165,7 @@ impl Publisher {
         if signatures.len() > COPIES {
             return Err(Refusal::TooMuch);
         }
-        let (landed, announcing) = (self.flights.landed().cursor(), self.flights.announcing_mut());
+        let (landed, announcing) = (self.flights.last_landed(), self.flights.announcing_mut());
         let Some(asked) = announcing.asked.as_ref().filter(|asked| asked.conn == conn) else { return Ok(()) };
         let awaited = Awaited::of(cx.me(), &asked.runs);
         if awaited.prefix() != prefix {

@@ -205,9 +205,9 @@ impl Publisher {
         self.tend_standby(cx);
         if let Some(wanted) = self.wanted_archive(cx, has_work) {
             // Home is worth waiting for if it has the start of a large object.
-            let is_worth_a_race = has_work && self.outbox().pending_bytes() >= WORTH_A_RACE_BYTES;
+            let is_worth_a_race = has_work && self.flights.pending_bytes() >= WORTH_A_RACE_BYTES;
             self.route.set_wants_two(is_worth_a_race && !self.flights.has_half_sent_object());
-            self.route.dial(cx, wanted, self.outbox().pending_bytes());
+            self.route.dial(cx, wanted, self.flights.pending_bytes());
         }
     }
 
