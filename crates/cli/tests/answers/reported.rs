@@ -691,3 +691,19 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     assert_counts(&["get", "gateway-0/level"], "2 objects of gateway-0 are")?;
     Ok(())
 }
+
+#[test]
+fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 1, 7, 1)?;
+    let (gateway, far_side) = (&fleet["gateway-0"], || fleet.of(Role::Archive).skip(3));
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.stop();
+    far_side().for_each(|archive| _ = archive.stop());
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, UNHEALTHY]);
+    far_side().try_for_each(Node::start)?;
+    wait_until("the announcement", || Ok(exit_code(gateway, &["sync"])? == 0))?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
+    Ok(())
+}

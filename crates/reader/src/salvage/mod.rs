@@ -312,8 +312,8 @@ impl Salvage {
                 Ok::<_, Error>(())
             })?;
             unreadable.push(damaged + forged);
-// No other folder can show that its roster is as new as this one's was.
-chains.damaged += lost_small_files(&**disk, has_any);
+            // No other folder can show that its roster is as new as this one's was.
+            chains.damaged += lost_small_files(&**disk, has_any);
             *has_batches |= has_any;
         }
         writer.add(page, None)?;

@@ -125,7 +125,10 @@ impl Read {
                 "has no data: see that its disk is mounted, or"
             };
             return Err(Failure {
-                message: format!("{} {what} try an archive's that has it", if folders.len() > 1 { "one of these folders" } else { "this folder" }),
+                message: format!(
+                    "{} {what} try an archive's that has it",
+                    if folders.len() > 1 { "one of these folders" } else { "this folder" }
+                ),
                 is_lack: true,
             }
             .into());
