@@ -702,7 +702,7 @@ fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()
     lose(gateway, "rating.txt")?;
     assert_eq!(exit_code(gateway, &["sync"])?, 1);
     assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, UNHEALTHY]);
-    far_side().try_for_each(Node::start)?;
+    far_side().try_for_each(|archive| archive.start())?;
     wait_until("the announcement", || Ok(exit_code(gateway, &["sync"])? == 0))?;
     assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
     Ok(())
