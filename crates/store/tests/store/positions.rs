@@ -84,7 +84,9 @@ impl Gateway for PlacesAtSaving {
             label_version: Default::default(),
         };
         let (record, body) = (AccessRecord::from_bytes([0; 32]), SavedBody::Small(object.into()));
-        self.outbox().save(&producer.capsule, &[Saved { item, link: 0, record, body }]).unwrap();
+        self.outbox()
+            .save(&producer.capsule, &[Saved { item, link: 0, record, body, awaits: None }])
+            .unwrap();
     }
 
     fn publish(&mut self, archive: &mut Archive) {
