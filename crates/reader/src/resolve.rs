@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, name_before_aside};
+use blindmesh_seal::{Displaces, Dot, ONE_OUTBOX, ObjectId, Priority, name_before_aside};
 
 use crate::catalog::{Object, Snapshot};
 use crate::conflict::Rivals;
@@ -80,6 +80,7 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
     let (mut objects_seen, mut later_lapse, mut stand_in) = (0, None, None);
     // A log that is retracted does not give its name back: the file before it has one of its own.
     let mut retracted_log = None;
+    let mut undermined = None;
     snapshot.versions(name, |object| {
         objects_seen += 1;
         let is_earlier_file = retracted_log.is_some() && retracted_log != object.file_id();
@@ -90,6 +91,9 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
             return Ok(true);
         }
         if visibility.is_retracted(&object) {
+            if retracted_files.is_empty() {
+                undermined = visibility.undermined(&object);
+            }
             if later_lapse.is_none() {
                 later_lapse = visibility.lapse(&object);
             }
@@ -107,6 +111,11 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
         }
         Ok(true)
     })?;
+    // No admin has asked that the name should go, so it stays listed, with what is wrong with it.
+    if let (None, Some(flaw @ Flaw::RestsOnRetracted { delta, .. })) = (&shown, &undermined) {
+        let flaws = vec![flaw.clone()];
+        return version(name, *delta, files)?.try_map(|it| Ok(Choice { flaws, which: Which::Latest, ..it }));
+    }
     let Some(mut last) = shown else {
         let is_hidden = has_suspect || !retracted_files.is_empty();
         return Ok(if is_hidden { Resolved::Hidden { is_suspect: has_suspect } } else { Resolved::Absent });
@@ -118,7 +127,7 @@ fn latest_shown<'a>(name: &str, files: Files<'a>) -> Result<Resolved<Choice<'a>>
     if files.has_left_name(&last)? {
         return Ok(if has_suspect { Resolved::Hidden { is_suspect: true } } else { Resolved::Absent });
     }
-    let mut flaws = Vec::from_iter(later_lapse);
+    let mut flaws = Vec::from_iter(later_lapse.into_iter().chain(undermined));
     if has_suspect || (Rivals { latest: &last, is_alone, snapshot, visibility }).has_suspect_rival()? {
         flaws.push(Flaw::LaterSuspect);
     }
@@ -197,9 +206,10 @@ impl<'a> Choice<'a> {
         let Parts { last, snapshot, visibility, .. } = &self.parts;
         let (mut finished, mut later) = (None, vec![last.clone()]);
         each_version(&last.key.name, snapshot, visibility, |other| {
-            if other.key != last.key && !other.is_unfinished() && !visibility.is_hidden(&other) {
+            let is_unfinished = other.is_unfinished() || other.bases.missing().is_some();
+            if other.key != last.key && !is_unfinished && !visibility.is_hidden(&other) {
                 finished = Some(other);
-            } else if other.is_unfinished() {
+            } else if is_unfinished {
                 later.push(other);
             }
             Ok(finished.is_none())
@@ -223,6 +233,9 @@ impl<'a> Choice<'a> {
     /// A gap counts only once its producer is out. Until then it is backlog, and the newest rows are wanted.
     fn yields_to(&self) -> Result<Option<u64>> {
         let Parts { last, visibility, .. } = &self.parts;
+        if last.bases.missing().is_some() {
+            return Ok(Some(0));
+        }
         if visibility.roster.member(last.producer()).is_none()
             && let Some(gap) = self.parts.layout()?.gaps().last()
         {
@@ -286,7 +299,7 @@ impl<'a> Choice<'a> {
         for doubt in known.about(&last.key.name) {
             doubts.extend(match doubt {
                 Doubt::Absent(absent)
-                    if absent.precedes((last.producer(), last.position()))
+                    if absent.precedes(last, |end| self.is_after_other_log(end))?
                         || self.is_proved_later_than(&absent)? =>
                 {
                     let is_ruled_out = self.follows(&absent)?;
@@ -310,15 +323,30 @@ impl<'a> Choice<'a> {
         let dots = Vec::from_iter(last.dot.iter().chain(last.details.unsent_dots.iter().flatten()).copied());
         let past = history.past_of(dots.iter().copied(), Follow::All);
         let reaches = |dot: Dot| history.reaches(&past, dot) || dots.iter().any(|it| it.includes(dot));
-        Ok(named.iter().all(|named| {
+        for named in named {
             let lost = named.object;
-            let is_behind = lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX);
+            let is_behind = if Priority::at(lost.position) == Priority::at(last.position()) {
+                lost.position.checked_sub(last.position()).is_some_and(|by| by < ONE_OUTBOX)
+            } else {
+                !lost.is_exact && !self.is_after_other_log(lost.position + 1)?
+            };
             // A disk that cannot tell which life had saved the object names a later one.
             let leads_to_it = |dot| history.covers(&history.past_of([lost.after], Follow::Own), dot);
             let itself = Dot { end: lost.after.end.saturating_add(1), ..lost.after };
-            let is_on_its_disk = || reaches(itself) || last.dot.is_some_and(leads_to_it);
-            named.news.iter().any(|&news| reaches(news)) || !is_behind && is_on_its_disk()
-        }))
+            let is_on_its_disk = || reaches(itself) || !lost.is_exact && last.dot.is_some_and(leads_to_it);
+            let has_heard = named.news.iter().any(|&news| reaches(news));
+            if !has_heard && (is_behind || !is_on_its_disk()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether ordinals show that its disk saved it after all that another log has before `end`.
+    fn is_after_other_log(&self, end: u64) -> Result<bool> {
+        let Parts { last, snapshot, .. } = &self.parts;
+        let after = snapshot.ordinal_after(last.producer(), end)?;
+        Ok(after.and_then(|after| last.ordinal().checked_sub(after)).is_some_and(|by| by < ONE_OUTBOX))
     }
 
     /// Positions say nothing across forks and disks, but lives do. What a hole held was saved before the batch that

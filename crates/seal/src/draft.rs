@@ -58,6 +58,9 @@ pub struct Draft {
     pub items: Vec<OwnedItem>,
     /// An access record for each.
     pub records: Vec<AccessRecord>,
+    /// Those that are deltas of objects which were not replicated yet, each with the first position of its outbox that
+    /// it rests on. It is not signed.
+    pub awaits: Vec<(ObjectId, u64)>,
     /// Their era, which the publisher settles just before it signs.
     pub era: Era,
     /// See [`Batch::outbox_start`]. It is no greater than `first`.
@@ -75,6 +78,7 @@ impl Draft {
     pub fn new(first: u64, capsule: CapsuleId, first_link: u32) -> Self {
         let (items, records, era, outbox_start, is_before_lives, priority, lead) = Default::default();
         Self {
+            awaits: Vec::new(),
             first,
             capsule,
             first_link,
@@ -118,7 +122,7 @@ impl Draft {
     ) -> (Vec<u8>, BatchId) {
         let items_len: usize = self.items.iter().map(OwnedItem::batch_bytes).sum();
         let mut out = Vec::with_capacity(BATCH_OVERHEAD_BYTES + items_len);
-        self.put_head_fields(&mut out, producer, prev, cover.is_some());
+        self.put_head_fields(&mut out, producer, prev, self.items.len(), cover.is_some());
         let contents_at = out.len();
         self.put_contents(&mut out, cover);
         let (head_fields, contents) = out.split_at(contents_at);
@@ -126,11 +130,21 @@ impl Draft {
         (out, id)
     }
 
+    /// What comes before the items, in a batch of `count` objects with no cover. The draft must have none.
+    pub(crate) fn plain_header(&self, producer: MachineId, prev: BatchId, count: usize) -> Vec<u8> {
+        assert!(self.items.is_empty());
+        let mut out = Vec::new();
+        self.put_head_fields(&mut out, producer, Some(prev), count, false);
+        self.put_contents(&mut out, None);
+        out
+    }
+
     fn put_head_fields(
         &self,
         out: &mut Vec<u8>,
         producer: MachineId,
         prev: Option<BatchId>,
+        count: usize,
         has_cover: bool,
     ) {
         let has_old_labels = self.items.iter().any(|item| item.label_version == LabelVersion::One);
@@ -147,7 +161,7 @@ impl Draft {
         put_varint(out, flags);
         out.extend_from_slice(producer.as_bytes());
         out.extend_from_slice(&self.first.to_le_bytes());
-        put_u16(out, self.items.len());
+        put_u16(out, count);
         out.extend(prev.iter().flat_map(BatchId::as_bytes));
         self.era.put(out);
         if let Some(start) = self.outbox_start {

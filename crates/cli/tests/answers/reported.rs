@@ -309,7 +309,7 @@ fn stopped_with_a_backlog() -> Result<Fleet> {
     fs::write(gateway.dir().join("config.toml"), "disk-budget = '50kB'")?;
     gateway.start()?;
     gateway.put_replicated("rating.txt", b"older")?;
-    gateway.put_replicated("photo", &noise_bytes(0, 70_000))?;
+    gateway.put_replicated("photo", &noise_bytes(0, 60_000))?;
     gateway.put_replicated("second", b"2")?;
     fleet.of(Role::Archive).for_each(|archive| _ = archive.stop());
     gateway.put("third", b"3")?;
@@ -689,5 +689,21 @@ fn what_only_dark_archives_hold_is_not_called_lost_for_an_earlier_loss() -> Resu
     attempt(gateway, &["sync", "--timeout", "2s"])?;
     wait_for_alert(&east[0], "gateway_saved_lost")?;
     assert_counts(&["get", "gateway-0/level"], "2 objects of gateway-0 are")?;
+    Ok(())
+}
+
+#[test]
+fn a_sync_succeeds_only_once_the_account_of_its_loss_is_announced() -> Result<()> {
+    let fleet = Fleet::running(BINARY, 1, 7, 1)?;
+    let (gateway, far_side) = (&fleet["gateway-0"], || fleet.of(Role::Archive).skip(3));
+    gateway.put_replicated("rating.txt", b"older")?;
+    gateway.stop();
+    far_side().for_each(|archive| _ = archive.stop());
+    lose(gateway, "rating.txt")?;
+    assert_eq!(exit_code(gateway, &["sync"])?, 1);
+    assert_eq!([exit_code(gateway, &["write-off"])?, exit_code(gateway, &["sync"])?], [0, UNHEALTHY]);
+    far_side().try_for_each(|archive| archive.start())?;
+    wait_until("the announcement", || Ok(exit_code(gateway, &["sync"])? == 0))?;
+    assert_eq!(exit_code(&fleet["analyst-0"], &GET)?, UNHEALTHY);
     Ok(())
 }

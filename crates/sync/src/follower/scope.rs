@@ -10,7 +10,7 @@ use blindmesh_roster::{Role, Roster, Tip};
 use blindmesh_seal::MachineId;
 use blindmesh_store::Shelf;
 
-use super::producers;
+use super::{is_partial, producers};
 use crate::cx::Cx;
 use crate::{Config, Keep};
 
@@ -24,6 +24,8 @@ pub(super) struct Scope {
     prefixes: Vec<String>,
     /// The producers that could have such names.
     producers: BTreeSet<MachineId>,
+    /// The producers of which an archive that keeps a share wants anything.
+    pub share: BTreeSet<MachineId>,
 }
 
 impl Scope {
@@ -46,6 +48,9 @@ impl Scope {
     }
 
     pub fn mirrors(&self, cx: &Cx, producer: MachineId) -> bool {
+        if is_partial(cx) {
+            return self.share.contains(&producer);
+        }
         // What we list of a machine that is out passes for suspect until we list the tips that its removal trusts.
         let lacks_trusted_tips = || {
             let listed = cx.store.runs(Shelf::Listed, producer);

@@ -36,8 +36,10 @@ pub(super) struct Announcing {
 struct Unconfirmed {
     /// Each with a number that stands for the three archives that hold all of it. The oldest come first.
     #[n(0)] runs: Vec<(Run, u32)>,
-    /// The last batch that had landed when this was saved.
-    #[n(1)] landed: Option<BatchId>,
+    /// The last batch of each log that had landed when this was saved.
+    #[cbor(n(2), default)] landed: Vec<BatchId>,
+    /// Whether an archive has failed to confirm them since the last was added.
+    #[cbor(n(3), default)] is_denied: bool,
 }
 
 struct Asked {
@@ -55,15 +57,16 @@ impl Announcing {
             // A range that has overtaken a backlog names a batch that is only planned. Our store has what was replicated.
             let kept = cx.store.at(Shelf::Listed, cx.me(), position.saturating_sub(1)).unwrap_or_default();
             let is_replicated = |tip| kept.iter().any(|batch| batch.id == tip && batch.end() == position);
-            if let Some(tip) = prev.filter(|&tip| Some(tip) != self.unconfirmed.landed && is_replicated(tip))
+            if let Some(tip) =
+                prev.filter(|&tip| !self.unconfirmed.landed.contains(&tip) && is_replicated(tip))
             {
                 self.unconfirmed.add(Run { start: position - 1, end: position, base: None, tip }, 0);
             }
         }
     }
 
-    pub fn save(&mut self, cx: &mut Cx, landed: OutboxCursor) {
-        self.unconfirmed.landed = landed.prev;
+    pub fn save(&mut self, cx: &mut Cx, landed: Vec<BatchId>) {
+        self.unconfirmed.landed = landed;
         cx.save_state_if_changed(FILE, &self.unconfirmed);
     }
 
@@ -72,9 +75,11 @@ impl Announcing {
         self.unconfirmed.add(run, holders.iter().fold(0, |mixed, &holder| mixed ^ key_prefix(holder)));
     }
 
-    /// The operator accepts that what no archive has any longer will never be announced.
+    /// The operator accepts that what no archive has any longer will never be announced. The account of a loss has
+    /// mostly just been sent, so that is given up only once an archive has failed to announce it.
     pub fn write_off(&mut self) {
-        self.unconfirmed.runs.clear();
+        let Unconfirmed { runs, is_denied, .. } = &mut self.unconfirmed;
+        runs.retain(|(run, _)| run.is_of_losses() && !*is_denied);
     }
 }
 
@@ -83,6 +88,7 @@ impl Unconfirmed {
     fn add(&mut self, run: Run, holders: u32) {
         if self.runs.iter().all(|(other, _)| other.tip != run.tip) {
             self.runs.push((run, holders));
+            self.is_denied = false;
         }
         while self.join(|ours, theirs| ours == theirs) {}
         // By the time that there are so many, the oldest have spread, and have long been announced.
@@ -164,7 +170,7 @@ impl Publisher {
         if signatures.len() > COPIES {
             return Err(Refusal::TooMuch);
         }
-        let (landed, announcing) = (self.flights.landed().cursor(), self.flights.announcing_mut());
+        let (landed, announcing) = (self.flights.last_landed(), self.flights.announcing_mut());
         let Some(asked) = announcing.asked.as_ref().filter(|asked| asked.conn == conn) else { return Ok(()) };
         let awaited = Awaited::of(cx.me(), &asked.runs);
         if awaited.prefix() != prefix {
@@ -188,6 +194,7 @@ impl Publisher {
     fn on_denied(&mut self, cx: &mut Cx) {
         let announcing = self.flights.announcing_mut();
         if let Some(asked) = announcing.asked.take() {
+            announcing.unconfirmed.is_denied = true;
             announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
             self.end_wait(cx, asked.wait, false);
         }

@@ -1,14 +1,18 @@
 //! What a publisher writes to its archive's connection: `Offer`, `Data`..., `Capsule`, `Batch`.
 //!
-//! It goes in short steps, each for the newest range that has anything to send. But the oldest range gets half of
-//! the bytes whenever it wants them, so that no stream of new objects starves the backlog.
+//! It goes in short steps, each for the most urgent log that has anything to send, and in that for the newest range.
+//! But the log's oldest range gets half of its bytes whenever it wants them, so that no stream of new objects starves the backlog.
 //!
 //! While a check of the roster holds pages back, bodies go on. A flight that lacks only its page is then *parked* at the
 //! archive (`transfer/parking.rs`), and the next takes its lane. Once pages may leave, those go before any further bodies.
 
-use super::cutter::Cutter;
+use blindmesh_seal::Priority;
+use blindmesh_store::CutBodies;
+
+use super::cutter::Cutters;
 use super::flight::{Flight, Stage};
 use super::flights::Flights;
+use super::ranges::SendRange;
 use super::route::Route;
 use super::session::Session;
 use crate::cx::Cx;
@@ -18,6 +22,8 @@ use crate::wire::{self, Keyed, Lane, Message};
 const RADIO_FRAME_BYTES: usize = 8 << 10;
 /// What a new connection carries in its first round trip, less room for a page and its capsule.
 const FIRST_FLIGHT_BYTES: u64 = 12 << 10;
+/// Bodies that are no longer than this go in one frame with their batch. They would never be resumed.
+const ENCLOSED_BYTES: u64 = 2 << 10;
 /// How far newer ranges may be ahead of their half.
 const LEAD_BYTES: u64 = 256 << 10;
 
@@ -25,7 +31,7 @@ const LEAD_BYTES: u64 = 256 << 10;
 pub(super) struct Upload<'a> {
     pub session: &'a mut Session,
     pub flights: &'a mut Flights,
-    pub cutter: &'a mut Cutter,
+    pub cutter: &'a mut Cutters,
     pub route: &'a mut Route,
     pub out: &'a mut Vec<u8>,
 }
@@ -44,8 +50,8 @@ impl Upload<'_> {
             let lane = self.flights.get_mut(index).lane;
             return self.advance(cx, index, lane);
         }
-        self.cutter.look_ahead(cx, self.flights);
-        for range in self.urgent_range().into_iter().chain((0..self.flights.ranges().all().len()).rev()) {
+        self.cutter.active(self.flights).for_each(|cutter| cutter.look_ahead(cx, self.flights));
+        for (log, range) in self.turns() {
             if self.is_held_for_newest(range) {
                 return;
             }
@@ -55,9 +61,9 @@ impl Upload<'_> {
                 self.flights.next_of(range)
             };
             if next.is_none() || self.flights.may_overtake(range) {
-                self.cutter.cut(cx, self.flights, range);
+                self.cutter.of(log).cut(cx, self.flights, range);
                 // The disk is quick, and what went meanwhile would keep the lane until its end.
-                if self.cutter.is_cutting(&self.flights.ranges().all()[range]) {
+                if self.cutter.of(log).is_cutting(&self.flights.ranges().all()[range]) {
                     return;
                 }
             }
@@ -66,7 +72,7 @@ impl Upload<'_> {
                 self.advance(cx, index, self.small_lane(range));
             }
             if self.out.len() > start {
-                return self.session.count_share(range == 0, self.out.len() - start);
+                return self.count(log, range, self.out.len() - start);
             }
         }
         if let Some(index) = self.flights.next_without_range() {
@@ -86,35 +92,67 @@ impl Upload<'_> {
             .find(can_leave)
     }
 
-    /// The range that goes before newer ones: one with an upload to resume, so that it gets its lane back and few
+    /// The ranges in the order in which they may send.
+    fn turns(&self) -> Vec<(Priority, usize)> {
+        let mut turns = Vec::new();
+        for log in self.flights.active_logs() {
+            let ranges = self.urgent_range(log).into_iter().chain(self.flights.ranges().indices(log).rev());
+            turns.extend(ranges.map(|range| (log, range)));
+        }
+        turns
+    }
+
+    fn count(&mut self, log: Priority, range: usize, bytes: usize) {
+        self.session.count_share(range == self.flights.ranges().indices(log).start, bytes);
+        if log.spares_budget() {
+            self.flights.pace_mut().count_bulky(bytes);
+        }
+    }
+
+    /// The range that goes before its log's newer ones: one with an upload to resume, so that it gets its lane back and few
     /// are ever half sent; or else the oldest, if it is behind its share.
-    fn urgent_range(&self) -> Option<usize> {
+    fn urgent_range(&self, log: Priority) -> Option<usize> {
         // What we wrote last may never have left, so it is the archive that says which.
         let can_resume = |it: &Flight| {
             it.stage == Stage::Queued
                 && self.session.is_welcomed()
                 && self.session.has_start_of(it.contents())
         };
+        let ranges = self.flights.ranges();
         let resuming =
-            self.flights.ranges().all().iter().position(|range| self.flights.of(range).any(can_resume));
-        resuming.or((self.session.lead() >= LEAD_BYTES).then_some(0))
+            ranges.indices(log).find(|&range| self.flights.of(&ranges.all()[range]).any(can_resume));
+        resuming.or((self.session.lead() >= LEAD_BYTES).then_some(ranges.indices(log).start))
     }
 
     /// Until the roster is checked, the newest batch cannot follow its bodies. Older bodies fill that round
     /// trip, but only as many as the link takes meanwhile: the batch would have to wait behind the rest.
     fn is_held_for_newest(&self, range: usize) -> bool {
         let room = FIRST_FLIGHT_BYTES.max(self.flights.pace().moved_in(self.session.rtt()));
-        let (ranges, newest) = (self.flights.ranges().all().len(), self.flights.ranges().newest());
-        let has_newest =
-            self.flights.of(newest).next().is_some() || newest.uncut(self.flights.saved_end()) > 0;
-        range + 1 < ranges && has_newest && !self.session.has_fresh_roster() && self.session.sent() >= room
+        if self.session.has_fresh_roster() || self.session.sent() < room {
+            return false;
+        }
+        let has_work = |newest: &SendRange| {
+            self.flights.of(newest).next().is_some()
+                || newest.uncut(self.flights.saved_end(newest.priority())) > 0
+        };
+        self.flights.ranges().all()[range + 1..].iter().filter(|it| it.closed.is_none()).any(has_work)
     }
 
+    /// One lane is kept for the readings that go first, whenever there is anything for them to overtake.
     fn small_lane(&self, range: usize) -> Lane {
-        if range > 0 && range + 1 == self.flights.ranges().all().len() { Lane::Newest } else { Lane::Urgent }
+        let it = &self.flights.ranges().all()[range];
+        let is_urgent = it.priority() <= Priority::Normal;
+        let is_in_the_way = |other: &Flight| {
+            matches!(other.stage, Stage::Sending(_))
+                && other.lane == Lane::Urgent
+                && other.log() > it.priority()
+        };
+        let goes_first = range > 0 && it.closed.is_none() || self.flights.iter().any(is_in_the_way);
+        if is_urgent && goes_first { Lane::Newest } else { Lane::Urgent }
     }
 
     fn advance(&mut self, cx: &mut Cx, index: usize, small_lane: Lane) {
+        let (start, is_unoffered) = (self.out.len(), self.flights.get_mut(index).stage == Stage::Queued);
         let has_lane = match self.flights.get_mut(index).stage {
             Stage::Queued => self.offer(cx, index, small_lane),
             Stage::Parked(offset) => self.unpark(index, offset),
@@ -136,10 +174,11 @@ impl Upload<'_> {
         }
         if flight.stage != Stage::Sending(flight.contents().size()) {
             if !flight.has_bytes_at_hand() {
-                self.cutter.read(cx, self.flights, index);
+                let log = flight.log();
+                self.cutter.of(log).read(cx, self.flights, index);
             }
         } else if self.session.is_cleared() && self.flights.may_sign(index) {
-            self.publish(cx, index);
+            self.publish(cx, index, is_unoffered.then_some(start));
         } else {
             // A grant takes a round trip, which the other lanes can fill.
             self.parking_bytes(cx);
@@ -147,7 +186,7 @@ impl Upload<'_> {
     }
 
     fn parking_bytes(&mut self, cx: &mut Cx) -> u64 {
-        self.session.parking_bytes(cx, self.flights.outbox().unshifted().pending_bytes())
+        self.session.parking_bytes(cx, self.flights.pending_bytes())
     }
 
     fn occupant_of(&self, lane: Lane) -> Option<usize> {
@@ -209,23 +248,36 @@ impl Upload<'_> {
         true
     }
 
-    /// The moment of publishing: the batch is signed, and follows its bodies.
-    fn publish(&mut self, cx: &mut Cx, index: usize) {
+    /// The moment of publishing: the batch is signed, and follows its bodies. `offered_at` is where its `Offer` is in
+    /// what this step has written, if it is there.
+    fn publish(&mut self, cx: &mut Cx, index: usize, mut offered_at: Option<usize>) {
         self.flights.sign(cx, index);
         let flight = self.flights.get_mut(index);
         let Some(batch) = flight.batch() else { return };
         for capsule in flight.capsules().filter(|capsule| self.session.needs_capsule(capsule.id())) {
             wire::put_message(self.out, &Message::Capsule(Keyed::from(capsule.to_bytes())));
+            offered_at = None;
         }
         // A resumed upload keeps its ids, so that its archive can tell spoilt bodies from a forged batch.
         let sent = if batch.is_large() || flight.departure.is_none() {
             wire::put_batch(self.out, flight.lane, batch.bytes());
             batch.bytes().len()
+        } else if let Some(short) = self.session.sequels.shorten(flight.lane, batch) {
+            let mut enclosed = None;
+            if let (Some(start), CutBodies::Small(bodies)) = (offered_at, &flight.cut.bodies)
+                && batch.body_bytes() <= ENCLOSED_BYTES
+            {
+                self.out.truncate(start);
+                enclosed = Some(&bodies[..]);
+            }
+            wire::put_next_batch(self.out, flight.lane, enclosed, &short);
+            short.len()
         } else {
             let bytes = batch.without_ids();
             wire::put_batch_without_ids(self.out, flight.lane, &bytes);
             bytes.len()
         };
+        self.session.sequels.note(flight.lane, batch);
         tracing::debug!(first = flight.positions().start, "a batch has left");
         flight.stage = Stage::Sent(self.session.on_sent(sent));
     }

@@ -117,6 +117,7 @@ fn rare_messages() -> Vec<Message> {
             tip: None,
             shown: Some(7),
             witnesses: Some(vec![7]),
+            other_ends: None,
         },
         Message::Reports(vec![report()]),
         Message::Removal(
@@ -134,6 +135,7 @@ fn rare_messages() -> Vec<Message> {
         Message::Envelopes(records()),
         Message::WantEnvelopes,
         Message::Room(1, Default::default()),
+        Message::Fill(Box::default(), None),
         Message::Withdraw(1),
         Message::Frontier(Thief::of(GATEWAY).forge(7, None, 10).batch.bytes().clone()),
         Message::Time(7),
@@ -153,6 +155,7 @@ fn rare_messages() -> Vec<Message> {
         Message::AskAbout(CAST.signers[GATEWAY].id()),
         Message::FollowLike(vec![blindmesh_sync::wire::PartDigest([0; 16]); 2]),
         Message::HaveLike { same: vec![1], changes: runs.clone() },
+        Message::Reach { lost: vec![archive], found: vec![archive] },
         Message::WantReports,
         Message::Alarms(blindmesh_sync::wire::PartDigest([0; 16])),
         Message::Overlaps(vec![(archive, Default::default())]),
