@@ -38,3 +38,6 @@ A small write is taken where it is, so none waits for a keeper.
 
 Live writes and backlogs shared one usual wait, so in a storm a live write gave a dead partner four times what a picture takes. They now have one each. A partner that has said nothing
 since it was sent a live write is left after two round trips and 150 ms, looked at every 50 ms, for one that has spoken since. One that owes a larger batch is pinged. These were not measured by themselves.
+
+In a trace of `churn`, an archive that had been frozen for 29 s then waited 5.7 s before it gave up on a live write's partners, which were alive. It was catching up. We suspect two causes, and mended both without a second run:
+a receipt from before the freeze had counted as a usual wait, and new receipts came behind what was being fetched.

@@ -46,6 +46,8 @@ pub(super) struct Upload {
     pub awaited_bytes: u64,
     /// Two of its round trips, or a second. A move costs it about as much.
     pub turnaround: Duration,
+    /// Another archive has only just sent it here. The largest backlog would otherwise be passed from one to the next.
+    pub is_newly_moved: bool,
 }
 
 /// What an archive has said of its line.

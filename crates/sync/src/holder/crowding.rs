@@ -63,10 +63,11 @@ impl Crowding {
         let mut ours = our_queue(cx, view, Priority::Low)
             + view.uplink.time_for(uploads.iter().map(|it| it.awaited_bytes).sum());
         let fair = bookings.mean_uploads(cx, view).mul_f64(FAIR_SHARE);
-        uploads.sort_by_key(|upload| std::cmp::Reverse(upload.awaited_bytes));
+        uploads.sort_by_key(|upload| (upload.is_newly_moved, std::cmp::Reverse(upload.awaited_bytes)));
         uploads.retain(|upload| {
             let relief = view.uplink.time_for(upload.awaited_bytes);
-            let is_worth_it = ours > fair + upload.turnaround / 2 && relief > upload.turnaround / 2;
+            let most = if upload.is_newly_moved { 2 * fair + upload.turnaround } else { fair };
+            let is_worth_it = ours > most + upload.turnaround / 2 && relief > upload.turnaround / 2;
             let to = is_worth_it.then(|| destination(cx, view, bookings, upload, [ours, fair])).flatten();
             let Some((to, open)) = to.and_then(|to| Some((to, cx.conns.get(to)?))) else { return true };
             tracing::debug!(to = cx.name_of(open.peer), ?ours, ?fair, ?relief, "asking a gateway to move");

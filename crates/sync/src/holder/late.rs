@@ -33,6 +33,8 @@ impl UsualWaits {
     }
 
     pub fn note(&mut self, relay: &Relay, wait: Duration) {
+        // One wait that spans a pause of this machine must not set the standard.
+        let wait = wait.min(2 * self.of(relay).timeout(HEDGE));
         if relay.is_live_write() {
             self.small.note(wait);
         } else if relay.size() < PARTNER_BYTES_PER_S {

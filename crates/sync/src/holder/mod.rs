@@ -148,7 +148,7 @@ impl Holder {
 
     pub fn housekeeping(&mut self, cx: &mut Cx, view: View) {
         self.tell_if_consulted(cx);
-        let uploads = self.visits.uploads(cx, view);
+        let uploads = self.visits.uploads(cx, view, |gateway| self.senders.contains_key(&gateway));
         self.bookings.keep_house(cx, view, &uploads);
         self.crowding.keep_house(cx, view, &mut self.bookings, uploads);
         self.drop_failed_collections(cx);

@@ -16,10 +16,12 @@ use super::bookings::{Bookings, SHORT_QUEUE, our_queue};
 use super::relay::Relay;
 use crate::ConnId;
 use crate::cx::Cx;
+use crate::follower::Arrivals;
 use crate::limits::COPIES;
 use crate::line::Priority;
 use crate::peers::{Conn, share_site, standbys};
 use crate::statement::{VerifiedReceipt, prefix};
+use crate::wire::Lane;
 
 /// What a chain costs beyond its lines: the carrier's fsync, and two round trips.
 const HOP: Duration = Duration::from_millis(200);
@@ -47,6 +49,8 @@ struct Rank {
     lacks_start: bool,
     /// Zero, unless our line has a queue.
     lot: u64,
+    /// A live write's receipt would come behind what we are fetching from it.
+    is_serving_us: bool,
     is_crowded: bool,
     is_thin: bool,
     is_no_standby: bool,
@@ -185,6 +189,8 @@ impl<'a, 'b> Placement<'a, 'b> {
             is_doubted: open.heard_at < relay.doubts_since,
             lacks_start: 2 * forwarded_bytes < self.size(),
             lot: if self.is_line_full() { draw(dice, cost) } else { 0 },
+            is_serving_us: relay.priority() == Priority::Fresh
+                && Arrivals::is_receiving(view.transfer, conn, Lane::Bulk),
             is_crowded: open.is_crowded,
             is_thin: open.is_thin,
             is_no_standby: !self.standbys.contains(&conn),

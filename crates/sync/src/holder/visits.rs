@@ -25,6 +25,8 @@ const WELCOME_PER_MACHINE: Duration = Duration::from_micros(15);
 const SHORT_WAIT: Duration = Duration::from_millis(3_200);
 /// After this long, a gateway of which we are no keeper is sent on to one.
 const STAND_IN_FOR: Duration = Duration::from_secs(60);
+/// A gateway that was sent here counts as newly moved for this long.
+const SETTLING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Visits {
@@ -45,7 +47,7 @@ impl Visits {
     }
 
     /// The gateways that are at work, and have more to send.
-    pub fn uploads(&self, cx: &Cx, view: View) -> Vec<Upload> {
+    pub fn uploads(&self, cx: &Cx, view: View, was_sent: impl Fn(MachineId) -> bool) -> Vec<Upload> {
         let mut uploads = Vec::new();
         for (&conn, visitor) in &self.visitors {
             let awaited_bytes = visitor.awaited_bytes(view, conn);
@@ -58,6 +60,10 @@ impl Visits {
                     conn,
                     awaited_bytes,
                     turnaround: visitor.progress_every.max(PROGRESS),
+                    is_newly_moved: cx
+                        .conns
+                        .get(conn)
+                        .is_some_and(|it| was_sent(it.peer) && cx.now < it.opened_at + SETTLING),
                 });
             }
         }

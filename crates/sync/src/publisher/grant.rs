@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use blindmesh_seal::MachineId;
+use blindmesh_seal::{MachineId, Priority};
 
 use super::Publisher;
 use super::flight::{Flight, Stage};
@@ -32,12 +32,17 @@ pub(super) enum Grant {
 }
 
 impl Grant {
-    /// Whether a batch of this size may be begun. A live write always may.
-    pub fn permits(self, flights: &Flights, bytes: u64) -> bool {
+    /// Whether the archive wants more from us than from most, in spite of its queue.
+    pub fn is_wide(self) -> bool {
+        matches!(self, Self::Window(bytes) if bytes > LEAST_GRANT_BYTES)
+    }
+
+    /// Whether a batch of this size may be begun. A live write always may, and readings never wait for pictures.
+    pub fn permits(self, flights: &Flights, log: Priority, bytes: u64) -> bool {
         match self {
             _ if bytes <= FRESH_BYTES => true,
             Self::Unlimited => true,
-            Self::Window(window_bytes) => unreceipted_bytes(flights) < window_bytes,
+            Self::Window(window_bytes) => unreceipted_bytes(flights, log) < window_bytes,
             // A batch whose bodies have gone may not be signed before this one.
             Self::Moving { .. } => backlog(flights).any(Flight::lacks_only_its_page),
         }
@@ -48,9 +53,12 @@ fn backlog(flights: &Flights) -> impl Iterator<Item = &Flight> {
     flights.iter().filter(|flight| flight.bytes() > FRESH_BYTES)
 }
 
-/// The backlog that has left whole, and has no receipts yet.
-fn unreceipted_bytes(flights: &Flights) -> u64 {
-    backlog(flights).filter(|flight| matches!(flight.stage, Stage::Sent(_))).map(Flight::bytes).sum()
+/// The backlog of at least this priority that has left whole, and has no receipts yet.
+fn unreceipted_bytes(flights: &Flights, log: Priority) -> u64 {
+    backlog(flights)
+        .filter(|it| it.log() <= log && matches!(it.stage, Stage::Sent(_)))
+        .map(Flight::bytes)
+        .sum()
 }
 
 impl Publisher {
@@ -60,6 +68,9 @@ impl Publisher {
             let bytes = kb.map(|kb| LEAST_GRANT_BYTES.max(1000 * u64::from(kb)));
             session.grant = bytes.map_or(Grant::Unlimited, Grant::Window);
             session.on_excuse();
+            if session.grant.is_wide() {
+                self.flights.pace_mut().set_queued(false);
+            }
             if kb.is_some() {
                 self.route.on_queue(cx);
             }

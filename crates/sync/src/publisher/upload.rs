@@ -223,7 +223,8 @@ impl Upload<'_> {
         let occupant = self.occupant_of(lane);
         let is_taken = occupant.is_some_and(|occupant| !self.may_displace(cx, occupant));
         let bytes = self.flights.get_mut(index).bytes();
-        if !self.session.grant.permits(self.flights, bytes) {
+        let log = self.flights.get_mut(index).log();
+        if !self.session.grant.permits(self.flights, log, bytes) {
             return false;
         }
         let flight = self.flights.get_mut(index);

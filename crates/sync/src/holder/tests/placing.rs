@@ -164,3 +164,33 @@ fn the_first_standby_is_far_away_but_not_overseas() {
         assert_eq!(first, if is_preferred { partners[far].0.conn } else { usual[0] });
     }
 }
+
+#[test]
+fn a_live_write_avoids_a_partner_whose_receipt_would_come_behind_a_fetch() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let favourite = scene.pushed()[0];
+
+    let mut scene = Scene::new();
+    let (source, contents) =
+        (scene.kit.conns.peer(favourite).unwrap(), Outline::of(&scene.sample.batch).contents);
+    scene.transfer.on_offer(&mut scene.kit.cx(), source, Lane::Bulk, contents, Default::default()).unwrap();
+    scene.store_from(scene.gateway);
+    assert!(!scene.pushed().contains(&favourite));
+}
+
+#[test]
+fn one_receipt_that_spans_a_pause_does_not_make_us_patient_with_the_next_partner() {
+    let mut scene = Scene::new();
+    scene.store_from(scene.gateway);
+    let partner = scene.pushed()[0];
+    scene.kit.advance(30 * HEDGE);
+    scene.hear_receipt(partner);
+
+    scene.store_from(scene.gateway);
+    let talking = scene.pushed();
+    scene.kit.advance(2 * HEDGE);
+    talking.into_iter().for_each(|conn| scene.kit.conns.get_mut(conn).unwrap().heard_at = scene.kit.now);
+    scene.call(|holder, cx, view| holder.housekeeping(cx, view));
+    assert_eq!(scene.pushed().len(), 2);
+}

@@ -142,3 +142,14 @@ fn its_own_batch_of_a_life_that_the_trail_has_dropped_begins_no_era() {
     while gateway.do_tasks() {}
     assert_eq!(Some(gateway.publisher.flights.lineage().era()), sent.era());
 }
+
+#[test]
+fn pictures_do_not_use_up_the_window_that_a_crowded_archive_grants_for_readings() {
+    let mut gateway = Gateway::new();
+    gateway.save_as(Priority::Low, 300_000);
+    let conn = gateway.check_in(ARCHIVES[0]);
+    gateway.publisher.on_window(&mut gateway.kit.cx(), conn, Some(0));
+    assert_eq!(gateway.upload(conn).batches.len(), 1);
+    gateway.save_as(Priority::Normal, 50_000);
+    assert_eq!(gateway.upload(conn).batches.len(), 1);
+}
