@@ -1033,7 +1033,7 @@ fn recover_read_finds_any_batch_that_has_rotted_and_writes_the_rest() -> Result<
         let (code, files, said) = rescue(&mesh, &[])?;
         assert_eq!((code, files), (UNHEALTHY, latest_without(lost)), "{said}");
         assert!(said.contains("damaged in 1 place"), "{said}");
-        assert_eq!(said.contains("1 object of gateway-0"), lost + 1 < saved.len(), "{said}");
+        assert!(said.contains("1 object of gateway-0"), "{said}");
         spoil(&last_segment(archive), start + 60, 8)?;
     }
 

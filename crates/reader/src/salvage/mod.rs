@@ -158,18 +158,14 @@ impl Salvage {
         is_wanted: impl Fn(MachineId) -> bool,
     ) -> Result<Chains> {
         let Listing { mut chains, with_bodies, unreadable, .. } = listing;
-        let damage =
-            Vec::from_iter(expected.iter().zip(unreadable).map(|(it, places)| it.lost_segments + places));
-        for (expected, &places) in expected.into_iter().zip(&damage) {
-            let mut is_accounted_for = !expected.announced.is_empty();
+        for (expected, unreadable) in expected.into_iter().zip(unreadable) {
             for (producer, run) in expected.announced {
                 if is_wanted(producer) && self.shelf.batch(run.tip)?.is_none() {
                     chains.add_missed(producer, run);
-                    is_accounted_for = false;
                 }
             }
-            // Nothing says what lay in a damaged place. It counts unless a sound folder fills in all that this one knew of.
-            let places = if is_accounted_for && damage.contains(&0) { 0 } else { places };
+            // Nothing says what lay in a damaged place, so no other folder can make up for it.
+            let places = expected.lost_segments + unreadable;
             let lacks_lost_batch =
                 expected.lost_batches.iter().any(|it| is_wanted(it.producer) && !chains.covers(it));
             let once_held = expected.ever_held.lacking(|producer| with_bodies.layers(producer, &self.shelf));

@@ -38,8 +38,6 @@ struct Unconfirmed {
     #[n(0)] runs: Vec<(Run, u32)>,
     /// The last batch of each log that had landed when this was saved.
     #[cbor(n(2), default)] landed: Vec<BatchId>,
-    /// Whether an archive has failed to confirm them since the last was added.
-    #[cbor(n(3), default)] is_denied: bool,
 }
 
 struct Asked {
@@ -75,11 +73,10 @@ impl Announcing {
         self.unconfirmed.add(run, holders.iter().fold(0, |mixed, &holder| mixed ^ key_prefix(holder)));
     }
 
-    /// The operator accepts that what no archive has any longer will never be announced. The account of a loss has
-    /// mostly just been sent, so that is given up only once an archive has failed to announce it.
+    /// The operator accepts that what no archive has any longer will never be announced. That leaves the accounts of
+    /// losses, since a read that has not heard of one would give an older version in silence.
     pub fn write_off(&mut self) {
-        let Unconfirmed { runs, is_denied, .. } = &mut self.unconfirmed;
-        runs.retain(|(run, _)| run.is_of_losses() && !*is_denied);
+        self.unconfirmed.runs.retain(|(run, _)| run.is_of_losses());
     }
 }
 
@@ -88,7 +85,6 @@ impl Unconfirmed {
     fn add(&mut self, run: Run, holders: u32) {
         if self.runs.iter().all(|(other, _)| other.tip != run.tip) {
             self.runs.push((run, holders));
-            self.is_denied = false;
         }
         while self.join(|ours, theirs| ours == theirs) {}
         // By the time that there are so many, the oldest have spread, and have long been announced.
@@ -194,7 +190,6 @@ impl Publisher {
     fn on_denied(&mut self, cx: &mut Cx) {
         let announcing = self.flights.announcing_mut();
         if let Some(asked) = announcing.asked.take() {
-            announcing.unconfirmed.is_denied = true;
             announcing.denied_by = cx.conns.get(asked.conn).map(|open| open.peer);
             self.end_wait(cx, asked.wait, false);
         }
