@@ -1,10 +1,13 @@
 //! Which files a command is about: a prefix or a glob, and a period of time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
-use blindmesh_node::{Doubt, Doubts, Mirrored, ObjectId, Reader, Stat, is_time_doubtful};
+use blindmesh_node::{Doubt, Doubts, Mirrored, ObjectId, Reader, Stat, StationName, Want, is_time_doubtful};
+use blindmesh_seal::Label;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -13,6 +16,7 @@ use crate::glob::Glob;
 use crate::output::count;
 
 const WILDCARDS: [char; 5] = ['*', '?', '[', '{', '\\'];
+const STATIONS_AT_ONCE: usize = 128;
 const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args, Clone, Copy, Serialize, Deserialize)]
@@ -23,6 +27,9 @@ pub struct Period {
     /// Only what was saved before then. A day includes all of that day
     #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, DAY))]
     until: Option<u64>,
+    /// Only the files of which something has reached the archives since then, however long ago it was saved
+    #[arg(long, value_name = "WHEN", value_parser = |text: &str| moment_ns(text, Duration::ZERO))]
+    arrived_since: Option<u64>,
 }
 
 /// A pattern and a period, and what the period has left out for no good reason.
@@ -32,11 +39,17 @@ pub struct Selection {
     glob: Option<Glob>,
     period: Period,
     wrong_clocks: u64,
+    /// What has arrived in the period: the ids of objects and of growing files.
+    arrived: HashSet<ObjectId>,
 }
 
 impl Period {
     pub fn is_all_time(self) -> bool {
-        self.since.is_none() && self.until.is_none()
+        self.since.is_none() && self.until.is_none() && self.arrived_since.is_none()
+    }
+
+    pub fn since(self) -> Option<u64> {
+        self.since
     }
 }
 
@@ -46,13 +59,13 @@ impl Selection {
             return Err(anyhow!("--since must be before --until"));
         }
         let glob = has_wildcards(pattern).then(|| Glob::new(pattern)).transpose()?;
-        Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0 })
+        Ok(Self { pattern: pattern.to_owned(), glob, period, wrong_clocks: 0, arrived: Default::default() })
     }
 
     /// All that starts with `prefix`, in which no character is a wildcard.
     pub fn of_prefix(prefix: &str) -> Self {
-        let period = Period { since: None, until: None };
-        Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0 }
+        let period = Period { since: None, until: None, arrived_since: None };
+        Self { pattern: prefix.to_owned(), glob: None, period, wrong_clocks: 0, arrived: Default::default() }
     }
 
     /// Whether it is more than a prefix.
@@ -84,12 +97,61 @@ impl Selection {
         prefixes.iter().any(|prefix| stations.iter().any(|station| station.may_hold(prefix)))
     }
 
-    /// Brings the node up to date with what it selects, and says what an answer may lack.
-    pub async fn check(&self, reader: &Reader) -> Result<Doubts> {
-        let mut doubts = reader.check(literal_start(&self.pattern)).await?.under(&self.prefixes(reader));
+    /// Brings the node up to date with what it selects, and says what an answer may lack. The reader that it gives
+    /// knows of that, and need not know of anything else, nor of any file that was last written before `since_ns`.
+    pub async fn check(&mut self, reader: &Reader, since_ns: Option<u64>) -> Result<(Reader, Doubts)> {
+        let wants = Vec::from_iter(
+            self.prefixes(reader).into_iter().map(|prefix| Want::Listing { prefix, since_ns }),
+        );
+        let (reader, doubts) = reader.check_for(self.start(), &wants).await?;
+        self.find_arrivals(&reader).await?;
+        let mut doubts = doubts.under(&self.prefixes(&reader));
         doubts.extend(reader.contests().into_iter().filter(|doubt| self.is_left_short_by(doubt)));
         reader.note_told(&doubts);
-        Ok(doubts)
+        Ok((reader, doubts))
+    }
+
+    async fn find_arrivals(&mut self, reader: &Reader) -> Result<()> {
+        let Some(since_ns) = self.period.arrived_since else { return Ok(()) };
+        let (feed, _) = reader.feed(self.start()).await?;
+        let (feed, arrived) = (&feed, &Mutex::new(&mut self.arrived));
+        let of_one = async |station| {
+            feed.each_since(&station, since_ns, |it| arrived.lock().extend([it.id(), it.file])).await
+        };
+        let all =
+            Vec::from_iter(stations_among(&self.pattern, feed.stations().cloned()).into_iter().map(of_one));
+        Ok(stream::iter(all).buffer_unordered(STATIONS_AT_ONCE).try_collect().await?)
+    }
+
+    /// What every name that it selects starts with.
+    pub fn start(&self) -> &str {
+        literal_start(&self.pattern)
+    }
+
+    /// Those of these stations that could have names which it selects.
+    pub fn stations_among(&self, stations: impl Iterator<Item = StationName>) -> Vec<StationName> {
+        stations_among(&self.pattern, stations)
+    }
+
+    /// The one name that it spells out for each station, if it has wildcards only in its first step, and no period.
+    pub async fn exact_names(&self, reader: &Reader) -> Vec<String> {
+        let is_exact = |(first, rest): &(&str, &str)| {
+            !first.contains("**")
+                && Glob::new(first).is_ok()
+                && !has_wildcards(rest)
+                && Label::check_name(rest).is_ok()
+        };
+        let Some((_, rest)) =
+            self.pattern.split_once('/').filter(is_exact).filter(|_| self.period.is_all_time())
+        else {
+            return Vec::new();
+        };
+        // A station may have joined since this laptop last heard the archives. If they cannot be heard, the read says so.
+        _ = reader.feed(self.start()).await;
+        self.stations_among(reader.folders().into_iter())
+            .iter()
+            .map(|station| station.full_name(rest))
+            .collect()
     }
 
     /// Has the node list what it selects as that reaches the archives, for as long as the result is kept.
@@ -120,7 +182,7 @@ impl Selection {
 
     /// Whether it has what a name reads as. If that is too old, what came before it may show that the clock went back.
     pub async fn has_file(&mut self, reader: &Reader, file: &Stat) -> Result<bool> {
-        if file.is_folder_marker() {
+        if file.is_folder_marker() || !self.has_arrived(file.file.unwrap_or(file.id)) {
             return Ok(false);
         }
         let is_too_old = self.is_too_old(file.time_ns);
@@ -137,6 +199,11 @@ impl Selection {
         Ok(reader.files_dated_since(name, since).await?)
     }
 
+    /// Whether an object, or any part of a growing file, has arrived in its period.
+    pub fn has_arrived(&self, id: ObjectId) -> bool {
+        self.period.arrived_since.is_none() || self.arrived.contains(&id)
+    }
+
     /// Whether a time is before its period.
     pub fn is_too_old(&self, time_ns: u64) -> bool {
         self.period.since.is_some_and(|since| time_ns < since)
@@ -144,7 +211,7 @@ impl Selection {
 
     /// As [`Self::has_file`], for one who knows more of the clock that gave the time.
     pub fn has_dated(&mut self, name: &str, time_ns: u64, is_doubtful: bool) -> bool {
-        let Period { since, until } = self.period;
+        let Period { since, until, .. } = self.period;
         let is_within =
             since.is_none_or(|since| since <= time_ns) && until.is_none_or(|until| time_ns < until);
         let has_name = self.has_name(name);
@@ -166,6 +233,19 @@ impl Selection {
 
 pub fn has_wildcards(pattern: &str) -> bool {
     pattern.contains(WILDCARDS)
+}
+
+fn stations_among(pattern: &str, stations: impl Iterator<Item = StationName>) -> Vec<StationName> {
+    let first_step = pattern
+        .split_once('/')
+        .filter(|(first, _)| !first.contains("**"))
+        .and_then(|(first, _)| Glob::new(first).ok());
+    stations
+        .filter(|it| {
+            it.may_hold(literal_start(pattern))
+                && first_step.as_ref().is_none_or(|glob| glob.is_match(it.as_str()))
+        })
+        .collect()
 }
 
 fn literal_start(pattern: &str) -> &str {

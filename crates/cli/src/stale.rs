@@ -1,6 +1,6 @@
-//! The flags with which a user settles for an answer that may not be whole.
+//! The flags with which a user settles for an answer that may not be whole, or asks for one that no librarian had a hand in.
 
-use blindmesh_node::Demand;
+use blindmesh_node::{Demand, Shortcuts};
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct StaleFlags {
@@ -16,9 +16,18 @@ pub struct StaleFlags {
     /// With --stale: do not wait to hear whether the archives have anything newer
     #[arg(long, requires = "stale")]
     no_wait: bool,
+    // Gains an answer that rests on no librarian's word. Off, since a listing or an old file then costs the station's whole
+    // history, 0.5 MB for each day. Give it if a librarian may have been stolen. See journal/manifests.md.
+    /// Go by the stations' own batches, and by no librarian's manifest. That is slow if their history is long
+    #[arg(long)]
+    from_batches: bool,
 }
 
 impl StaleFlags {
+    pub fn shortcuts(self) -> Shortcuts {
+        if self.from_batches { Shortcuts::Skipping } else { Shortcuts::Manifests }
+    }
+
     pub fn demand(self) -> Demand {
         if self.no_wait {
             Demand::AtOnce

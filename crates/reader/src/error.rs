@@ -77,6 +77,18 @@ pub enum Error {
     CannotRewrap,
     #[error("parts of {0} were retracted or restored while it was being read. Read it again")]
     Changed(String),
+    #[error(
+        "a librarian's manifest turned out to be false, and this laptop no longer goes by it. Read the file again"
+    )]
+    FalseManifest,
+    #[error("this laptop is not a librarian: an admin can make it one with `blindmesh librarian appoint`")]
+    NotLibrarian,
+    #[error("the manifests could not be brought up to date: {0}")]
+    LibraryStuck(String),
+    #[error("what has arrived cannot be told, because {0}")]
+    Unfollowed(String),
+    #[error("that is no bookmark, or it is damaged")]
+    BadBookmark,
     #[error("the range lies outside the file's {size} bytes")]
     OutOfRange { size: u64 },
     #[error("reading needs an archive: start this node with `blindmesh run`")]
@@ -158,6 +170,9 @@ impl Error {
                 | CatalogDamaged
                 | CatalogRebuilding
                 | CatalogStuck(_)
+                | FalseManifest
+                | LibraryStuck(_)
+                | Unfollowed(_)
         )
     }
 }

@@ -127,7 +127,26 @@ impl File {
     ) -> Result<bool> {
         let is_it = |part: &Located| is_wanted(&self.layout.fingerprint_at(part.id, size), part.time_ns);
         Ok(self.layout.part_ending_at(size, &self.reader).await?.as_ref().is_some_and(is_it)
+            || self.folded_part_ending_at(size).await?.as_ref().is_some_and(is_it)
             || self.layout.empty_parts_at(size, &self.reader).await?.iter().any(is_it))
+    }
+
+    async fn folded_part_ending_at(&self, size: u64) -> Result<Option<Located>> {
+        if self.reader.view().is_none() {
+            return Ok(None);
+        }
+        let index = self.layout.pieces.partition_point(|piece| piece.end() < size);
+        let Some((object, _)) =
+            self.layout.objects_at(index, &(size.saturating_sub(1)..size), &self.reader).await?.pop()
+        else {
+            return Ok(None);
+        };
+        self.reader.folded_part(&object, self.written_at(size - 1) + 1).await
+    }
+
+    /// Where its logger wrote the byte that is read at this offset. That is further on if parts before it are retracted.
+    pub fn written_at(&self, offset: u64) -> u64 {
+        self.layout.written_at(offset)
     }
 
     /// Starts to read a range, and fetches nothing beyond the chunks that hold it.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use blindmesh_roster::Roster;
-use blindmesh_seal::{Batch, BatchRef, ObjectId, life_of};
+use blindmesh_seal::{Batch, BatchRef, Dot, ObjectId, ObjectKey, life_of};
 use blindmesh_store::Cursor;
 use blindmesh_sync::Fault;
 use blindmesh_unseal::{Seed, object_keys, open_label};
@@ -435,11 +435,23 @@ fn is_full(page: &[Batch]) -> bool {
 
 /// Opens a batch's labels, given the seeds of its capsule and its cover.
 pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Option<&Seed>)>) -> Arrival {
+    let keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).unwrap_or_default();
+    describe_with(roster, batch, seeds.map(|(seed, _)| (&keys[..], seed.after())))
+}
+
+/// The same, given its objects' keys and what its capsule names.
+pub(crate) fn describe_with(
+    roster: &Roster,
+    batch: &Batch,
+    opened: Option<(&[ObjectKey], &[Dot])>,
+) -> Arrival {
     let producer = batch.producer();
-    let mut keys = seeds.and_then(|(seed, cover)| object_keys(batch, seed, cover).ok()).into_iter().flatten();
+    let mut keys = opened.into_iter().flat_map(|(keys, _)| keys);
     let objects = batch.items().map(|item| {
-        let label = keys.next().and_then(|key| open_label(roster.mesh(), producer, &key, &item).ok());
+        let label = keys.next().and_then(|key| open_label(roster.mesh(), producer, key, &item).ok());
         let size = label.as_ref().map(|label| item.plaintext_len(label)).or(item.payload_len());
+        // A librarian's objects have no names, so no listing has them and no pin keeps their capsule.
+        let label = label.filter(|label| label.filing.is_none());
         Described { id: item.id, size: size.unwrap_or_default(), label }
     });
     Arrival {
@@ -448,9 +460,9 @@ pub(crate) fn describe(roster: &Roster, batch: &Batch, seeds: Option<(&Seed, Opt
         era: batch.era(),
         capsule: batch.capsule(),
         link: batch.has_life().then(|| (life_of(batch.capsule()), batch.first_link())),
-        after: seeds.map_or(Vec::new(), |(seed, _)| seed.after().to_vec()),
+        after: opened.map_or(Vec::new(), |(_, after)| after.to_vec()),
         station: roster.station_of(producer),
-        sealed: seeds.is_none(),
+        sealed: opened.is_none(),
         objects: objects.collect(),
     }
 }

@@ -7,7 +7,8 @@
 use blindmesh_seal::{Checksum, Label, ObjectId};
 use futures_util::future::join_all;
 
-use crate::object::Opened;
+use crate::layout::Lookup;
+use crate::object::{Located, Opened};
 use crate::{Reader, Stat};
 
 /// What was given with an object that was saved through S3.
@@ -67,6 +68,10 @@ impl Reader {
 
     /// Tries once. Why it failed is not told, since every caller has a safe answer without the label.
     pub(crate) async fn open_label(&self, id: ObjectId) -> Option<Opened> {
+        if self.view().is_some() {
+            let places = self.query(move |snapshot, _| snapshot.places(&id)).await.ok()?;
+            return self.open_object(&Located { id, time_ns: 0, places }).await.ok();
+        }
         let located = self.parts.indexer.locate(id).await.ok()?;
         self.parts.opener.open_once(&located, self.demand()).await.ok()
     }

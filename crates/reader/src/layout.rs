@@ -140,6 +140,14 @@ impl Layout {
         (cuts.clone().all(|cut| cut.end <= bytes.start) && place.end <= self.stat.size).then_some(place)
     }
 
+    /// The other way round.
+    pub fn written_at(&self, offset: u64) -> u64 {
+        self.cuts
+            .iter()
+            .filter(|(at, _)| *at <= offset)
+            .fold(offset, |sum, (_, cut)| sum + (cut.end - cut.start))
+    }
+
     /// The fingerprint that this file had when it ended with this part, at this size.
     pub fn fingerprint_at(&self, last: ObjectId, size: u64) -> Fingerprint {
         fingerprint(last, size, &self.cuts)

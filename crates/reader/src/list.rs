@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use blindmesh_roster::StationName;
 use blindmesh_seal::{BatchRef, MachineId, ObjectId, name_before_aside};
@@ -148,33 +149,35 @@ impl Reader {
     /// all that did not grow.
     pub async fn files_dated_since(&self, name: &str, since_ns: u64) -> Result<BTreeSet<Option<ObjectId>>> {
         let name = name.to_owned();
-        self.query(move |snapshot, visibility| {
-            let mut files = BTreeSet::new();
-            snapshot.versions(&name, |it| {
-                let time_ns = it.details.time_ns;
-                if since_ns <= time_ns && !crate::is_time_doubtful(time_ns) && visibility.shows(&it) {
-                    files.insert(it.file_id());
-                }
-                Ok(true)
-            })?;
-            Ok(files)
-        })
-        .await
+        self.at(&name)
+            .query(move |snapshot, visibility| {
+                let mut files = BTreeSet::new();
+                snapshot.versions(&name, |it| {
+                    let time_ns = it.details.time_ns;
+                    if since_ns <= time_ns && !crate::is_time_doubtful(time_ns) && visibility.shows(&it) {
+                        files.insert(it.file_id());
+                    }
+                    Ok(true)
+                })?;
+                Ok(files)
+            })
+            .await
     }
 
     /// Whether a file's time is before that of the object before it under its name, whose own may be right.
     pub async fn has_clock_gone_back(&self, file: &Stat) -> Result<bool> {
         let (name, id, time_ns) = (labelled(file), file.id, file.time_ns);
-        self.query(move |snapshot, _| {
-            let (mut is_passed, mut earlier_ns) = (false, None);
-            snapshot.versions(&name, |other| {
-                earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
-                is_passed |= other.key.id == id;
-                Ok(earlier_ns.is_none())
-            })?;
-            Ok(earlier_ns.is_some_and(|earlier| time_ns < earlier && !crate::is_time_doubtful(earlier)))
-        })
-        .await
+        self.at(&name)
+            .query(move |snapshot, _| {
+                let (mut is_passed, mut earlier_ns) = (false, None);
+                snapshot.versions(&name, |other| {
+                    earlier_ns = Some(other.details.time_ns).filter(|_| is_passed);
+                    is_passed |= other.key.id == id;
+                    Ok(earlier_ns.is_none())
+                })?;
+                Ok(earlier_ns.is_some_and(|earlier| time_ns < earlier && !crate::is_time_doubtful(earlier)))
+            })
+            .await
     }
 
     /// The first full name with this prefix that sorts after `after`, even one whose versions are all hidden.
@@ -201,13 +204,47 @@ impl Reader {
     /// The same, and each file has those of the `known` doubts that a read of it would.
     pub async fn browse_knowing(&self, request: Browse, known: Doubts) -> Result<Answer<Page>> {
         let prefix = request.prefix.clone();
-        let mut page = request.list(known, self).await?;
+        let mut page = if self.view.is_some() {
+            self.browse_by_station(request, known).await?
+        } else {
+            request.list(known, self).await?
+        };
         let mut doubted =
             Vec::from_iter(page.files.iter_mut().filter(|entry| !entry.answer.doubts.is_empty()));
         for some in doubted.chunks_mut(CONFIRMED_AT_ONCE) {
             join_all(some.iter_mut().map(|it| self.confirm_conflicts(&it.name, &mut it.answer.doubts))).await;
         }
         Ok(Answer { value: page, doubts: self.demand().accept(self.parts.indexer.rotten_under(&prefix))? })
+    }
+
+    /// Fills a page from one station after another, since some are in an excerpt and some may not be.
+    async fn browse_by_station(&self, request: Browse, known: Doubts) -> Result<Page> {
+        let (roster, mut page, mut limit) = (self.parts.store.roster(), Page::default(), request.limit);
+        let stations = producers_under(&roster, &request.prefix)
+            .into_iter()
+            .map(|it| roster.station_of(it).name.prefix());
+        let mut after = request.after.clone();
+        for station in BTreeSet::from_iter(stations) {
+            if after.as_ref().is_some_and(|after| station < *after && !after.starts_with(&station)) {
+                continue;
+            }
+            let (reader, within) =
+                (self.at(&station), std::cmp::max_by_key(request.prefix.clone(), station, String::len));
+            let view = reader.view().cloned();
+            let shows = Arc::new(move |name: &str| view.as_ref().is_none_or(|view| view.shows(name)));
+            let request = Browse { limit, after: after.clone(), ..request.clone() };
+            let Page { files, folders, next } =
+                request.list_among(Among { within, shows }, known.clone(), &reader).await?;
+            limit -= folders.len() + files.iter().filter(|it| it.answer.value.is_some()).count();
+            after = after.max(files.last().map(|it| it.name.clone())).max(folders.last().cloned());
+            page.files.extend(files);
+            page.folders.extend(folders);
+            page.next = next.or(after.clone().filter(|_| page.files.len() >= MAX_FILES_PER_PAGE));
+            if page.next.is_some() {
+                break;
+            }
+        }
+        Ok(page)
     }
 }
 
@@ -285,13 +322,32 @@ impl Reader {
     }
 }
 
+/// The names that a page is taken from, of all that were asked for.
+#[derive(Clone)]
+pub(crate) struct Among {
+    /// It starts with the request's prefix.
+    pub within: String,
+    pub shows: Arc<dyn Fn(&str) -> bool + Send + Sync>,
+}
+
 impl Browse {
     /// The page, without the files that are only the start of another.
-    pub(crate) async fn list(mut self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
+    pub(crate) async fn list(self, known: Doubts, evidence: &impl Evidence) -> Result<Page> {
+        let all = Among { within: self.prefix.clone(), shows: Arc::new(|_| true) };
+        self.list_among(all, known, evidence).await
+    }
+
+    pub(crate) async fn list_among(
+        mut self,
+        among: Among,
+        known: Doubts,
+        evidence: &impl Evidence,
+    ) -> Result<Page> {
         loop {
-            let (request, known) = (self.clone(), known.clone());
-            let query = evidence
-                .query(move |snapshot, visibility| request.answer(&known, Files { snapshot, visibility }));
+            let (request, known, among) = (self.clone(), known.clone(), among.clone());
+            let query = evidence.query(move |snapshot, visibility| {
+                request.answer(&among, &known, Files { snapshot, visibility })
+            });
             let (mut page, overlaps) = query.await?;
             let (mut findings, files_before) = (BTreeMap::new(), page.files.len());
             for some in overlaps.chunks(CONFIRMED_AT_ONCE) {
@@ -316,12 +372,15 @@ impl Browse {
     }
 
     /// Seeks from name to name, so the cost follows the page, and not the versions or the folders' sizes.
-    fn answer(&self, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
-        let (mut names, mut overlaps) = (Names::new(files, &self.prefix), Vec::new());
+    fn answer(&self, among: &Among, known: &Doubts, files: Files) -> Result<(Page, Vec<Overlap>)> {
+        let (mut names, mut overlaps) = (Names::new(files, &among.within), Vec::new());
         let (mut page, mut last, mut shown) = (Page::default(), self.after.clone().unwrap_or_default(), 0);
         let mut from = self.after.as_deref().map(just_after).unwrap_or_default().max(self.prefix.clone());
         while let Some(name) = names.first(&from)? {
             from = just_after(&name);
+            if !(among.shows)(&name) {
+                continue;
+            }
             let folder = self.folder_of(&name);
             if let Some(listed) = folder.filter(|folder| **folder <= *last) {
                 from = from.max(format!("{listed}{}", char::MAX));

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use blindmesh_seal::object::CHUNK_BYTES;
-use blindmesh_seal::{Batch, BatchRef, Label, MachineId, MeshId, ObjectId, ObjectKey, saturating_usize};
+use blindmesh_seal::{
+    Batch, BatchRef, Item, Label, MachineId, MeshId, ObjectId, ObjectKey, saturating_usize,
+};
 use blindmesh_store::CutBodies;
 use blindmesh_unseal::{RangeDecryptor, Seed, object_key, open_label};
 use bytes::Bytes;
@@ -12,8 +14,9 @@ use futures_util::future::try_join;
 use tokio::sync::OnceCell;
 
 use crate::catalog::is_unsent;
+use crate::library::Address;
 use crate::ranges::Ranges;
-use crate::slices::{Shape, Slice};
+use crate::slices::{Joiner, Shape, Slice};
 use crate::{Demand, Doubts, Error, Hint, Result};
 
 /// An object, and the batches that may hold it, each with its index there.
@@ -26,6 +29,10 @@ pub(crate) struct Located {
 }
 
 impl Located {
+    pub fn at(id: ObjectId, batch: BatchRef, index: u32) -> Self {
+        Self { id, time_ns: 0, places: vec![(batch, index)] }
+    }
+
     /// Whether it is still in this machine's outbox.
     pub fn is_unsent(&self) -> bool {
         self.places.iter().any(|(batch, _)| is_unsent(batch))
@@ -54,6 +61,8 @@ pub(crate) enum Body {
     Published(Located, Arc<Ranges>, Demand),
     /// In the outbox, or in an archive's folder. Reading it never has to be polled twice.
     Local(CutBodies),
+    /// It has none: these are the checked bytes of several objects.
+    Plaintext(Bytes),
 }
 
 impl Opened {
@@ -78,6 +87,59 @@ impl Opened {
         let label = open_label(mesh, producer, &key, &item).map_err(|_| Error::Garbage(id))?;
         let (decryptor, tail) = Default::default();
         Ok(Self { id, producer, label, mesh, size, payload_len, key, body, decryptor, tail })
+    }
+
+    /// One of a librarian's objects, given all its ciphertext. `None` if no object is of that size.
+    pub fn at(mesh: MeshId, address: &Address, ciphertext: Bytes) -> Option<Self> {
+        let Address { batch, id, size, packed, key, .. } = *address;
+        let payload_len = Item { id, size, label: &[], label_version: Default::default() }.payload_len()?;
+        let (label, key, body) = (
+            Label { packed, ..Label::default() },
+            ObjectKey::from_bytes(key),
+            Body::Local(CutBodies::Small(ciphertext)),
+        );
+        Some(Self {
+            label,
+            size,
+            payload_len,
+            key,
+            body,
+            ..Self::of_plaintext(mesh, id, batch.producer, Bytes::new())
+        })
+    }
+
+    /// Stands for bytes that have been read already.
+    pub fn of_plaintext(mesh: MeshId, id: ObjectId, producer: MachineId, bytes: Bytes) -> Self {
+        let ((label, decryptor, tail), size, key) =
+            (Default::default(), bytes.len() as u64, ObjectKey::from_bytes([0; 32]));
+        Self {
+            id,
+            producer,
+            label,
+            mesh,
+            size,
+            payload_len: size,
+            key,
+            body: Body::Plaintext(bytes),
+            decryptor,
+            tail,
+        }
+    }
+
+    /// A range of its plaintext, which must fit in memory. It takes a round trip for each slice.
+    pub async fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let (mut joiner, mut plaintext) = (Joiner::default(), Vec::new());
+        for slice in self.plan(range).await? {
+            let bytes = self.read_payload(slice.payload.clone()).await?;
+            for portion in joiner.push(slice, bytes) {
+                plaintext.push(portion.into_plaintext().map_err(|_| Error::Garbage(self.id))?);
+            }
+        }
+        Ok(plaintext.concat().into())
+    }
+
+    pub async fn read_all(&self) -> Result<Bytes> {
+        self.read(0..self.plaintext_len()).await
     }
 
     pub fn plaintext_len(&self) -> u64 {
@@ -117,6 +179,9 @@ impl Opened {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        if let Body::Plaintext(_) = self.body {
+            return self.fetch(range).await;
+        }
         let start_len = RangeDecryptor::start_range(self.size).end;
         let needed = RangeDecryptor::ciphertext_range(self.size, &range);
         let (decryptor, ciphertext) = if needed.is_empty() {
@@ -147,7 +212,7 @@ impl Opened {
         let (start, len) = (range.start, saturating_usize(range.end - range.start));
         match &self.body {
             Body::Published(object, ranges, demand) => ranges.read(object, self.size, range, *demand).await,
-            Body::Local(CutBodies::Small(bytes)) => {
+            Body::Local(CutBodies::Small(bytes)) | Body::Plaintext(bytes) => {
                 Ok(bytes.slice(saturating_usize(start)..saturating_usize(range.end)))
             }
             Body::Local(CutBodies::Large(file)) => Ok(file.read(start, len)?),

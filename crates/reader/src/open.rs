@@ -16,7 +16,7 @@ use crate::resolve::{Reading, Resolved, Which, resolve};
 use crate::visibility::Visibility;
 use crate::whole::producers_under;
 use crate::{
-    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target,
+    Absence, Answer, Cause, Contents, Doubt, Doubts, Error, File, Flaw, Reader, Result, Stat, Target, Want,
 };
 
 const FILES_AT_ONCE: usize = 256;
@@ -48,7 +48,12 @@ impl Reader {
             self.accept(which, file.doubts.only(|doubt| !doubt.is_cut_off()))?;
             return Ok(file);
         }
-        let file = self.open_checked(name, which, self.check(name).await?).await?;
+        let want = match which {
+            Which::Latest => Want::File { name: name.clone(), last_bytes: None },
+            Which::Version(id) => Want::Version { name: name.clone(), id },
+        };
+        let (reader, known) = self.check_for(name, &[want]).await?;
+        let file = reader.at(name).open_checked(name, which, known).await?;
         Ok(Answer { value: file.value, doubts: self.accept(which, file.doubts)? })
     }
 
@@ -93,7 +98,13 @@ impl Reader {
     /// Opens the first few of some names, and at least one, given the doubts of a [`check`](Self::check) that
     /// covered them. It takes as many as one query should.
     pub async fn open_some(&self, names: Vec<String>, known: &Doubts) -> Vec<Result<Answer<File>>> {
-        let names: Arc<[String]> = names.into_iter().take(FILES_AT_ONCE).collect();
+        let reader = self.at(names.first().map_or("", String::as_str));
+        let in_one_catalog =
+            names.into_iter().take_while(|name| self.at(name).is_in_view == reader.is_in_view);
+        reader.open_together(in_one_catalog.take(FILES_AT_ONCE).collect(), known).await
+    }
+
+    async fn open_together(&self, names: Arc<[String]>, known: &Doubts) -> Vec<Result<Answer<File>>> {
         let (reader, wanted, doubts) = (self.clone(), names.clone(), known.clone());
         let found = self.query(move |snapshot, visibility| {
             let (mut all, mut pieces) = (Vec::new(), 0);
@@ -156,7 +167,7 @@ impl Reader {
             return;
         }
         // If the name cannot be opened now, they all stand.
-        if let Ok(answer) = self.open_checked(name, Which::Latest, Doubts::default()).await {
+        if let Ok(answer) = self.at(name).open_checked(name, Which::Latest, Doubts::default()).await {
             let (losses, confirmed) = (doubts.written_off(), doubts.only(is_confirmed));
             *doubts = answer.doubts;
             doubts.extend(losses.into_iter().chain(confirmed));

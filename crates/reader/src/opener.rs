@@ -87,14 +87,24 @@ impl Opener {
             }
             listed => listed?,
         };
-        let seeds = self.capsules.seeds_of(&batch).await;
-        let seeds = seeds.of(&batch).ok_or_else(|| match seeds.shut(&batch) {
+        self.open_in((&batch, index), object, demand).await
+    }
+
+    /// Opens an object at an index of a batch, which need not be listed here.
+    pub async fn open_in(
+        &self,
+        (batch, index): (&Batch, u32),
+        object: &Located,
+        demand: Demand,
+    ) -> Result<Opened> {
+        let (id, seeds) = (object.id, self.capsules.seeds_of(batch).await);
+        let seeds = seeds.of(batch).ok_or_else(|| match seeds.shut(batch) {
             Some(Shut::NoKey) => Error::NoKey(id),
             Some(Shut::Garbage) => Error::Garbage(id),
             None => Error::Unreachable(id),
         })?;
         let body = Body::Published(object.clone(), self.ranges.clone(), demand);
-        let opened = Opened::new(self.store.roster().mesh(), id, (&batch, index), seeds, body)?;
+        let opened = Opened::new(self.store.roster().mesh(), id, (batch, index), seeds, body)?;
         // Anyone can list another's ciphertext under a label of their own. Its header tells whose it is.
         if object.places.iter().any(|(other, _)| other.producer != opened.producer) {
             opened.decryptor().await?;

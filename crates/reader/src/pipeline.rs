@@ -134,7 +134,8 @@ fn is_wanted<M, T>((_, has_failed): &Flagged<M, T>) -> Ready<bool> {
 /// Opens an object, and plans the start of its read, which may need its index.
 fn open(reader: Reader, object: Located, range: Range<u64>) -> BoxFuture<'static, Result<Slices>> {
     Box::pin(async move {
-        let object = Arc::new(reader.parts.opener.open(&object, reader.demand()).await?);
+        let (object, range) = reader.open_range(&object, range).await?;
+        let object = Arc::new(object);
         let plans = stream::iter(plannable(range)).then(move |range| {
             let object = object.clone();
             async move {

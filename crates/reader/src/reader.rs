@@ -1,19 +1,23 @@
 //! The [`Reader`] handle. It makes the parts, lends each what it needs, and runs them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
+use blindmesh_roster::StationName;
 use blindmesh_seal::{Capsule, CapsuleId, MachineId, Signer};
 use blindmesh_unseal::{OpeningKey, RecoveryKey};
+use parking_lot::Mutex;
 
 use crate::catalog;
 use crate::catalog::Snapshot;
 use crate::evidence::Verdicts;
+use crate::excerpt::{Fetched, Shortcuts, View};
 use crate::hedge::Hedger;
 use crate::indexer::Indexer;
 use crate::keys::{KeyDuties, Keyring};
 use crate::layout::Lookup;
+use crate::library::Librarians;
 use crate::opener::Opener;
 use crate::own::Own;
 use crate::pins::{Locker, Pins};
@@ -27,22 +31,30 @@ use crate::{Demand, Doubts, Host, Logs, Result, Rewrapped, Store};
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) parts: Arc<Parts>,
-    demand: Demand,
-    followed: Arc<Followed>,
+    pub(crate) demand: Demand,
+    pub(crate) followed: Arc<Followed>,
+    /// The stations that this read has from an excerpt, and whether it is [at](Self::at) one of them.
+    pub(crate) view: Option<Arc<View>>,
+    pub(crate) is_in_view: bool,
+    pub(crate) shortcuts: Shortcuts,
 }
 
 /// Each part's state is private, and it may use only the parts that are listed before it.
 pub(crate) struct Parts {
     pub store: Arc<dyn Store>,
     pub logs: Arc<dyn Logs>,
-    capsules: Arc<Capsules>,
+    pub capsules: Arc<Capsules>,
     pub ranges: Arc<Ranges>,
     pub indexer: Arc<Indexer>,
-    checker: Arc<Checker>,
+    pub checker: Arc<Checker>,
     pub opener: Opener,
     pub pins: Arc<Pins>,
     keys: KeyDuties,
     pub verdicts: Verdicts,
+    pub fetched: Fetched,
+    pub librarians: Arc<Librarians>,
+    /// How many positions of each station reads have walked through, for want of a manifest.
+    pub walked: Mutex<BTreeMap<StationName, u64>>,
 }
 
 impl Reader {
@@ -66,6 +78,9 @@ impl Reader {
         let keys = KeyDuties::new(&host, hedger, keyring, capsules.clone(), signer);
         let verdicts = Verdicts::new(catalog.join("verdicts"));
         let parts = Parts {
+            fetched: Fetched::default(),
+            librarians: Arc::new(Librarians::new(host.clone())),
+            walked: Mutex::default(),
             store: host.clone(),
             logs: host,
             capsules,
@@ -77,7 +92,14 @@ impl Reader {
             keys,
             verdicts,
         };
-        Self { parts: Arc::new(parts), demand: Demand::Whole, followed: Arc::default() }
+        Self {
+            parts: Arc::new(parts),
+            demand: Demand::Whole,
+            followed: Arc::default(),
+            view: None,
+            is_in_view: false,
+            shortcuts: Shortcuts::None,
+        }
     }
 
     /// The same reader, for a read or a listing that begins now, and whose check is its own.
@@ -99,9 +121,17 @@ impl Reader {
     pub fn run(&self) -> impl Future<Output = ()> + Send + use<> {
         let running = Running(self.parts.clone());
         async move {
-            let Parts { capsules, ranges, indexer, checker, pins, keys, .. } = &*running.0;
+            let Parts { capsules, ranges, indexer, checker, pins, keys, librarians, .. } = &*running.0;
             let keys = keys.run(|| indexer.try_sealed_soon());
-            tokio::join!(capsules.run(), ranges.run(), indexer.run(), checker.run(), pins.run(), keys);
+            tokio::join!(
+                capsules.run(),
+                ranges.run(),
+                indexer.run(),
+                checker.run(),
+                pins.run(),
+                keys,
+                librarians.run()
+            );
         }
     }
 
@@ -200,6 +230,9 @@ impl Lookup for Reader {
         &self,
         query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
     ) -> Result<R> {
+        if let Some(view) = self.view() {
+            return view.excerpt.query(query).await;
+        }
         let (query, Parts { indexer, checker, .. }) = (Arc::new(query), &*self.parts);
         let run = || {
             let query = query.clone();

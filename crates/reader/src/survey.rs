@@ -107,6 +107,15 @@ impl Reader {
         .await
     }
 
+    /// Where an object is in the log of each machine that lists it.
+    pub async fn positions_of(&self, id: ObjectId) -> Result<BTreeMap<MachineId, u64>> {
+        let places = self.query(move |snapshot, _| snapshot.places(&id)).await?;
+        Ok(places
+            .into_iter()
+            .map(|(batch, index)| (batch.producer, batch.first + u64::from(index)))
+            .collect())
+    }
+
     /// The machines that list an object, each with whether it does so under this full name's station.
     pub async fn listers_of(&self, id: ObjectId, name: &str) -> Result<BTreeMap<MachineId, bool>> {
         let name = name.to_owned();

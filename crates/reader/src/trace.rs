@@ -34,8 +34,9 @@ impl Reader {
         (size, time_ns): (u64, u64),
         is_it: impl Fn(&Stat) -> bool + Send + Sync + 'static,
     ) -> Result<Whereabouts> {
-        let name = name.to_owned();
-        let mut found = self
+        let (reader, name) = (self.at(name), name.to_owned());
+        reader.unfold_around(&name, size).await?;
+        let mut found = reader
             .query(move |snapshot, visibility| {
                 let files = Files { snapshot, visibility };
                 let Some(part) = part_of_copy(files, &name, (size, time_ns), &is_it)? else {
@@ -51,12 +52,12 @@ impl Reader {
             .await?;
         for _ in 0..MAX_HEIRS {
             let Whereabouts::Listed(name) = found.clone() else { break };
-            let overlap = self.query(move |snapshot, visibility| {
+            let overlap = reader.query(move |snapshot, visibility| {
                 let choice = resolve(&name, Which::Latest, snapshot, visibility)?.found();
                 Ok(choice.map(|it| it.overlap(Reach::Station)).transpose()?.flatten())
             });
             let Some(overlap) = overlap.await? else { break };
-            let Finding::Repeated(heir) = overlap.judge(self).await else { break };
+            let Finding::Repeated(heir) = overlap.judge(&reader).await else { break };
             found = heir.map_or(Whereabouts::Repeated, Whereabouts::Listed);
         }
         Ok(found)

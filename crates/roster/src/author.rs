@@ -227,9 +227,34 @@ impl Roster {
         self.sign_all(signer, in_parts(&[runs]).map(|part| Deed::Date { runs: vec![part] }).collect())
     }
 
-    /// Hides objects from reads by name.
+    /// Makes an admin a librarian, or ends that.
+    pub fn name_librarian(
+        &mut self,
+        signer: &Signer,
+        machine: MachineId,
+        is_named: bool,
+    ) -> Result<Record, Error> {
+        self.sign(signer, Deed::Librarian { machine, is_named })
+    }
+
+    /// Hides objects from reads by name. Each comes with its producer and its position, unless the id is of no object or file.
+    pub fn retract_at(
+        &mut self,
+        signer: &Signer,
+        objects: &[(ObjectId, Option<(MachineId, u64)>)],
+    ) -> Result<Vec<Record>, Error> {
+        let deed = |some: &[(ObjectId, Option<_>)]| Deed::Retract {
+            objects: Vec::from_iter(some.iter().map(|it| it.0))[..].into(),
+            places: Some(some.iter().filter_map(|it| it.1).collect()),
+        };
+        self.sign_all(signer, objects.chunks(MAX_RETRACTED / 4).map(deed).collect())
+    }
+
+    /// The same with no places, for objects that another record has named.
     pub fn retract(&mut self, signer: &Signer, objects: &[ObjectId]) -> Result<Vec<Record>, Error> {
-        let deeds = objects.chunks(MAX_RETRACTED).map(|objects| Deed::Retract { objects: objects.into() });
+        let deeds = objects
+            .chunks(MAX_RETRACTED)
+            .map(|objects| Deed::Retract { objects: objects.into(), places: None });
         self.sign_all(signer, deeds.collect())
     }
 

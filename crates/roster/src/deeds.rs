@@ -65,7 +65,7 @@ impl Roster {
         for (_, record) in statements(&view, &authors) {
             // No wildcard: a new kind of deed must say here what is left of it when its author is out.
             match record.deed() {
-                Deed::Retract { objects: named } | Deed::Restore { objects: named } => {
+                Deed::Retract { objects: named, .. } | Deed::Restore { objects: named } => {
                     objects.extend(named.iter())
                 }
                 Deed::Vouch { trusted } => producers.extend(trusted.iter().map(|trust| trust.machine)),
@@ -78,6 +78,8 @@ impl Roster {
                 Deed::Admit { machines, .. } => admitted.extend(machines.iter().map(|machine| machine.id)),
                 // It ends, which can only add a warning.
                 Deed::Date { .. } => {}
+                // It ends, which can only make reads slower.
+                Deed::Librarian { .. } => {}
                 // Rule 4 retires it.
                 Deed::Generation { .. } => {}
                 // Only the recovery key signs these, and it is never out.

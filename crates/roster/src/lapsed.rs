@@ -29,7 +29,7 @@ impl Roster {
         let mut open: BTreeMap<ObjectId, Vec<Index>> = BTreeMap::new();
         for (index, record) in view.graph.records() {
             let (objects, hides) = match record.deed() {
-                Deed::Retract { objects } => (objects, true),
+                Deed::Retract { objects, .. } => (objects, true),
                 Deed::Restore { objects } => (objects, false),
                 _ => continue,
             };

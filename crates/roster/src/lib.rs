@@ -63,6 +63,7 @@ mod name;
 mod names;
 mod open_thefts;
 mod past;
+mod places;
 mod record;
 mod request;
 mod rights;

@@ -76,6 +76,10 @@ pub enum Deed {
         /// The objects.
         #[n(0)]
         objects: Objects,
+        /// A producer and a position for each object or file among them. An id that only settles or writes off needs none.
+        /// Without this they could be anywhere, unless another record has said where.
+        #[n(1)]
+        places: Option<Vec<(MachineId, u64)>>,
     },
     /// Undoes the retractions that it has seen.
     #[n(7)]
@@ -114,6 +118,16 @@ pub enum Deed {
         #[n(0)]
         runs: Vec<Trust>,
     },
+    /// Makes an admin a librarian, or ends that.
+    #[n(13)]
+    Librarian {
+        /// Its laptop.
+        #[n(0)]
+        machine: MachineId,
+        /// Whether it is one from now on.
+        #[n(1)]
+        is_named: bool,
+    },
 }
 
 impl Deed {
@@ -129,7 +143,7 @@ impl Deed {
     }
 
     fn is_unknown_to_first_release(&self) -> bool {
-        matches!(self, Self::Settle { .. } | Self::Allow { .. } | Self::Date { .. })
+        matches!(self, Self::Settle { .. } | Self::Allow { .. } | Self::Date { .. } | Self::Librarian { .. })
     }
 }
 
@@ -277,6 +291,7 @@ impl Body {
         let hidden = self.sequel.as_mut().and_then(|sequel| sequel.deed.as_deref_mut());
         match hidden.unwrap_or(&mut self.deed) {
             Deed::Admit { machines, .. } => machines.shrink_to_fit(),
+            Deed::Retract { places: Some(places), .. } => places.shrink_to_fit(),
             Deed::Settle { machines, .. } | Deed::Allow { producers: machines, .. } => {
                 machines.shrink_to_fit()
             }

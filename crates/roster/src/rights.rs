@@ -39,9 +39,15 @@ pub(crate) fn check(mesh: MeshId, graph: &Graph, record: &Record, past: &Past) -
         Deed::Remove { targets: trusted } | Deed::Vouch { trusted } | Deed::Date { runs: trusted } => {
             check_trust(&view, trusted)
         }
-        Deed::Retract { objects } | Deed::Restore { objects } if objects.iter().count() > MAX_RETRACTED => {
+        Deed::Retract { objects, .. } | Deed::Restore { objects }
+            if objects.iter().count() > MAX_RETRACTED =>
+        {
             Err(Error::Malformed("too many objects"))
         }
+        Deed::Retract { objects, places: Some(places) } if places.len() > objects.iter().count() => {
+            Err(Error::Malformed("more places than objects"))
+        }
+        Deed::Librarian { machine, .. } => check_known(&view, [*machine].into_iter()),
         Deed::Generation { .. } | Deed::Retract { .. } | Deed::Restore { .. } => Ok(()),
     }
 }

@@ -41,6 +41,9 @@ pub(crate) struct Decisions {
     pub undecided: OnceLock<Vec<ObjectId>>,
     /// Each producer's own allowance, and under `None` that of the rest, with the record that sets it.
     allowances: BTreeMap<Option<MachineId>, (Index, u64)>,
+    /// Whether each machine is a librarian, with the record that says so.
+    librarians: BTreeMap<MachineId, (Index, bool)>,
+    pub places: OnceLock<crate::places::Places>,
 }
 
 impl Decisions {
@@ -62,6 +65,12 @@ impl Decisions {
                 }
                 Deed::Vouch { trusted } | Deed::Restate { trusted, .. } => {
                     trusted.iter().for_each(|trust| decisions.add(index, trust));
+                }
+                &Deed::Librarian { machine, is_named } => {
+                    let latest = decisions.librarians.entry(machine).or_insert((index, is_named));
+                    *latest = std::cmp::max_by_key(*latest, (index, is_named), |&(record, _)| {
+                        view.graph.rank(record)
+                    });
                 }
                 Deed::Allow { producers, monthly_bytes } => {
                     allowed(producers)
@@ -116,7 +125,9 @@ impl Decisions {
         let (mut retractions, mut restorations) = (Vec::new(), Vec::new());
         for (index, record) in statements(view, &self.heeded) {
             match record.deed() {
-                Deed::Retract { objects } => retractions.extend(objects.iter().map(|object| (object, index))),
+                Deed::Retract { objects, .. } => {
+                    retractions.extend(objects.iter().map(|object| (object, index)))
+                }
                 Deed::Restore { objects } => {
                     restorations.extend(objects.iter().map(|object| (object, index)))
                 }
@@ -273,6 +284,12 @@ impl Roster {
         !sponsors.any(|admin| view.has_authority(admin))
     }
 
+    /// The laptops whose manifests readers go by. One that is no longer an admin is no longer among them.
+    pub fn librarians(&self) -> impl Iterator<Item = MachineId> {
+        let named = self.state().decisions.librarians.iter().filter(|(_, (_, is_named))| *is_named);
+        named.map(|(&machine, _)| machine).filter(|&machine| self.is_admin(machine))
+    }
+
     /// How many bytes a month the archives take from a producer.
     pub fn allowance(&self, producer: MachineId) -> u64 {
         let decisions = &self.state().decisions;
@@ -294,7 +311,7 @@ impl Roster {
         let of_all_records = || {
             let mut retracted = BTreeSet::new();
             for (_, record) in self.graph().records() {
-                if let Deed::Retract { objects } = record.deed() {
+                if let Deed::Retract { objects, .. } = record.deed() {
                     retracted.extend(objects.iter());
                 }
             }

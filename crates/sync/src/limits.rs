@@ -280,6 +280,8 @@ pub const DELIVERY_BYTES: u64 = 32 << 20;
 
 /// How many of one producer's batches an archive remembers the time of signing for.
 pub const STAMPS_PER_PRODUCER: usize = 64;
+/// For how many stretches of one producer's log an archive remembers when they arrived.
+pub const ARRIVAL_STRETCHES: usize = 1_024;
 
 /// How many runs with batches that nothing opens an archive tells a reader of: for each producer, and in all.
 pub const UNKEYED_EACH: usize = 4;

@@ -10,9 +10,11 @@
 //! - `logger` writes the files, `gateway` saves them, and `publish` signs batches into the `record`.
 //! - `history` chooses what happens, and `oracle` judges the reads.
 //! - With `--rows`, `loggers` writes as real loggers do, and `rows` checks that a listing has each of their rows once.
+//! - With `--lazy`, `lazy` reads each finished history again, as a laptop does that has not listed it.
 
 mod gateway;
 mod history;
+mod lazy;
 mod logger;
 mod loggers;
 mod oracle;
@@ -66,6 +68,9 @@ struct Args {
     /// Loggers as in the field, and all that is listed must have each row once
     #[arg(long)]
     rows: bool,
+    /// Also compare the reads that skip history, or go by a manifest, with those that do not
+    #[arg(long)]
+    lazy: bool,
     /// Play only this seed, and tell its story
     #[arg(long, value_name = "SEED")]
     replay: Option<u64>,
@@ -86,6 +91,7 @@ fn main() -> ExitCode {
             let mut record = Record::new(seed, !args.without_clocks, gather_for, args.replay.is_some());
             (record.many_cursors, record.is_deleting) = (args.many_cursors, args.deleting);
             record.has_real_loggers = args.rows;
+            record.is_read_lazily = args.lazy;
             let play = if args.rows { Station::play } else { History::play };
             let played = panic::catch_unwind(AssertUnwindSafe(|| play(record)));
             match played.unwrap_or_else(|_| Err(anyhow!("it panicked"))) {

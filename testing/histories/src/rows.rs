@@ -42,6 +42,7 @@ impl Station {
         }
         station.loggers().end_rows()?;
         station.look_in_peace(true)?;
+        crate::lazy::compare_lazy_reads(&mut station.record, &mut station.oracle.tally)?;
         Ok(Tally { histories: 1, gatherings: station.record.gatherings, ..station.oracle.tally })
     }
 

@@ -4,10 +4,12 @@ use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Event, Node, ObjectId};
+use blindmesh_node::{Arrivals, Event, Node, ObjectId};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
+
+use tokio::time::{Instant, sleep_until};
 
 use super::Context;
 use crate::local::{Call, Caller, Client};
@@ -18,6 +20,8 @@ const MAX_UNANNOUNCED: usize = 1 << 16;
 /// The pauses before the archives are asked again, once they have said that no quorum is in reach.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// How often a laptop looks at the archives' have-lists for arrivals.
+const LOOKS_APART: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Follow {
@@ -44,6 +48,8 @@ pub enum Line {
     Following,
     /// A quorum of the archives knows of these objects, so every certain read has them.
     Announced { ids: Vec<ObjectId> },
+    /// On a laptop: the archives have so many more of a station's objects.
+    Arrived { station: String, objects: u64 },
     #[serde(untagged)]
     Event(Event),
 }
@@ -58,6 +64,9 @@ fn describe(line: Line, out: &mut dyn Write) -> io::Result<()> {
     let (style, what, detail) = match line {
         Line::Following => (DIM, "following", "until interrupted".to_owned()),
         Line::Announced { ids } => (GOOD, "announced", count(ids.len() as u64, "object")),
+        Line::Arrived { station, objects } => {
+            (GOOD, "arrived", format!("{} from {station}", count(objects, "object")))
+        }
         Line::Event(event) => match event {
             Event::Replicated { ids, holders } => (
                 GOOD,
@@ -85,11 +94,19 @@ impl Call for Follow {
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let (mut events, mut unannounced) =
             (node.events(), Unannounced { node, ids: Vec::new(), asking: None });
+        let (mut arrivals, mut next_look) = (node.arrivals(), Instant::now() + LOOKS_APART);
         caller.output.message(&Line::Following).await?;
         loop {
             caller.output.flush().await?;
             let mut next = tokio::select! {
                 event = events.next() => Some(event.context("the node has stopped")?),
+                () = sleep_until(next_look), if arrivals.is_some() => {
+                    for (station, objects) in arrivals.as_mut().map(Arrivals::take).unwrap_or_default() {
+                        caller.output.message(&Line::Arrived { station: station.to_string(), objects }).await?;
+                    }
+                    next_look = Instant::now() + LOOKS_APART;
+                    None
+                }
                 Some(ids) = unannounced.next() => {
                     caller.output.message(&Line::Announced { ids: ids? }).await?;
                     None

@@ -18,6 +18,7 @@ mod run;
 mod s3_credentials;
 mod status;
 mod sync;
+mod tail;
 mod verify;
 
 use anyhow::{Result, bail};
@@ -50,6 +51,8 @@ pub enum Command {
     Ls(ls::Args),
     /// Read a file, or keep a folder current
     Get(get::Args),
+    /// Print the last rows of every file that matches, or follow them as they arrive
+    Tail(tail::Args),
     /// Keep a folder's files on this laptop, to read with no network, or list what is kept
     Pin(pin::Pin),
     /// Erase what a pin has kept
@@ -83,6 +86,9 @@ pub enum Command {
     Retract(admin::retract::Retract),
     /// End the warning of a conflict or a join that you have looked into, and hide nothing
     Settle(admin::settle::Settle),
+    /// Have a laptop keep manifests, so that a long history is quick to list and to read
+    #[command(subcommand)]
+    Librarian(admin::librarian::Librarian),
     /// With the recovery phrase: read an archive's folder, get back in, or restate the roster
     Recover(admin::recover::Recover),
     /// Write a file for a courier: the roster, what is not yet replicated, and receipts for others
@@ -133,6 +139,7 @@ impl Command {
             Self::Put(args) => args.run(context),
             Self::Ls(args) => args.run(context),
             Self::Get(args) => args.run(context),
+            Self::Tail(args) => args.run(context),
             Self::Pin(args) => args.run(context),
             Self::Unpin(args) => args.run(context),
             Self::Status(args) => args.run(context),
@@ -151,6 +158,7 @@ impl Command {
             Self::Vouch(args) => args.run(context),
             Self::Retract(args) => args.run(context),
             Self::Settle(args) => args.run(context),
+            Self::Librarian(command) => command.run(context),
             Self::Recover(args) => args.run(context),
             Self::Export(args) => args.run(context),
             Self::Import(args) => args.run(context),
@@ -173,6 +181,9 @@ macro_rules! with_every_call {
         $then![
             admin::keep::Allow,
             admin::keep::Keep,
+            admin::librarian::Check,
+            admin::librarian::Name,
+            admin::librarian::Update,
             admin::recover::Keys,
             admin::recover::Restate,
             admin::retract::Retract,
@@ -203,6 +214,7 @@ macro_rules! with_every_call {
             s3_credentials::S3Credentials,
             status::Report,
             sync::Args,
+            tail::Tail,
             verify::Verify,
             admin::write_off::WriteOff,
         ]

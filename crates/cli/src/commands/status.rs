@@ -174,6 +174,14 @@ fn print_roster(status: &Status) -> io::Result<()> {
         let named = format!("not yet seen by {}", named.join(", "));
         row("removal", with_counts(named, &[(others.len() as u64, "more")]))?;
     }
+    if status.librarian_would_help {
+        row(
+            "librarian",
+            "none. With so long a history, one would make listings and old files quicker: see `blindmesh librarian`",
+        )?;
+    } else if !status.librarians.is_empty() {
+        row("librarian", status.librarians.join(", "))?;
+    }
     if access.to_rewrap + access.to_erase > 0 {
         let hint = if access.to_rewrap > 0 {
             " (leave `blindmesh run` going on a laptop, to lock old data with the new key)"

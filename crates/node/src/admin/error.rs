@@ -109,6 +109,8 @@ pub enum AdminError {
          retract its rows by their ids, which `blindmesh ls --objects` gives"
     )]
     Branch(String),
+    #[error("{0} is not an admin's laptop. Every read takes a librarian's word, so only an admin can be one")]
+    LibrarianNotAdmin(String),
     #[error("{0} is not retracted: `blindmesh ls --versions` marks what is")]
     NotRetracted(String),
 

@@ -96,6 +96,16 @@ impl Admin {
         self.sign(roster, |roster, signer| roster.allow(signer, &producers, monthly_bytes)).await
     }
 
+    /// Makes an admin's laptop a librarian, or ends that.
+    pub async fn name_librarian(&self, name: &str, is_named: bool) -> Result<()> {
+        let roster = self.authority.roster()?;
+        let machine = roster.identify(name)?;
+        if is_named && !roster.is_admin(machine) {
+            return Err(super::AdminError::LibrarianNotAdmin(name.to_owned()).into());
+        }
+        self.sign(roster, |roster, signer| roster.name_librarian(signer, machine, is_named)).await
+    }
+
     /// The gateways and archives that owe their place only to these admins.
     pub(super) fn left_by(&self, roster: &Roster, admins: &[String]) -> Result<Vec<MachineId>> {
         Ok(roster.plan_removal(self.id(), &find_all(roster, admins)?, &[]).staying)

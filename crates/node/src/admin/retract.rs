@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use blindmesh_reader::{Doubt, Doubts, File, Flaw, Stat};
-use blindmesh_seal::ObjectId;
+use blindmesh_seal::{MachineId, ObjectId};
 
 use super::{Admin, AdminError};
 use crate::{Demand, Result, Target, Warn};
@@ -14,12 +14,12 @@ impl Admin {
     /// The admin is told if that may not be the version that it means.
     pub async fn retract(&self, targets: &[String], admin: &mut impl Warn) -> Result<Vec<ObjectId>> {
         let roster = self.authority.roster()?;
-        let (mut objects, mut named) = (Vec::new(), Vec::new());
+        let (mut objects, mut named, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
         for target in targets {
             // A warning gives the id, which may be that of a whole file, and so opens nothing.
             if let Some(id) = target.parse().ok().filter(|id| roster.is_undecided(id)) {
                 objects.push(id);
-                named.push(id);
+                unplaced.push(id);
                 continue;
             }
             let (reader, target) =
@@ -29,9 +29,18 @@ impl Admin {
                 return Err(AdminError::Branch(file.stat().name.clone()).into());
             }
             objects.push(file.stat().file.unwrap_or(file.stat().id));
-            named.extend(self.ids_to_retract(&target, &file).await?);
+            let positions = reader.positions_of(file.stat().id).await?;
+            for id in self.ids_to_retract(&target, &file).await? {
+                // A record has room for one place with each id.
+                named.extend(positions.iter().map(|(&producer, &position)| (id, Some((producer, position)))));
+                unplaced.extend(positions.is_empty().then_some(id));
+            }
         }
-        self.sign(roster, |roster, signer| roster.retract(signer, &named)).await?;
+        self.sign(roster, |roster, signer| {
+            roster.retract(signer, &unplaced)?;
+            roster.retract_at(signer, &named)
+        })
+        .await?;
         Ok(objects)
     }
 
@@ -106,12 +115,9 @@ impl Admin {
                 named.push(if is_joined && latest.is_ok_and(|it| it == id) { of_join } else { own });
             }
         }
-        self.sign(
-            roster,
-            |roster, signer| {
-                if undo { roster.restore(signer, &named) } else { roster.retract(signer, &named) }
-            },
-        )
+        self.sign(roster, |roster, signer| {
+            if undo { roster.restore(signer, &named) } else { roster.retract_at(signer, &placeless(&named)) }
+        })
         .await?;
         Ok(())
     }
@@ -119,7 +125,8 @@ impl Admin {
     /// Accepts these losses for the whole mesh. Reads then only say that they are lost.
     pub async fn write_off(&self, losses: &[blindmesh_reader::Loss]) -> Result<()> {
         let named = Vec::from_iter(losses.iter().flat_map(|loss| loss.ids.iter().copied()));
-        self.sign(self.authority.roster()?, |roster, signer| roster.retract(signer, &named)).await?;
+        self.sign(self.authority.roster()?, |roster, signer| roster.retract_at(signer, &placeless(&named)))
+            .await?;
         Ok(())
     }
 
@@ -150,4 +157,9 @@ impl Admin {
         }
         Ok(versions.into_iter().collect())
     }
+}
+
+/// These ids stand for no object, so no read has to look for them in a log.
+fn placeless(ids: &[ObjectId]) -> Vec<(ObjectId, Option<(MachineId, u64)>)> {
+    ids.iter().map(|&id| (id, None)).collect()
 }

@@ -3,6 +3,7 @@
 //! An [`Upload`] packs and encrypts. The [`Saver`] then wraps the keys of all that is waiting and writes
 //! it under one fsync. Neither touches the network, nor the engine's lock.
 
+mod checkpoints;
 mod held;
 mod marks;
 mod packer;
@@ -32,6 +33,8 @@ pub struct Meta {
     pub part: Option<Part>,
     /// Of a part: a hash of its file up to the part's end, under [`Node::digest_key`](crate::Node::digest_key).
     pub digest: Option<u64>,
+    /// Set by a librarian on the objects of its library.
+    pub filing: Option<blindmesh_seal::Filing>,
     /// The plaintext's MD5, for S3 clients.
     pub md5: Option<[u8; 16]>,
     /// The checksum that an S3 client asked to have kept.

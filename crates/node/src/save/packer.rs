@@ -33,6 +33,11 @@ impl Packer {
         self.block.len() == BLOCK_BYTES
     }
 
+    /// The plaintext that has yet to be packed.
+    pub fn block(&self) -> &[u8] {
+        &self.block
+    }
+
     /// Gives up the present block, which is never full. The next [`fill`](Self::fill) must begin with it.
     pub fn take_block(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.block)

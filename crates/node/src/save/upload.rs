@@ -110,6 +110,8 @@ impl Upload {
     /// Ends the object, and leaves it to the caller to have it saved.
     pub async fn seal(mut self, meta: Meta) -> Result<Unsaved> {
         self.begin_writing()?;
+        let short_part = meta.part.filter(|_| self.packer.block().len() as u64 == self.size);
+        let checkpoint = short_part.and_then(|part| self.saver.checkpoint_for(part, self.packer.block()));
         self.end_block().await?;
         let Self { saver, packer, mut encryptor, size, mut ciphertext, mut file, .. } = self;
         let mut packed = None;
@@ -117,7 +119,8 @@ impl Upload {
             encryptor.update(&index, &mut ciphertext);
             packed = Some(size);
         }
-        let Meta { name, written_ns, media_type, part, digest, md5, checksum, headers, priority: _ } = meta;
+        let Meta { name, written_ns, media_type, part, digest, filing, md5, checksum, headers, priority: _ } =
+            meta;
         let label = Label {
             name,
             time_ns: now_ns(),
@@ -125,6 +128,8 @@ impl Upload {
             media_type,
             part,
             digest,
+            checkpoint,
+            filing,
             md5,
             packed,
             checksum,
@@ -143,7 +148,7 @@ impl Upload {
             SavedBody::Small(ciphertext.into_boxed_slice().into())
         };
         let saved = Saved { id: sealed.item.id, name: label.name, size, time_ns: label.time_ns, position: 0 };
-        Ok(Unsaved { sealed, body, saved })
+        Ok(Unsaved { sealed, body, saved, is_filed: filing.is_some() })
     }
 
     fn begin_writing(&mut self) -> Result<()> {

@@ -59,7 +59,7 @@ pub(super) async fn ask(
 }
 
 /// `None` if it cannot be asked, and is not about to connect.
-async fn once_connected(network: &dyn Network, archive: MachineId) -> Option<Reach> {
+pub(super) async fn once_connected(network: &dyn Network, archive: MachineId) -> Option<Reach> {
     loop {
         match network.reach().into_iter().find(|(id, _)| *id == archive)?.1 {
             reach if reach.can_be_asked() => return Some(reach),

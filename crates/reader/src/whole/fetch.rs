@@ -39,7 +39,7 @@ const SECONDED_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Fetcher {
     network: Arc<dyn Network>,
     logs: Arc<dyn Logs>,
-    hedger: Arc<Hedger>,
+    pub hedger: Arc<Hedger>,
     turns: Turns,
     /// Apart, so that an archive which claims what it never hands over holds up no read of what is announced.
     turns_at_claims: Turns,
@@ -281,6 +281,18 @@ impl Fetcher {
         Ok(true)
     }
 
+    /// Asks for batches of the run that ends at `last`, and lists none of them.
+    pub async fn ask_for(
+        &self,
+        last: &BatchRef,
+        query: &Query,
+        useless: &BTreeSet<MachineId>,
+    ) -> Option<(MachineId, Vec<Bytes>)> {
+        let best = self.network.sources(Some(last));
+        let rank = |archive: &MachineId| best.iter().position(|it| it == archive).unwrap_or(usize::MAX);
+        self.await_batches(last, || self.ask_each_once(query, useless, rank)).await
+    }
+
     /// Batches lie in an archive's bucket as their bodies do, and are waited for as long. `last` is at the last position wanted.
     async fn await_batches<F: Future<Output = Heard>>(
         &self,
@@ -310,11 +322,11 @@ impl Fetcher {
     }
 
     /// Asks the archives in order of `rank`, but for the `useless`, until one gives batches.
-    async fn ask_each_once(
+    async fn ask_each_once<K: Ord>(
         &self,
         query: &Query,
         useless: &BTreeSet<MachineId>,
-        rank: impl Fn(&MachineId) -> (bool, bool),
+        rank: impl Fn(&MachineId) -> K,
     ) -> Heard {
         let (tried, mut heard, mut put_off) = (Mutex::new(useless.clone()), Heard::Nothing, Vec::new());
         let untried = || {

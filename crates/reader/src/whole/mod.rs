@@ -14,6 +14,7 @@ mod demand;
 mod doubt;
 mod fetch;
 mod holes;
+mod lazy;
 mod missed;
 mod outboxes;
 mod roll_call;
@@ -40,6 +41,7 @@ pub use self::doubt::{Absence, Absent, Doubt, Doubts};
 use self::fetch::{Fetcher, Missed};
 use self::holes::Losses;
 pub(crate) use self::holes::{Fate, Hole, Log, all_holes, doubts_about};
+pub(crate) use self::lazy::Heard;
 use self::missed::MissedRuns;
 use self::roll_call::RollCalls;
 pub(crate) use self::roll_call::is_offline;
@@ -131,21 +133,39 @@ impl Checker {
     }
 
     pub async fn check(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
+        self.check_after(None, prefix, demand, followed).await
+    }
+
+    /// The same for a read that may have called the roll already, and taken some stations from an excerpt.
+    pub async fn check_after(
+        &self,
+        heard: Option<&Heard>,
+        prefix: &str,
+        demand: Demand,
+        followed: &Followed,
+    ) -> Result<Doubts> {
         let lost = self.store.batches_lost();
-        let doubts = self.check_once(prefix, demand, followed).await?;
+        let doubts = self.check_once(heard, prefix, demand, followed).await?;
         // The scrub may have taken a batch away after we looked for those that we lack.
         if self.store.batches_lost() == lost {
             Ok(doubts)
         } else {
-            self.check_once(prefix, demand, followed).await
+            self.check_once(heard, prefix, demand, followed).await
         }
     }
 
-    async fn check_once(&self, prefix: &str, demand: Demand, followed: &Followed) -> Result<Doubts> {
+    async fn check_once(
+        &self,
+        heard: Option<&Heard>,
+        prefix: &str,
+        demand: Demand,
+        followed: &Followed,
+    ) -> Result<Doubts> {
         followed.batches_lost.store(self.store.batches_lost(), SeqCst);
-        let mut doubts = self.get_news(prefix, demand).await?;
+        let mut doubts = self.get_news(heard, prefix, demand).await?;
         doubts.extend(self.indexer.update(prefix).await?);
-        let producers = producers_under(&self.store.roster(), prefix);
+        let mut producers = producers_under(&self.store.roster(), prefix);
+        producers.retain(|id| heard.is_none_or(|heard| !heard.excerpted.contains(id)));
         let rebuilds = self.indexer.rebuilds();
         let mut sealed = self.sealed(&producers).await?;
         if sealed.any_sealed() && !doubts.is_cut_off() {
@@ -205,7 +225,7 @@ impl Checker {
     }
 
     async fn hear_of_the_mirrored(&self) -> Result<Doubts> {
-        self.hear_archives_of("", &self.roll_calls, |producer| self.logs.mirrors(producer)).await
+        self.hear_archives_of(None, "", &self.roll_calls, |producer| self.logs.mirrors(producer)).await
     }
 
     /// The same, but a laptop that follows no archive calls the roll too, and lists nothing.
@@ -218,7 +238,7 @@ impl Checker {
 
     /// Lists every producer's batches, even on a laptop that follows no archive. Returns why some may still be missing.
     pub async fn list_every_batch(&self) -> Result<Doubts> {
-        let doubts = self.hear_archives("", &self.roll_calls).await?;
+        let doubts = self.hear_archives(None, "", &self.roll_calls).await?;
         self.list_claimed(producers_under(&self.store.roster(), ""), || async { Ok(false) }).await?;
         Ok(doubts.only(Doubt::may_hide_replicated))
     }
@@ -309,7 +329,7 @@ impl Checker {
         Ok(objects)
     }
 
-    async fn get_news(&self, prefix: &str, demand: Demand) -> Result<Doubts> {
+    async fn get_news(&self, heard: Option<&Heard>, prefix: &str, demand: Demand) -> Result<Doubts> {
         let roster = self.store.roster();
         if roster.archives().len() == 0 {
             // The one analyst of a new mesh may read what it has saved.
@@ -317,12 +337,12 @@ impl Checker {
             return Ok(if analysts > 1 { Doubt::Offline } else { Doubt::NoArchives }.into());
         }
         match demand {
-            Demand::Whole | Demand::NoLack => self.hear_archives(prefix, &self.roll_calls).await,
+            Demand::Whole | Demand::NoLack => self.hear_archives(heard, prefix, &self.roll_calls).await,
             Demand::AtHand if is_offline(&*self.network) => Ok(Doubt::Offline.into()),
             Demand::AtHand => {
                 let heard = self
                     .fetcher
-                    .unless_stalled(AT_HAND_TIMEOUT, self.hear_archives(prefix, &self.hasty_calls));
+                    .unless_stalled(AT_HAND_TIMEOUT, self.hear_archives(heard, prefix, &self.hasty_calls));
                 heard.await.unwrap_or(Ok(Doubt::Offline.into()))
             }
             Demand::AtOnce => {
@@ -333,12 +353,16 @@ impl Checker {
         }
     }
 
-    async fn hear_archives(&self, prefix: &str, calls: &RollCalls) -> Result<Doubts> {
-        self.hear_archives_of(prefix, calls, |_| true).await
+    async fn hear_archives(&self, heard: Option<&Heard>, prefix: &str, calls: &RollCalls) -> Result<Doubts> {
+        self.hear_archives_of(heard, prefix, calls, |id| {
+            heard.is_none_or(|heard| !heard.excerpted.contains(&id))
+        })
+        .await
     }
 
     async fn hear_archives_of(
         &self,
+        heard: Option<&Heard>,
         prefix: &str,
         calls: &RollCalls,
         is_meant: impl Fn(MachineId) -> bool,
@@ -348,8 +372,14 @@ impl Checker {
         };
         loop {
             let asked = meant(&self.store.roster());
+            let roll = async {
+                match heard.filter(|heard| asked.is_subset(&heard.asked)) {
+                    Some(heard) => heard.roll.clone(),
+                    None => calls.call(asked.clone()).await,
+                }
+            };
             // The catalog comes before the fetch, since it is in reading a batch that the store finds it rotten.
-            let (roll, updated) = join(calls.call(asked.clone()), self.indexer.update(prefix)).await;
+            let (roll, updated) = join(roll, self.indexer.update(prefix)).await;
             updated?;
             let roster = self.store.roster();
             if roster.standing(self.indexer.own().id()) != Standing::Member {
@@ -449,12 +479,12 @@ fn suspects_warned_of(store: &dyn Store) -> BTreeSet<MachineId> {
     load_cbor(store, WARNED_FILE)
 }
 
-fn load_cbor<T: Default + for<'b> minicbor::Decode<'b, ()>>(store: &dyn Store, name: &str) -> T {
+pub(crate) fn load_cbor<T: Default + for<'b> minicbor::Decode<'b, ()>>(store: &dyn Store, name: &str) -> T {
     let saved = files::load(&*store.disk(), name).ok().flatten();
     saved.and_then(|bytes| minicbor::decode(&bytes).ok()).unwrap_or_default()
 }
 
-fn save_cbor(store: &dyn Store, name: &str, value: impl minicbor::Encode<()>) -> Result<()> {
+pub(crate) fn save_cbor(store: &dyn Store, name: &str, value: impl minicbor::Encode<()>) -> Result<()> {
     Ok(files::save(&*store.disk(), name, &minicbor::to_vec(value).expect("a Vec takes any write"))?)
 }
 

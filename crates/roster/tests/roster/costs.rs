@@ -169,7 +169,7 @@ fn nor_does_one_gateway_that_is_admitted_thousands_of_times_or_one_name() {
 fn nor_does_one_object_that_is_retracted_and_restored_many_thousands_of_times() {
     let objects = || vec![ObjectId::of(b"junk"); MAX_RETRACTED].into();
     assert!(survives(&founded(), |thief| {
-        thief.repeat(8, "b", &Deed::Retract { objects: objects() });
+        thief.repeat(8, "b", &Deed::Retract { objects: objects(), places: None });
         thief.past = thief.start.clone();
         thief.repeat(8, "b", &Deed::Restore { objects: objects() });
     }));

@@ -133,7 +133,7 @@ fn what_the_first_release_left_standing_stands_but_a_thief_cannot_imitate_that()
     {
         sign(&mut roster, admitter, admission(admin));
         if let Some(name) = retracted {
-            sign(&mut roster, admin, Deed::Retract { objects: [object(name)].into() });
+            sign(&mut roster, admin, Deed::Retract { objects: [object(name)].into(), places: None });
             sign(&mut roster, admitter, Deed::Remove { targets: trust(admin, &[]) });
         }
     }

@@ -91,6 +91,11 @@ impl Head {
         self.era().map(|era| Point { era: era.id, end: self.end() })
     }
 
+    /// See [`Batch::has_life`].
+    pub fn has_life(&self) -> bool {
+        read_flags(&mut Fields(&self.bytes)).is_ok_and(|(_, flags)| super::header::has_life(flags))
+    }
+
     /// See [`Batch::outbox_start`].
     pub fn outbox_start(&self) -> Option<u64> {
         self.place.outbox_start

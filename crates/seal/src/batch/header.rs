@@ -58,7 +58,7 @@ impl Keying {
     };
 
     fn new((capsule, first_link): (CapsuleId, u16), cover: Option<(CapsuleId, u16)>, flags: u64) -> Self {
-        let has_life = flags & (HAS_OLD_LABELS | IS_BEFORE_LIVES) == 0;
+        let has_life = has_life(flags);
         Self { capsule, first_link, cover, label_version: label_version(flags), has_life }
     }
 }
@@ -213,4 +213,8 @@ fn read_cover(fields: &mut Fields, flags: u64) -> Result<Option<(CapsuleId, u16)
 
 fn label_version(flags: u64) -> LabelVersion {
     if flags & HAS_OLD_LABELS != 0 { LabelVersion::One } else { LabelVersion::Two }
+}
+
+pub(super) fn has_life(flags: u64) -> bool {
+    flags & (HAS_OLD_LABELS | IS_BEFORE_LIVES) == 0
 }

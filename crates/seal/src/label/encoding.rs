@@ -1,6 +1,8 @@
 //! A label's plaintext.
 
-use super::{Checksum, Displaces, Label, LabelVersion, Marks, Part, Takeover, check_headers};
+use super::{
+    Checkpoint, Checksum, Displaces, Filing, Label, LabelVersion, Marks, Part, Takeover, check_headers,
+};
 use crate::Error;
 use crate::layout::{Fields, flag, put_varint};
 
@@ -21,6 +23,10 @@ const DISPLACES_UNKNOWN: u64 = DISPLACES_VERSION | DISPLACES_LOG;
 const HAS_OPTIONAL_FIELDS: u64 = 4096;
 const ALL_FLAGS: u64 = 8191;
 
+// The numbers of the optional fields.
+const CHECKPOINT: u64 = 8;
+const FILING: u64 = 10;
+
 /// A takeover is written as a part's first header. Earlier builds ignore that, and would refuse a label with a new flag.
 const TAKEOVERS: [(Takeover, (&str, &str)); 2] =
     [(Takeover::OfRows, ("takes", "rows")), (Takeover::IfItGrew, ("takes", "grown"))];
@@ -35,7 +41,9 @@ impl Label {
         self.check_understood()?;
         let mut out = Vec::with_capacity(48 + self.name.len());
         let headers = self.written_headers()?;
-        put_varint(&mut out, self.flags() | flag(HAS_HEADERS, !headers.is_empty()));
+        let optional = self.optional_fields();
+        let lists = flag(HAS_HEADERS, !headers.is_empty()) | flag(HAS_OPTIONAL_FIELDS, !optional.is_empty());
+        put_varint(&mut out, self.flags() | lists);
         put_time(&mut out, self.time_ns);
         if let Some(written_ns) = self.written_ns {
             put_time(&mut out, written_ns);
@@ -59,8 +67,35 @@ impl Label {
             let texts = headers.iter().flat_map(|(name, value)| [name, value]);
             texts.for_each(|text| put_text(&mut out, text));
         }
+        if !optional.is_empty() {
+            put_varint(&mut out, optional.len() as u64);
+        }
+        for (number, bytes) in optional {
+            put_varint(&mut out, number);
+            put_varint(&mut out, bytes.len() as u64);
+            out.extend(bytes);
+        }
         out.extend_from_slice(self.name.as_bytes());
         Ok(out)
+    }
+
+    /// In ascending order of number.
+    fn optional_fields(&self) -> Vec<(u64, Vec<u8>)> {
+        let mut fields = Vec::new();
+        fields.extend(self.checkpoint.map(|checkpoint| (CHECKPOINT, checkpoint.to_bytes())));
+        fields.extend(self.filing.map(|filing| (FILING, filing.to_bytes())));
+        fields
+    }
+
+    /// One that is not known is skipped. If its number is odd, the object cannot be read without it.
+    fn take_optional_field(&mut self, number: u64, bytes: &[u8]) -> Result<(), Error> {
+        match number {
+            CHECKPOINT => self.checkpoint = Some(Checkpoint::parse(bytes)?),
+            FILING => self.filing = Some(Filing::parse(bytes)?),
+            _ if number % 2 == 1 => _ = self.unknown_field.get_or_insert(number),
+            _ => {}
+        }
+        Ok(())
     }
 
     fn written_headers(&self) -> Result<Vec<(String, String)>, Error> {
@@ -119,7 +154,7 @@ fn read(fields: &mut Fields) -> Result<Label, Error> {
     if has(!ALL_FLAGS) || needs_part && !has(HAS_PART) {
         return Err(Error::Malformed("label flags"));
     }
-    Ok(Label {
+    let mut label = Label {
         time_ns: read_time(fields)?,
         written_ns: fields.optional(has(HAS_WRITTEN), read_time)?,
         media_type: fields.optional(has(HAS_MEDIA_TYPE), |fields| read_text(fields, "media type"))?,
@@ -129,9 +164,12 @@ fn read(fields: &mut Fields) -> Result<Label, Error> {
         packed: fields.optional(has(IS_PACKED), Fields::varint)?,
         checksum: fields.optional(has(HAS_CHECKSUM), Checksum::read)?,
         headers: fields.optional(has(HAS_HEADERS), read_headers)?.unwrap_or_default(),
-        unknown_field: fields.optional(has(HAS_OPTIONAL_FIELDS), skip_optional_fields)?.flatten(),
-        name: read_name(fields)?,
-    })
+        ..Label::default()
+    };
+    if has(HAS_OPTIONAL_FIELDS) {
+        read_optional_fields(fields, &mut label)?;
+    }
+    Ok(Label { name: read_name(fields)?, ..label })
 }
 
 fn read_first_version(fields: &mut Fields) -> Result<Label, Error> {
@@ -190,9 +228,8 @@ fn read_part(fields: &mut Fields, flags: u64) -> Result<Part, Error> {
     Ok(Part { file, offset, marks: Some(marks), more_follows, takeover: None, displaces })
 }
 
-/// No optional field is defined yet. Gives the first that must be understood, which is one with an odd number.
-fn skip_optional_fields(fields: &mut Fields) -> Result<Option<u64>, Error> {
-    let (count, mut last, mut unknown) = (fields.varint()?, None, None);
+fn read_optional_fields(fields: &mut Fields, label: &mut Label) -> Result<(), Error> {
+    let (count, mut last) = (fields.varint()?, None);
     if count == 0 {
         return Err(Error::Malformed("optional field"));
     }
@@ -202,12 +239,9 @@ fn skip_optional_fields(fields: &mut Fields) -> Result<Option<u64>, Error> {
             return Err(Error::Malformed("optional field"));
         }
         let len = fields.varint()?.try_into().map_err(|_| Error::Truncated)?;
-        fields.take(len)?;
-        if number % 2 == 1 {
-            unknown.get_or_insert(number);
-        }
+        label.take_optional_field(number, fields.take(len)?)?;
     }
-    Ok(unknown)
+    Ok(())
 }
 
 fn read_headers(fields: &mut Fields) -> Result<Vec<(String, String)>, Error> {

@@ -1,10 +1,14 @@
 //! What an object is called, and what else its producer says of it. Only readers ever see it unsealed.
 
+mod checkpoint;
 mod cipher;
 mod encoding;
+mod filing;
 mod name;
 
+pub use checkpoint::{Checkpoint, MAX_CHECKPOINT_BYTES, RowHash};
 pub use cipher::LabelCipher;
+pub use filing::Filing;
 pub use name::{MAX_NAME_BYTES, aside_name, ending_start, escape_name, name_before_aside, unescape_name};
 
 use minicbor::{Decode, Encode};
@@ -57,6 +61,10 @@ pub struct Label {
     /// Of a part: a keyed hash of all its file's bytes up to the part's end. A guess can be checked against this,
     /// as against the MD5 and the checksum, so a reader stores none of them.
     pub digest: Option<u64>,
+    /// Of one part in every few: a hash of its file's recent rows, which a librarian's repack of them must match.
+    pub checkpoint: Option<Checkpoint>,
+    /// Set if a librarian saved it for its library.
+    pub filing: Option<Filing>,
     /// The plaintext's MD5, which S3 clients expect as an ETag. Nothing trusts it.
     pub md5: Option<[u8; 16]>,
     /// Set if the object's chunks hold packed blocks: the length of the plaintext that those unpack to.

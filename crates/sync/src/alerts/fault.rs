@@ -134,6 +134,9 @@ faults! {
     Damaged = 5, "damaged",
         "some data on this disk is damaged",
         "Wait for good copies to be fetched from other archives. If this keeps happening, replace the disk.";
+    FalseManifest = 56, "false_manifest",
+        "a librarian's manifest is false, so this laptop no longer goes by it",
+        "If that laptop may be stolen, `blindmesh remove` it. Otherwise end its work with `blindmesh librarian dismiss`, and appoint another.";
     CatalogBehind = 20, "catalog_behind",
         "this laptop cannot update its list of the files' names, so it may not find the newest files",
         "Check that the disk has room and can be written. The node tries again by itself.";

@@ -4,8 +4,9 @@
 //! - `visits` faces the publisher: it welcomes it, and lets it know that we are still here.
 //! - `relay` follows each batch until it has three receipts, and `partners` asks the other archives.
 //! - `receipts` signs ours, once the batch is durable, and `reread` checks first what we held already.
-//! - `stamps` remembers when.
+//! - `stamps` remembers when, for cut-offs, and `arrivals` does for readers.
 
+mod arrivals;
 mod frontier;
 mod gathering;
 mod partners;
@@ -52,6 +53,7 @@ pub(crate) struct Holder {
     unsigned: Unsigned,
     rereads: Rereads,
     stamps: Stamps,
+    pub arrivals: arrivals::Arrivals,
     /// Whether the other archives have yet to be told that one which is refilling has consulted us.
     is_consulted: bool,
     /// What our receipts give as their [life](crate::Receipt::life).

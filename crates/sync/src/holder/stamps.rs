@@ -50,6 +50,7 @@ impl Stamps {
 
 impl Holder {
     pub fn on_fetched(&mut self, cx: &Cx, batch: BatchRef) {
+        self.arrivals.add(cx, batch);
         let share = u64::MAX / (cx.roster.archives().len() as u64).max(1);
         if affinity(batch.producer, cx.me()) <= share.saturating_mul(STAMPERS) {
             self.stamps.add(cx, batch);
@@ -58,11 +59,13 @@ impl Holder {
 
     pub fn load_stamps(&mut self, cx: &mut Cx) {
         self.stamps.by_producer = cx.load_state(STAMPS_FILE);
+        self.arrivals.load(cx);
     }
 
     pub fn save_stamps(&mut self, cx: &mut Cx) {
         if self.stamps.unsaved_since.take().is_some() {
             cx.save_state(STAMPS_FILE, &self.stamps.by_producer);
+            self.arrivals.save(cx);
         }
     }
 

@@ -101,7 +101,7 @@ prop_compose! {
     ) -> Label {
         let (time_ns, written_ns) = (time_ms * 1_000_000, written_ms.map(|ms| ms * 1_000_000));
         let digest = digest.filter(|_| part.is_some());
-        Label { name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers, unknown_field: None }
+        Label { checkpoint: None, filing: None, name, time_ns, written_ns, media_type, part, digest, md5, packed, checksum, headers, unknown_field: None }
     }
 }
 

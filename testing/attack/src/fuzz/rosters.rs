@@ -64,7 +64,7 @@ fn sample_deeds() -> Vec<Deed> {
         Deed::Restate { seats, trusted: trusted.clone() },
         Deed::Generation { key: CAST.recovery.sealing_key() },
         Deed::Vouch { trusted },
-        Deed::Retract { objects: objects.clone() },
+        Deed::Retract { objects: objects.clone(), places: None },
         Deed::Restore { objects },
     ]
 }

@@ -85,7 +85,7 @@ fn deed(kind: u8, whom: u8, other: u8) -> Deed {
         5 => Deed::Restate { seats: seats(other), trusted },
         6 => Deed::Generation { key: CAST.recovery.sealing_key() },
         7 => Deed::Vouch { trusted },
-        8 => Deed::Retract { objects: objects.into() },
+        8 => Deed::Retract { objects: objects.into(), places: None },
         9 => Deed::Restore { objects: objects.into() },
         10 => Deed::Settle { machines: vec![machine], parted: Some(vec![machine]), choice: None },
         11 => Deed::Allow { producers: vec![machine], monthly_bytes: *pick(&EXTREMES, other) },

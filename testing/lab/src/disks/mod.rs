@@ -1,6 +1,7 @@
 //! Nodes' folders, read from outside. Only this module knows how they are laid out.
 
 mod audit;
+mod backfill;
 mod holdings;
 mod keys;
 mod parcel;
@@ -10,6 +11,7 @@ mod rot;
 use std::path::{Path, PathBuf};
 
 pub use audit::{Audit, audit, holdings};
+pub use backfill::Backfill;
 pub use holdings::Holdings;
 pub use keys::{Keys, keys, opening_key, roster};
 pub use parcel::{Parcel, parcels};

@@ -107,7 +107,7 @@ fn add_histories(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Case
         Deed::Vouch { trusted: vec![Trust { machine: bob.id(), tips: [later].into() }] },
     );
     let objects = [0x55, 0x66].map(|byte| ObjectId::from_bytes([byte; 32]));
-    let retract = founded.next(ada, Deed::Retract { objects: objects.into() });
+    let retract = founded.next(ada, Deed::Retract { objects: objects.into(), places: None });
     let restore = sign(bob, [&retract], Deed::Restore { objects: objects[..1].into() });
 
     cases.accept("as founded", founded.with(&[]));

@@ -73,9 +73,13 @@ fn add_names(founded: &Founded, [one, other]: &[Signer; 2], cases: &mut Cases) {
 fn add_ended_deeds(founded: &Founded, cases: &mut Cases) {
     let Founded { mesh, ada, bob, records } = founded;
     let objects = |byte| vec![ObjectId::from_bytes([byte; 32])];
-    let hidden = sign(ada, &[&records[records.len() - 1]], Deed::Retract { objects: objects(0x55).into() });
+    let hidden = sign(
+        ada,
+        &[&records[records.len() - 1]],
+        Deed::Retract { objects: objects(0x55).into(), places: None },
+    );
     let shown = sign(bob, &[&hidden], Deed::Restore { objects: objects(0x55).into() });
-    let other = sign(bob, &[&shown], Deed::Retract { objects: objects(0x66).into() });
+    let other = sign(bob, &[&shown], Deed::Retract { objects: objects(0x66).into(), places: None });
     let bob_out = sign(ada, &[&other], remove(bob));
     cases.accept(
         "a retraction and a restoration end with their author",

@@ -3,6 +3,7 @@
 
 mod deeds;
 pub mod keep;
+pub mod librarian;
 pub mod recover;
 pub mod remove;
 pub mod retract;

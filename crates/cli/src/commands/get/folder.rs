@@ -12,7 +12,7 @@ use std::mem;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use blindmesh_node::{Demand, Whereabouts};
+use blindmesh_node::{Demand, Shortcuts, Whereabouts};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -31,6 +31,7 @@ pub struct Mirror {
     pub pattern: String,
     pub period: Period,
     pub demand: Demand,
+    pub shortcuts: Shortcuts,
     pub follow: bool,
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use blindmesh_node::{Demand, File, Node, ObjectId, ReadError, Reader, Target};
+use blindmesh_node::{Demand, File, Node, ObjectId, ReadError, Reader, Shortcuts, Target};
 use blindmesh_platform::WholeFile;
 use blindmesh_roster::Role;
 use indicatif::ProgressBar;
@@ -61,6 +61,7 @@ pub struct Read {
     target: String,
     raw: bool,
     demand: Demand,
+    shortcuts: Shortcuts,
     range: Option<ByteRange>,
     version: Option<ObjectId>,
     fingerprint: Option<String>,
@@ -94,6 +95,7 @@ impl Args {
             pattern: self.target.clone(),
             period: self.period,
             demand: self.stale.demand(),
+            shortcuts: self.stale.shortcuts(),
             follow: self.follow,
         };
         let run = |client: &Client| {
@@ -108,6 +110,7 @@ impl Args {
             target: self.target.clone(),
             raw: self.raw,
             demand: self.stale.demand(),
+            shortcuts: self.stale.shortcuts(),
             range: self.range,
             version: self.version,
             fingerprint: self.fingerprint.clone(),
@@ -149,7 +152,7 @@ impl Call for Read {
             }
             return Ok(());
         }
-        let reader = node.reader()?.demanding(self.demand);
+        let reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
         let target = match self.version {
             Some(id) => Target::Version(self.target.clone(), id),
             None => Target::from(self.target.as_str()),

@@ -54,7 +54,7 @@ impl Call for Mirror {
     /// Every file that is whole is sent, even if the folder is not.
     async fn serve(self, node: &Node, caller: &mut Caller) -> Result<()> {
         let mut source = Source {
-            reader: node.reader()?.demanding(self.demand),
+            reader: node.reader()?.demanding(self.demand).taking(self.shortcuts),
             selection: Selection::new(&self.pattern, self.period)?,
             stamper: Stamper::of(node.folder())?,
             warnings: Warnings::default(),
@@ -65,7 +65,9 @@ impl Call for Mirror {
         loop {
             changes.mark_unchanged();
             source.spoilers = Doubts::default();
-            let doubts = source.selection.check(&source.reader).await?;
+            // The folder may have copies of any date, whose files may have moved.
+            let doubts;
+            (source.reader, doubts) = source.selection.check(&source.reader, None).await?;
             let (verdict, began) = (source.reader.demand().accept(doubts.clone()), Instant::now());
             source.warnings.warn_of(&doubts.for_listing());
             if verdict.is_err() && !self.follow {

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::mem;
 
 use anyhow::Result;
-use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Target, Warn};
+use blindmesh_node::{Absence, Demand, Doubt, Doubts, Node, ObjectId, Role, Shortcuts, Target, Warn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,10 @@ pub struct Args {
     #[arg(long, group = "view")]
     names: bool,
     /// List one folder: its names, and each folder in it once. The pattern is taken as it is, with no wildcards
-    #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
+    #[arg(long, group = "view", conflicts_with_all = ["since", "until", "arrived_since"])]
     shallow: bool,
     /// List the one file that has this very name, if there is one, with the warnings that `get` would give
-    #[arg(long, group = "view", conflicts_with_all = ["since", "until"])]
+    #[arg(long, group = "view", conflicts_with_all = ["since", "until", "arrived_since"])]
     exact: bool,
     /// With --exact: the file as `get --version` reads it
     #[arg(long, value_name = "ID", requires = "exact")]
@@ -66,6 +66,7 @@ pub struct List {
     view: View,
     version: Option<ObjectId>,
     demand: Demand,
+    shortcuts: Shortcuts,
     /// A program that looks for a name is not told that it may have mistyped it.
     is_for_people: bool,
 }
@@ -94,8 +95,18 @@ impl Args {
         } else {
             View::Objects
         };
-        let list =
-            List { pattern, period, view, version, demand: stale.demand(), is_for_people: !context.json };
+        // A manifest leaves out most parts, and these two views show them.
+        let shortcuts =
+            if matches!(view, View::Versions | View::Objects) { Shortcuts::None } else { stale.shortcuts() };
+        let list = List {
+            pattern,
+            period,
+            view,
+            version,
+            demand: stale.demand(),
+            shortcuts,
+            is_for_people: !context.json,
+        };
         list.selection().map_err(|error| usage(&error.to_string()))?;
         let client = context.client()?;
         if is_analyst {
@@ -167,7 +178,7 @@ impl Call for List {
             return objects::list_blind(node, &selection, &mut caller.output).await;
         }
         let output = &mut caller.output;
-        let reader = node.reader()?.demanding(self.demand);
+        let reader = node.reader()?.demanding(self.demand).taking(self.shortcuts);
         if self.view == View::Exact {
             let target = match self.version {
                 Some(id) => Target::Version(self.pattern, id),
@@ -175,7 +186,7 @@ impl Call for List {
             };
             return names::list_one(&reader, &target, output).await;
         }
-        let doubts = selection.check(&reader).await?;
+        let (reader, doubts) = selection.check(&reader, self.period.since()).await?;
         let (losses, doubts) = (doubts.written_off(), doubts.for_listing());
         let verdict = reader.demand().accept(self.lacks(&selection, doubts.clone()));
         let mut flaws = Flaws::default();

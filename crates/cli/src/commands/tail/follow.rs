@@ -1,0 +1,263 @@
+//! Each new row of the files that match, in the order in which its station saved it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::mem;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result};
+use blindmesh_node::{Arrived, Bookmark, Feed, Joint, ObjectId, ReadError, Reader, StationName};
+use futures_util::{FutureExt, StreamExt, stream};
+use tokio::time::sleep;
+
+use super::last::send_last_rows;
+use super::rows::{MAX_ROW_BYTES, NotRows, check_is_text, rows_in, start_of_unended};
+use super::{Place, Reply, Tail};
+use crate::local::{Caller, Output};
+use crate::selection::Selection;
+
+/// The archives' have-lists come unasked, and are looked at this often.
+const PAUSE: Duration = Duration::from_millis(250);
+/// The roll is called this often too, and a station that has failed is tried again.
+const CALLS_APART: Duration = Duration::from_secs(10);
+const STATIONS_AT_ONCE: usize = 128;
+const OBJECTS_AT_ONCE: usize = 256;
+/// An object is read this much at a time.
+const CHUNK_BYTES: u64 = 128 << 10;
+/// What is remembered of files' ends only saves a fetch, and is forgotten when there is this much of it.
+const MOST_ENDS: usize = 1 << 16;
+
+struct Follower {
+    selection: Selection,
+    bookmarks: BTreeMap<String, Bookmark>,
+    /// How each file's last line began, where that had no ending.
+    ends: HashMap<Joint, Vec<u8>>,
+    /// The last rows that were sent at the start, which may be news too.
+    sent: HashMap<ObjectId, Range<u64>>,
+    /// The stations that have failed since the last roll call.
+    failed: BTreeSet<StationName>,
+    /// The warnings since the last roll call, and since the one before.
+    said: [BTreeSet<String>; 2],
+}
+
+pub async fn follow(tail: &Tail, reader: &Reader, Caller { input, output, .. }: &mut Caller) -> Result<()> {
+    let (bookmarks, ends, sent, failed, said) = Default::default();
+    let mut follower = Follower {
+        selection: Selection::new(&tail.pattern, tail.period)?,
+        bookmarks,
+        ends,
+        sent,
+        failed,
+        said,
+    };
+    while let Some(Place { station, bookmark }) = input.message::<Option<Place>>().await?.flatten() {
+        let bookmark = bookmark
+            .parse()
+            .with_context(|| format!("cannot go on with {station}. To begin again, add --afresh"))?;
+        follower.bookmarks.insert(station, bookmark);
+    }
+    if follower.bookmarks.is_empty() && !tail.all {
+        follower.begin(tail, reader, output).await?;
+    }
+    loop {
+        follower.said = [BTreeSet::new(), mem::take(&mut follower.said[0])];
+        follower.failed.clear();
+        match reader.feed(follower.selection.start()).await {
+            Ok((feed, doubts)) => {
+                follower.warn(doubts.to_string(), output).await?;
+                follower.follow_for_a_while(&feed, output).await?;
+            }
+            Err(ReadError::NotWhole(doubts)) => {
+                follower.warn(doubts.to_string(), output).await?;
+                output.flush().await?;
+                sleep(4 * PAUSE).await;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+impl Follower {
+    /// The bookmarks are taken before the last rows are read, so that no row falls between the two.
+    async fn begin(&mut self, tail: &Tail, reader: &Reader, output: &mut Output) -> Result<()> {
+        let feed = &reader.feed(self.selection.start()).await?.0;
+        let take = |station: StationName| {
+            async move { (station.as_str().to_owned(), feed.bookmark(&station).await) }.boxed()
+        };
+        let mut taken = stream::iter(Vec::from_iter(self.stations(feed).into_iter().map(take)))
+            .buffer_unordered(STATIONS_AT_ONCE);
+        while let Some((station, bookmark)) = taken.next().await {
+            self.bookmarks.insert(station, bookmark?);
+        }
+        let sent = send_last_rows(tail, reader, output).await?;
+        self.sent = sent.bytes;
+        if let Err(error) = sent.verdict {
+            self.warn(error.to_string(), output).await?;
+        }
+        for (station, bookmark) in &self.bookmarks {
+            output
+                .message(&Reply::Bookmark(Place { station: station.clone(), bookmark: bookmark.to_string() }))
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn follow_for_a_while(&mut self, feed: &Feed, output: &mut Output) -> Result<()> {
+        let called_at = Instant::now();
+        while called_at.elapsed() < CALLS_APART && feed.is_current() {
+            let mut has_news = false;
+            for stations in self.stations(feed).chunks(STATIONS_AT_ONCE) {
+                has_news |= self.send_news(feed, stations, output).await?;
+            }
+            output.message(&Reply::Passed).await?;
+            output.flush().await?;
+            if !has_news {
+                self.sent.clear();
+                sleep(PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn stations(&self, feed: &Feed) -> Vec<StationName> {
+        self.selection.stations_among(feed.stations().filter(|it| !self.failed.contains(it)).cloned())
+    }
+
+    /// Returns whether there were any. A station with no bookmark has joined since the start, so all that it has is news.
+    async fn send_news(
+        &mut self,
+        feed: &Feed,
+        stations: &[StationName],
+        output: &mut Output,
+    ) -> Result<bool> {
+        let mut asked = Vec::new();
+        for station in stations {
+            let mut bookmark = self.bookmarks.get(station.as_str()).cloned().unwrap_or_default();
+            asked.push(async move { (feed.news(station, &mut bookmark).await, bookmark) });
+        }
+        let (mut objects, mut moved) = (Vec::new(), Vec::new());
+        for (station, (news, bookmark)) in stations.iter().zip(futures_util::future::join_all(asked).await) {
+            match news {
+                Ok(Some(news)) => {
+                    objects.extend(
+                        news.into_iter()
+                            .filter(|it| self.selection.has_name(&it.name))
+                            .map(|it| (station, it)),
+                    );
+                    moved.push((station, bookmark));
+                }
+                Ok(None) => _ = self.bookmarks.insert(station.as_str().to_owned(), bookmark),
+                Err(error) => self.fail(station, &error, output).await?,
+            }
+        }
+        self.send_rows(feed, &objects, output).await?;
+        moved.retain(|(station, _)| !self.failed.contains(station));
+        for (station, bookmark) in &moved {
+            let place = Place { station: station.as_str().to_owned(), bookmark: bookmark.to_string() };
+            self.bookmarks.insert(place.station.clone(), bookmark.clone());
+            output.message(&Reply::Bookmark(place)).await?;
+        }
+        Ok(!moved.is_empty())
+    }
+
+    async fn send_rows(
+        &mut self,
+        feed: &Feed,
+        objects: &[(&StationName, Arrived)],
+        output: &mut Output,
+    ) -> Result<()> {
+        if self.ends.len() > MOST_ENDS {
+            self.ends.clear();
+        }
+        let (mut coming, mut starts) = (HashSet::new(), Vec::new());
+        for (_, object) in objects {
+            let is_known = object
+                .joints()
+                .is_none_or(|(start, _)| self.ends.contains_key(&start) || coming.contains(&start));
+            coming.extend(object.joints().map(|(_, end)| end));
+            starts.push(start_of(feed, object, is_known));
+        }
+        let mut starts = stream::iter(starts).buffered(OBJECTS_AT_ONCE);
+        for (station, object) in objects {
+            let start = starts.next().await.expect("each object has one");
+            if self.failed.contains(station) {
+                continue;
+            }
+            if let Err(error) = self.send_rows_of(feed, object, start, output).await {
+                self.fail(station, &error.downcast()?, output).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_rows_of(
+        &mut self,
+        feed: &Feed,
+        object: &Arrived,
+        start: Result<Vec<u8>, ReadError>,
+        output: &mut Output,
+    ) -> Result<()> {
+        let before =
+            object.joints().and_then(|(start, _)| self.ends.get(&start)).cloned().unwrap_or_default();
+        let (mut bytes, mut read) = ([before, start?].concat(), object.size.min(CHUNK_BYTES));
+        loop {
+            if check_is_text(&bytes).is_err() {
+                return self.warn(NotRows::words(&object.name), output).await;
+            }
+            let (offset, unended) = (object.offset + read - bytes.len() as u64, start_of_unended(&bytes));
+            let is_all = read == object.size && object.size > 0 && !object.is_cut_short();
+            for row in rows_in(
+                &object.name,
+                object.file,
+                offset,
+                &bytes[..if is_all { bytes.len() } else { unended }],
+            ) {
+                if !self
+                    .sent
+                    .get(&row.file)
+                    .is_some_and(|sent| sent.start <= row.offset && object.offset + object.size <= sent.end)
+                {
+                    output.message(&Reply::Row(row)).await?;
+                }
+            }
+            bytes.drain(..unended);
+            if read == object.size {
+                self.ends.extend(object.joints().map(|(_, end)| (end, bytes.to_vec())));
+                return Ok(());
+            }
+            let next = object.size.min(read + CHUNK_BYTES);
+            bytes.extend(feed.read(object, mem::replace(&mut read, next)..next).await?);
+        }
+    }
+
+    /// Its bookmark stays where it was.
+    async fn fail(&mut self, station: &StationName, error: &ReadError, output: &mut Output) -> Result<()> {
+        self.failed.insert(station.clone());
+        self.warn(format!("{station} will be tried again: {error}"), output).await
+    }
+
+    /// Says each thing once, for as long as it stays true.
+    async fn warn(&mut self, text: String, output: &mut Output) -> Result<()> {
+        let is_new = self.said[0].insert(text.clone()) && !self.said[1].contains(&text);
+        if is_new { output.warn(&text).await } else { Ok(()) }
+    }
+}
+
+/// An object's first chunk. Unless that `is_known`, it comes after the beginning of its first line, which earlier parts may have.
+async fn start_of(feed: &Feed, object: &Arrived, is_known: bool) -> Result<Vec<u8>, ReadError> {
+    let (mut bytes, mut later) =
+        (Vec::from(feed.read(object, 0..object.size.min(CHUNK_BYTES)).await?), object.clone());
+    while !is_known
+        && check_is_text(&bytes).is_ok()
+        && let Some(earlier) = feed.before(&later).await?
+    {
+        let end =
+            feed.read(&earlier, earlier.size.saturating_sub(MAX_ROW_BYTES as u64 + 1)..earlier.size).await?;
+        bytes = [&end[start_of_unended(&end)..], &bytes].concat();
+        if end.contains(&b'\n') {
+            break;
+        }
+        later = earlier;
+    }
+    Ok(bytes)
+}

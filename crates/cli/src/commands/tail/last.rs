@@ -1,0 +1,181 @@
+//! The last rows of every file that matches.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::{Result, anyhow};
+use blindmesh_node::{Browse, Doubt, Doubts, File, Flaw, ObjectId, ReadError, Reader, Want, Warn};
+use futures_util::TryStreamExt;
+use futures_util::future::join_all;
+
+use super::rows::{NotRows, check_is_text, rows_in};
+use super::{Reply, Row, Tail};
+use crate::local::{Failure, Output};
+use crate::output::count;
+use crate::selection::Selection;
+
+/// The first guess at a row's length. A file whose rows are longer is asked for again.
+const ROW_BYTES: u64 = 80;
+const PAGE_FILES: usize = 4096;
+
+/// What was sent.
+pub struct Sent {
+    /// The bytes of each file that its rows came from, as its logger wrote them.
+    pub bytes: HashMap<ObjectId, Range<u64>>,
+    /// An error, if that was not all that was asked for.
+    pub verdict: Result<()>,
+}
+
+/// What came of reading the end of one file.
+enum Ending {
+    Rows(Vec<Row>, Range<u64>),
+    TooShort,
+    NotRows,
+}
+
+struct Sender<'a> {
+    tail: &'a Tail,
+    output: &'a mut Output,
+    bytes: HashMap<ObjectId, Range<u64>>,
+    found: u64,
+    failed: u64,
+    is_lack: bool,
+}
+
+pub async fn send_last_rows(tail: &Tail, reader: &Reader, output: &mut Output) -> Result<Sent> {
+    let mut selection = Selection::new(&tail.pattern, tail.period)?;
+    let mut sender = Sender { tail, output, bytes: HashMap::new(), found: 0, failed: 0, is_lack: false };
+    // A name that is given in full takes only the end of each station's log.
+    let (mut names, mut last_bytes) = (selection.exact_names(reader).await, (tail.lines + 1) * ROW_BYTES);
+    while !names.is_empty() {
+        let wants = Vec::from_iter(
+            names.iter().map(|it| Want::File { name: it.clone(), last_bytes: Some(last_bytes) }),
+        );
+        let (reader, doubts) = reader.check_for(selection.start(), &wants).await?;
+        reader.demand().accept(doubts.of_the_mesh())?;
+        (names, last_bytes) = (sender.send(&reader, names, &doubts, last_bytes).await?, last_bytes * 4);
+    }
+    let mut verdict = Ok(());
+    if sender.found + sender.failed == 0 {
+        verdict = sender.send_listed(reader, &mut selection).await?;
+    }
+    if sender.failed > 0 {
+        let message = format!("{} could not be read", count(sender.failed, "file"));
+        verdict = Err(Failure { message, is_lack: sender.is_lack }.into());
+    }
+    Ok(Sent { bytes: sender.bytes, verdict })
+}
+
+impl Sender<'_> {
+    /// The inner error says that the listing was not whole.
+    async fn send_listed(&mut self, reader: &Reader, selection: &mut Selection) -> Result<Result<()>> {
+        let (reader, doubts) = selection.check(reader, self.tail.period.since()).await?;
+        reader.demand().accept(doubts.of_the_mesh())?;
+        let (mut names, mut spoilers) = (Vec::new(), Doubts::default());
+        for prefix in selection.prefixes(&reader) {
+            let mut request = Some(Browse { prefix, limit: PAGE_FILES, ..Browse::default() });
+            while let Some(asked) = request {
+                let page = reader.browse(asked.clone()).await?.tell(self.output);
+                for entry in
+                    page.files.into_iter().filter(|it| selection.has_name(&it.name)).collect::<Vec<_>>()
+                {
+                    let mut its_doubts = Doubts::default();
+                    match entry.answer.tell(&mut its_doubts) {
+                        // Its read tells of its doubts.
+                        Some(file) if selection.has_file(&reader, &file).await? => names.push(entry.name),
+                        _ => spoilers.extend(its_doubts.only(Doubt::spoils_listing)),
+                    }
+                }
+                request = page.next.map(|last| Browse { after: Some(last), ..asked });
+            }
+        }
+        let mut last_bytes = (self.tail.lines + 1) * ROW_BYTES;
+        while !names.is_empty() {
+            (names, last_bytes) = (self.send(&reader, names, &doubts, last_bytes).await?, last_bytes * 4);
+        }
+        self.output.warn(&selection.take_warning()).await?;
+        spoilers.extend(doubts.for_listing());
+        let verdict = reader.demand().accept(spoilers).map(|doubts| self.output.warn_of(&doubts));
+        if verdict.is_ok() && self.found + self.failed == 0 && self.tail.period.is_all_time() {
+            return Ok(Err(anyhow!("no name matches {:?}: see `blindmesh ls`", self.tail.pattern)));
+        }
+        Ok(verdict.map_err(Into::into))
+    }
+
+    /// Sends the rows of those files that have enough in so many of their last bytes, and returns the names of the others.
+    async fn send(
+        &mut self,
+        reader: &Reader,
+        mut names: Vec<String>,
+        known: &Doubts,
+        last_bytes: u64,
+    ) -> Result<Vec<String>> {
+        let (mut too_short, lines, mut told) = (Vec::new(), self.tail.lines, Doubts::default());
+        while !names.is_empty() {
+            let files = reader.open_some(names.iter().take(PAGE_FILES).cloned().collect(), known).await;
+            let read = async |opened: Result<blindmesh_node::Answer<File>, ReadError>| {
+                let mut doubts = Doubts::default();
+                let file = opened?.tell(&mut doubts);
+                // What lies further back was not asked for, and may not have been fetched.
+                let from = file.stat().size.saturating_sub(last_bytes);
+                let doubts =
+                    doubts.only(|it| !matches!(it, Doubt::Flaw(_, Flaw::Gap(gap)) if gap.end <= from));
+                Ok::<_, ReadError>((id_of(&file), ending_of(&file, lines, from).await?, doubts))
+            };
+            let endings = join_all(Vec::from_iter(files.into_iter().map(read))).await;
+            for (name, ending) in Vec::from_iter(names.drain(..endings.len())).into_iter().zip(endings) {
+                match ending {
+                    Ok((_, Ending::TooShort, _)) => too_short.push(name),
+                    Ok((file, ending, doubts)) => {
+                        told.extend(doubts);
+                        self.send_ending(&name, file, ending).await?;
+                    }
+                    Err(ReadError::NotFound { .. } | ReadError::NotAtHand(_)) => {}
+                    Err(error) => {
+                        (self.failed, self.is_lack) = (self.failed + 1, self.is_lack || error.is_lack());
+                        self.output.warn(&format!("{name}: {error}")).await?;
+                    }
+                }
+            }
+        }
+        self.output.warn_of(&told);
+        Ok(too_short)
+    }
+
+    async fn send_ending(&mut self, name: &str, file: ObjectId, ending: Ending) -> Result<()> {
+        self.found += 1;
+        let Ending::Rows(rows, bytes) = ending else { return self.output.warn(&NotRows::words(name)).await };
+        self.bytes.insert(file, bytes);
+        for row in rows {
+            self.output.message(&Reply::Row(row)).await?;
+        }
+        Ok(())
+    }
+}
+
+fn id_of(file: &File) -> ObjectId {
+    file.stat().file.unwrap_or(file.stat().id)
+}
+
+/// A file's last rows, from no further back than `asked_from`. Those before a gap are not among its last.
+async fn ending_of(file: &File, lines: u64, asked_from: u64) -> Result<Ending, ReadError> {
+    let (first, size) = (file.gaps().last().map_or(0, |gap| gap.end), file.stat().size);
+    let from = asked_from.max(first);
+    let bytes = file.read(from..size)?.into_stream().try_collect::<Vec<_>>().await?.concat();
+    if check_is_text(&bytes).is_err() {
+        return Ok(Ending::NotRows);
+    }
+    // A gap that ends just where the read began may only be what was not fetched.
+    let is_from_a_start = from == 0 || asked_from < from;
+    let mut rows = Vec::from_iter(
+        rows_in(&file.stat().name, id_of(file), from, &bytes).skip(usize::from(!is_from_a_start)),
+    );
+    if (rows.len() as u64) < lines && !is_from_a_start {
+        return Ok(Ending::TooShort);
+    }
+    rows.drain(..rows.len().saturating_sub(blindmesh_seal::saturating_usize(lines)));
+    rows.iter_mut().for_each(|row| row.offset = file.written_at(row.offset));
+    let end = file.written_at(size);
+    let start = rows.first().map_or(end, |row| row.offset);
+    Ok(Ending::Rows(rows, start..end))
+}

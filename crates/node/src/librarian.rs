@@ -1,0 +1,67 @@
+//! A librarian's rounds, on a laptop that the roster names as one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use blindmesh_reader::{Desk, Reader, Round};
+use blindmesh_roster::{Role, Roster};
+use blindmesh_seal::{Filing, ObjectId};
+use futures_util::future::BoxFuture;
+use tokio::time::sleep;
+
+use crate::{Meta, Result, Saver};
+
+/// A node that only stands in for one command has mostly gone by then.
+const FIRST_ROUND_AFTER: Duration = Duration::from_secs(60);
+/// A listing fetches every batch since the last round, and each round adds a few kB to the archives for each station.
+const ROUNDS_APART: Duration = Duration::from_secs(3600);
+
+/// With more objects than this for each gateway, a station's first listing takes seconds. It is a week of a row a minute.
+const LONG_HISTORY: u64 = 10_000;
+
+/// Whether a mesh with so many objects has no librarian, and would be quicker to read with one.
+pub(crate) fn would_help(roster: &Roster, objects: u64) -> bool {
+    let gateways = || roster.machines().filter(|machine| machine.role == Role::Gateway).count() as u64;
+    objects >= LONG_HISTORY && roster.librarians().next().is_none() && objects >= LONG_HISTORY * gateways()
+}
+
+/// Does one round now.
+pub(crate) async fn update(reader: &Reader, saver: &Arc<Saver>) -> Result<Round> {
+    Ok(reader.update_library(Arc::new(SaversDesk(saver.clone()))).await?)
+}
+
+/// Does a round each hour, and checks the other librarians' work, whenever this laptop is a librarian.
+pub(crate) async fn run(reader: Reader, saver: Arc<Saver>) {
+    let mut pause = FIRST_ROUND_AFTER;
+    loop {
+        sleep(std::mem::replace(&mut pause, FIRST_ROUND_AFTER)).await;
+        if !reader.is_librarian() {
+            continue;
+        }
+        match update(&reader, &saver).await {
+            Ok(round) if round.more => pause = Duration::ZERO,
+            Ok(Round { added, behind, .. }) => {
+                tracing::info!(added, behind = behind.len(), "brought the manifests up to date");
+                if let Err(error) = reader.check_other_librarians().await {
+                    tracing::debug!(%error, "the other librarians' work will be checked next time");
+                }
+                pause = ROUNDS_APART;
+            }
+            Err(error) => tracing::debug!(%error, "the manifests will be brought up to date later"),
+        }
+    }
+}
+
+struct SaversDesk(Arc<Saver>);
+
+impl Desk for SaversDesk {
+    fn save(&self, bytes: Vec<u8>, filing: Filing) -> BoxFuture<'_, io::Result<(ObjectId, u64)>> {
+        let saving = async move {
+            let mut upload = self.0.upload();
+            upload.write(&bytes).await?;
+            upload.finish(Meta { filing: Some(filing), ..Meta::named("library") }).await?.await
+        };
+        Box::pin(async { saving.await.map(|saved| (saved.id, saved.position)).map_err(io::Error::other) })
+    }
+}

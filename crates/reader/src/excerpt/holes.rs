@@ -1,0 +1,86 @@
+//! What a log lacks, by the same rules as for one that is listed, from the few batches that those rules look at.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{Batch, BatchId, Capsule, CapsuleId, EraId, MachineId};
+use blindmesh_store::Run;
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+
+use super::outline::Outline;
+use super::source::{NoShortcut, Source, Tried, batches_at};
+use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
+use crate::{Absence, Doubt};
+
+/// The batches at some positions. It notes what else it is asked for.
+#[derive(Default)]
+struct Sampled {
+    batches: BTreeMap<u64, Vec<Batch>>,
+    missed: Mutex<BTreeSet<u64>>,
+    has_missed_a_capsule: Mutex<bool>,
+}
+
+/// `runs` are the trusted runs of objects, with their bases. `of_losses` are as the archives gave them.
+pub(super) async fn holes_of(
+    source: &dyn Source,
+    producer: MachineId,
+    runs: &[Run],
+    of_losses: &[Run],
+) -> Tried<Vec<Doubt>> {
+    let roster = source.roster();
+    let of_losses = Outline::knowing(source, producer, Vec::new(), Vec::new()).with(of_losses).await?.runs();
+    let is_trusted =
+        |run: &Run| roster.trusted(producer).is_none_or(|tips| tips.iter().any(|tip| tip.id == run.tip));
+    if !of_losses.iter().all(is_trusted) {
+        return Err(NoShortcut::Unproved("an account of its losses is suspect"));
+    }
+    let (runs, mut log) = ([runs, &of_losses].concat(), Sampled::default());
+    loop {
+        let mut holes = all_holes(&log, (roster, producer), &runs, &[], &[]);
+        let (missed, has_missed_a_capsule) =
+            (std::mem::take(log.missed.get_mut()), log.has_missed_a_capsule.get_mut());
+        if std::mem::take(has_missed_a_capsule) && missed.is_empty() {
+            return Err(NoShortcut::Unproved("a copy of its card may have left a backlog behind"));
+        }
+        if missed.is_empty() {
+            holes.retain(|hole| hole.fate != Fate::Backlog);
+            let why = |it: &Hole| {
+                if it.is_written_off(roster, producer) { Absence::WrittenOff } else { it.fate.absence() }
+            };
+            return Ok(doubts_about(roster, producer, &runs, &holes, why));
+        }
+        let fetches =
+            Vec::from_iter(missed.iter().map(|&position| all_at(source, producer, &runs, position)));
+        log.batches.extend(missed.iter().copied().zip(try_join_all(fetches).await?));
+    }
+}
+
+async fn all_at(source: &dyn Source, producer: MachineId, runs: &[Run], position: u64) -> Tried<Vec<Batch>> {
+    let mut batches = Vec::new();
+    for &run in runs.iter().filter(|run| run.positions().contains(&position)) {
+        batches.extend(batches_at(source, producer, run, position..position + 1).await?);
+    }
+    Ok(batches)
+}
+
+impl Log for Sampled {
+    fn has(&self, batch: BatchId, end: u64) -> bool {
+        self.batches_at(end - 1).iter().any(|it| it.id() == batch)
+    }
+
+    fn batches_at(&self, position: u64) -> Vec<Batch> {
+        self.batches.get(&position).cloned().unwrap_or_else(|| {
+            self.missed.lock().insert(position);
+            Vec::new()
+        })
+    }
+
+    fn last_era(&self, run: &Run) -> Option<EraId> {
+        Some(self.batches_at(run.end - 1).iter().find(|batch| batch.id() == run.tip)?.era()?.id)
+    }
+
+    fn capsule(&self, _: CapsuleId) -> Option<Capsule> {
+        *self.has_missed_a_capsule.lock() = true;
+        None
+    }
+}

@@ -1,0 +1,93 @@
+//! Reading a station with a long history, at a cost that follows what is read.
+//!
+//! An *excerpt* is a catalog that is made for one read, and thrown away after it. It has the last batches of each log, and
+//! whichever of a librarian's sheets bear on the answer. The same rules judge it as judge the laptop's own catalog, which
+//! none of this ever enters. Where a shortcut is in doubt, the station is listed whole instead.
+//!
+//! - `source` and `remote` fetch batches and sheets, and `outline` finds where a log's chains lie.
+//! - `station` reads a station's `log`s backwards, until `needs` says that the rest cannot matter. `holes` says what they lack.
+//! - `view` chooses the stations that are read so, and `unfold` reads the parts that a sheet has left out.
+
+mod holes;
+mod log;
+mod needs;
+mod outline;
+mod remote;
+mod source;
+mod station;
+mod unfold;
+mod view;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{BatchId, ObjectId};
+use parking_lot::{Mutex, RwLock};
+
+pub(crate) use self::log::trusted_runs;
+pub use self::needs::Want;
+pub(crate) use self::outline::{Outline, goes_on_from, joined};
+pub(crate) use self::remote::{Fetched, Remote};
+pub(crate) use self::source::{
+    Labelled, NoShortcut, OpenBatch, Source, Tried, batches_at, run_of, take_first, walk_back,
+};
+pub(crate) use self::station::{Pace, Producer, excerpt_station};
+pub(crate) use self::unfold::{Placed, parts_back, parts_of};
+pub use self::view::Shortcuts;
+pub(crate) use self::view::{View, stations_of};
+use crate::Result;
+use crate::catalog::{Arrival, Scratch, Snapshot};
+use crate::layout::Lookup;
+use crate::library::Folded;
+use crate::tasks::blocking;
+use crate::visibility::Visibility;
+
+pub(crate) struct Excerpt {
+    /// It says which stretches had to be read, so a later one must not judge them.
+    roster: Arc<Roster>,
+    catalog: Scratch,
+    suspect: RwLock<HashSet<BatchId>>,
+    folded: Mutex<HashMap<ObjectId, Folded>>,
+}
+
+impl Excerpt {
+    pub fn new(roster: Arc<Roster>) -> Result<Self> {
+        Ok(Self { roster, catalog: Scratch::new()?, suspect: RwLock::default(), folded: Mutex::default() })
+    }
+
+    /// What a part stands for, if that is more than itself.
+    pub fn fold_of(&self, part: &ObjectId) -> Option<Folded> {
+        self.folded.lock().get(part).cloned()
+    }
+
+    /// A batch that is here already stays as it is.
+    pub async fn add(self: &Arc<Self>, arrivals: Vec<Arrival>, folded: &[Folded]) -> Result<()> {
+        if arrivals.is_empty() {
+            return Ok(());
+        }
+        self.folded.lock().extend(folded.iter().map(|it| (it.id, it.clone())));
+        let this = self.clone();
+        blocking(move || this.catalog.add(arrivals)).await
+    }
+
+    pub fn distrust(&self, batches: &HashSet<BatchId>) {
+        self.suspect.write().extend(batches);
+    }
+
+    fn read<R>(&self, query: impl FnOnce(&Snapshot, &Visibility) -> Result<R>) -> Result<R> {
+        let visibility =
+            Visibility::judging(self.roster.clone(), |batch| self.suspect.read().contains(&batch.id));
+        self.catalog.read(|snapshot| query(snapshot, &visibility))
+    }
+}
+
+impl Lookup for Arc<Excerpt> {
+    async fn query<R: Send + 'static>(
+        &self,
+        query: impl Fn(&Snapshot, &Visibility) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R> {
+        let this = self.clone();
+        blocking(move || this.read(query)).await
+    }
+}

@@ -1,0 +1,308 @@
+//! The one place that decides what a read may leave unread.
+//!
+//! The excerpt is judged as if it were the whole catalog. An unread stretch cannot change that answer if it has none of
+//! the answer's names and files, which only a sheet can say, or if all of it was saved before the answer's last object.
+//! An answer with a conflict, an heir or a loss behind it may depend on anything, and so needs everything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use blindmesh_seal::{Displaces, EraId, MachineId, ObjectId, name_before_aside};
+use rangemap::RangeSet;
+
+use super::log::{LIFE_POSITIONS, Log, Unread};
+use crate::catalog::{Object, displacement};
+use crate::layout::Layout;
+use crate::library::Line;
+use crate::naming::{Files, Reach};
+use crate::resolve::{Which, resolve};
+use crate::versions::Follow;
+use crate::{Doubt, Doubts, Result, is_time_doubtful};
+
+/// What a read wants of one station. Names are full ones.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Want {
+    /// What one name reads as: all of it, or so many of its last bytes.
+    File { name: String, last_bytes: Option<u64> },
+    /// One version of a name.
+    Version { name: String, id: ObjectId },
+    /// Every file under a prefix, or only those that may have been written since some time.
+    Listing { prefix: String, since_ns: Option<u64> },
+}
+
+/// What is known of a station, beside the rows in the excerpt.
+pub(super) struct Knowledge {
+    pub logs: BTreeMap<MachineId, Log>,
+    pub unread: Vec<Unread>,
+    /// How far each era is known to reach.
+    pub eras: BTreeMap<(MachineId, EraId), Line>,
+    /// What its logs lack.
+    pub holes: Doubts,
+}
+
+#[derive(Default)]
+pub(super) struct Needs {
+    /// The stretches that must be read, by their places in [`Knowledge::unread`].
+    pub stretches: BTreeSet<usize>,
+    /// Whether each of those must be read to its start. Otherwise the latest may turn out to be enough.
+    pub are_all_needed: bool,
+    /// About how many more positions a file that is still short will take.
+    pub positions: u64,
+    /// The names that a listing since some time may show. The excerpt may be wrong about any other.
+    pub shown: Option<BTreeSet<String>>,
+    /// Whether what is wanted has not been found, and may be among the parts that sheets leave out.
+    pub may_be_folded: bool,
+}
+
+/// All that one name's answer rests on.
+#[derive(Default)]
+struct Grounds {
+    /// Without the station's.
+    names: BTreeSet<String>,
+    files: BTreeSet<u64>,
+    /// The positions around its versions, where a fork could show that one of their lives was copied.
+    around: RangeSet<u64>,
+    /// Nothing that was saved before this matters, unless it is retracted.
+    horizon: Option<Object>,
+    /// In a listing, any file of a later era than this one's may be an heir.
+    listed: Option<Object>,
+    is_in_doubt: bool,
+    positions: u64,
+}
+
+impl Knowledge {
+    pub fn needs(&self, want: &Want, files: Files) -> Result<Needs> {
+        match want {
+            Want::File { .. } if self.unread.is_empty() => Ok(Needs::default()),
+            Want::File { name, last_bytes } => self.of_file(name, *last_bytes, files),
+            Want::Version { name, id } => self.of_version(name, Which::Version(*id), files),
+            Want::Listing { prefix, since_ns } => self.of_listing(prefix, *since_ns, files),
+        }
+    }
+
+    fn of_file(&self, name: &str, last_bytes: Option<u64>, files: Files) -> Result<Needs> {
+        let (mut needs, folder) = (Needs::default(), format!("{}/", name.trim_end_matches('/')));
+        self.add(
+            &self.grounds((name, Which::Latest), last_bytes, Reach::OwnNames, files)?,
+            files,
+            &mut needs,
+        )?;
+        // Whoever names a folder is told that it is one.
+        let is_under_folder = |it: String| it == name || it.starts_with(&folder);
+        let is_known = |from| files.snapshot.first_name(from).map(|it| it.is_some_and(is_under_folder));
+        if needs.stretches.is_empty() && !is_known(name)? && !is_known(&folder)? {
+            needs.stretches =
+                self.those(|it| it.sheet().is_some_and(|it| it.summary.has_prefix(own(&folder))));
+        }
+        Ok(needs)
+    }
+
+    fn of_version(&self, name: &str, which: Which, files: Files) -> Result<Needs> {
+        let may_be_folded = resolve(name, which, files.snapshot, files.visibility)?.found().is_none();
+        let mut needs = Needs { may_be_folded, ..Needs::default() };
+        self.add(&self.grounds((name, which), None, Reach::OwnNames, files)?, files, &mut needs)
+            .map(|()| needs)
+    }
+
+    fn of_listing(&self, prefix: &str, since_ns: Option<u64>, files: Files) -> Result<Needs> {
+        // A file that is aside has its key after a `~`, and no label has that.
+        let start = own(prefix).split('~').next().unwrap_or_default();
+        let stretches = self.those(|unread| {
+            unread.sheet().is_none_or(|it| it.summary.has_prefix(start) && it.summary.may_be_since(since_ns))
+        });
+        let mut needs = Needs { stretches, are_all_needed: true, ..Needs::default() };
+        if !needs.stretches.is_empty() || self.unread.is_empty() {
+            return Ok(needs);
+        }
+        needs.are_all_needed = false;
+        let (mut shown, mut names) = (BTreeSet::new(), files.names(prefix, None)?);
+        while let Some(last) = names.last().cloned() {
+            for name in names {
+                if since_ns.map_or(Ok(true), |since_ns| may_be_since(&name, since_ns, files))? {
+                    self.add(
+                        &self.grounds((&name, Which::Latest), None, Reach::Station, files)?,
+                        files,
+                        &mut needs,
+                    )?;
+                    shown.extend(since_ns.map(|_| name));
+                }
+            }
+            names = files.names(prefix, Some(&last))?;
+        }
+        Ok(Needs { shown: since_ns.map(|_| shown), ..needs })
+    }
+
+    fn those(&self, is_needed: impl Fn(&Unread) -> bool) -> BTreeSet<usize> {
+        (0..self.unread.len()).filter(|&index| is_needed(&self.unread[index])).collect()
+    }
+
+    fn grounds(
+        &self,
+        (name, which): (&str, Which),
+        last_bytes: Option<u64>,
+        reach: Reach,
+        files: Files,
+    ) -> Result<Grounds> {
+        let mut grounds = Grounds::default();
+        for labelled in labelled_names(name) {
+            grounds.add_name(&labelled, files)?;
+        }
+        let resolved = || resolve(name, which, files.snapshot, files.visibility).map(|it| it.found());
+        let Some((choice, again)) = resolved()?.zip(resolved()?) else { return Ok(grounds) };
+        let has_heirs = choice.overlap(reach)?.is_some();
+        let (answer, last) = (choice.read(&self.holes)?, again.into_last());
+        let may_be_cleared = |doubt: &Doubt| matches!(doubt, Doubt::Conflict(_) | Doubt::Absent(_));
+        grounds.is_in_doubt = has_heirs || answer.doubts.iter().any(may_be_cleared);
+        if reach == Reach::Station {
+            let spans = last.key_of_file().map_or(Ok(Vec::new()), |file| files.snapshot.spans_of(file))?;
+            spans.iter().try_for_each(|span| grounds.add_name(&span.name, files))?;
+            grounds.listed = Some(last.clone());
+        }
+        self.find_horizon(last, &answer.value.layout, last_bytes, files, &mut grounds)?;
+        Ok(grounds)
+    }
+
+    fn find_horizon(
+        &self,
+        last: Object,
+        layout: &Layout,
+        last_bytes: Option<u64>,
+        files: Files,
+        grounds: &mut Grounds,
+    ) -> Result<()> {
+        let (size, log) = (layout.stat.size, &self.logs[&last.producer()]);
+        // A file that is unfinished gives way to an earlier version. So does one with a gap, if its producer is out.
+        let is_out = files.visibility.roster.member(last.producer()).is_none();
+        if last.details.part.is_some_and(|part| part.more_follows) {
+            return Ok(());
+        }
+        let wanted_from = last_bytes.filter(|_| !is_out).map_or(0, |bytes| size.saturating_sub(bytes));
+        let Some(gap) = layout.gaps().last().filter(|gap| wanted_from < gap.end) else {
+            // In a listing, a file that took one of its earlier names may be its heir.
+            grounds.horizon = if grounds.listed.is_some() && last.details.part.is_some() {
+                files.start_of(&last)?
+            } else {
+                Some(last)
+            };
+            return Ok(());
+        };
+        let (mut before, mut after) = (None::<Object>, last.position());
+        files.snapshot.parts_backwards(&last, |part| {
+            if part.part_end() < Some(gap.end) {
+                before = Some(part);
+            } else {
+                after = part.position();
+            }
+            before.is_none()
+        })?;
+        // What the gap lacks was saved after the part before it. If the log has a hole there, that is where it is.
+        grounds.horizon =
+            before.filter(|it| !is_out && log.has_hole_within(&(it.position()..after.max(it.position()))));
+        let (positions, missing) =
+            (last.position().abs_diff(after).min(LIFE_POSITIONS) + 1, gap.end - wanted_from);
+        grounds.positions = positions.saturating_mul(missing).checked_div(size - gap.end).unwrap_or(0);
+        Ok(())
+    }
+
+    fn add(&self, grounds: &Grounds, files: Files, needs: &mut Needs) -> Result<()> {
+        needs.are_all_needed |= grounds.is_in_doubt;
+        needs.positions = needs.positions.max(grounds.positions);
+        for (index, unread) in self.unread.iter().enumerate() {
+            if !needs.stretches.contains(&index) && self.bears_on(unread, grounds, files)? {
+                needs.stretches.insert(index);
+            }
+        }
+        Ok(())
+    }
+
+    fn bears_on(&self, unread: &Unread, grounds: &Grounds, files: Files) -> Result<bool> {
+        let (log, summary) = (&self.logs[&unread.producer], unread.sheet().map(|it| &it.summary));
+        let is_tangled = log.is_tangled(&unread.run);
+        if grounds.is_in_doubt || is_tangled && grounds.around.overlaps(&unread.run.positions()) {
+            return Ok(true);
+        }
+        let place = |producer| files.visibility.roster.station_of(producer).place;
+        if let Some((listed, summary)) = grounds.listed.as_ref().zip(summary)
+            && (place(unread.producer), summary.last_era) > (place(listed.producer()), listed.era())
+        {
+            return Ok(true);
+        }
+        if summary.is_some_and(|it| !it.has_any(&grounds.names, &grounds.files)) {
+            return Ok(false);
+        }
+        let Some(horizon) = grounds.horizon.as_ref().filter(|_| !is_tangled) else { return Ok(true) };
+        // Rows that were retracted, and that this file has again, are a conflict.
+        let may_repeat_rows = horizon.details.part.is_some_and(|part| {
+            displacement(part) == Displaces::Unknown || summary.is_none_or(|it| it.has_file(part.file))
+        });
+        Ok(may_repeat_rows && log.may_have_retracted(&unread.run)
+            || !self.is_before(unread, horizon, files)?)
+    }
+
+    /// Whether all of a stretch was saved before an object.
+    fn is_before(&self, unread: &Unread, object: &Object, files: Files) -> Result<bool> {
+        if unread.producer != object.producer() {
+            return Ok(self.is_of_a_predecessor(unread, object.producer(), files));
+        }
+        let (Some(line), Some(era), Some(_)) = (unread.line, object.era(), object.dot) else {
+            return Ok(false);
+        };
+        if line.era == era {
+            return Ok(line.end <= object.position());
+        }
+        // Another era is another disk. Only lives can show that the object's disk had heard of all that this one saved.
+        let history = files.snapshot.history(unread.producer)?;
+        let last = self.eras.get(&(unread.producer, line.era)).unwrap_or(&line).dot;
+        Ok(line.era < era && history.reaches(&history.past_of(object.dot, Follow::All), last))
+    }
+
+    /// Whether the roster had named a stretch before it admitted the gateway that took its producer's place.
+    fn is_of_a_predecessor(&self, unread: &Unread, successor: MachineId, files: Files) -> bool {
+        let roster = &files.visibility.roster;
+        let named = roster.runs_of_predecessors(successor).into_iter();
+        let mut named = named.filter(|it| it.runs.machine == unread.producer && it.late_record.is_none());
+        !roster.rests_on_former_admins(successor)
+            && named.any(|it| {
+                it.runs.tips.iter().any(|tip| tip.start <= unread.run.start && unread.run.end <= tip.end)
+            })
+    }
+}
+
+impl Grounds {
+    fn add_name(&mut self, name: &str, files: Files) -> Result<()> {
+        if !self.names.insert(own(name).to_owned()) {
+            return Ok(());
+        }
+        files.snapshot.versions(name, |it| {
+            self.files.extend(it.key_of_file());
+            self.around.insert(it.position().saturating_sub(LIFE_POSITIONS)..it.position() + LIFE_POSITIONS);
+            Ok(true)
+        })
+    }
+}
+
+/// Whether a name has an object that is recent enough, or whose clock cannot have been right.
+fn may_be_since(name: &str, since_ns: u64, files: Files) -> Result<bool> {
+    let mut is_found = false;
+    if let Some(end) = files.aside(name)? {
+        return Ok(since_ns <= end.details.time_ns || is_time_doubtful(end.details.time_ns));
+    }
+    let mut later_ns = u64::MAX;
+    files.snapshot.versions(name, |it| {
+        let time_ns = it.details.time_ns;
+        let went_back = std::mem::replace(&mut later_ns, time_ns) < time_ns;
+        is_found = it.key.is_named() && (since_ns <= time_ns || went_back || is_time_doubtful(time_ns));
+        Ok(!is_found)
+    })?;
+    Ok(is_found)
+}
+
+/// The names under which a file that is listed so may have been saved.
+pub(super) fn labelled_names(name: &str) -> impl Iterator<Item = String> {
+    [name.to_owned()].into_iter().chain(name_before_aside(name).map(|(name, _)| name))
+}
+
+/// A full name without its station's.
+fn own(name: &str) -> &str {
+    name.split_once('/').map_or("", |(_, own)| own)
+}

@@ -1,0 +1,269 @@
+//! The archives, as one read's [`Source`]. No batch or sheet that is fetched here is written to the disk.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::Hash;
+use std::sync::Arc;
+
+use blindmesh_roster::Roster;
+use blindmesh_seal::{Batch, BatchId, BatchRef, Head, MAX_POSITION, MachineId, ObjectId};
+use blindmesh_store::Run;
+use blindmesh_sync::limits::QUERY_RANGE_BYTES;
+use blindmesh_sync::{Certainty, Query, Roll};
+use blindmesh_unseal::object_keys;
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, join, try_join_all};
+use parking_lot::Mutex;
+
+use super::source::{NoShortcut, OpenBatch, Source, Tried};
+use crate::library::Address;
+use crate::object::{Located, Opened};
+use crate::reader::Parts;
+use crate::seeds::Effort;
+use crate::tasks::blocking;
+use crate::{Demand, Reader};
+
+/// No sheet or repack is longer, packed or not.
+const MAX_SHEET_BYTES: u64 = 4 << 20;
+/// Each cache has between one and two times this much.
+const CACHED_BYTES: usize = 16 << 20;
+/// What an entry takes beside its bytes.
+const ENTRY_BYTES: usize = 512;
+
+/// What reads have lately fetched. It is all signed or encrypted, so a thief learns no more from it than from an archive.
+#[derive(Default)]
+pub(crate) struct Fetched {
+    batches: Cache<BatchId, Batch>,
+    /// By the tip of a run, and a position.
+    heads: Cache<(BatchId, u64), Head>,
+    ciphertexts: Cache<ObjectId, Bytes>,
+}
+
+/// The newer entries, with their bytes, and the older, which all go at once.
+struct Cache<K, V>(Mutex<(HashMap<K, V>, usize, HashMap<K, V>)>);
+
+pub(crate) struct Remote {
+    parts: Arc<Parts>,
+    roster: Arc<Roster>,
+    pub roll: Arc<Roll>,
+    /// What single archives claim, if the roll call was not certain.
+    claimed: BTreeMap<MachineId, BTreeSet<Run>>,
+    demand: Demand,
+}
+
+impl Remote {
+    /// `roll` was called for these producers.
+    pub async fn new(reader: &Reader, roll: Arc<Roll>, producers: &BTreeSet<MachineId>) -> Self {
+        let claimed = reader.parts.checker.claims_that_count(&roll, producers).await;
+        Self {
+            claimed,
+            parts: reader.parts.clone(),
+            roster: reader.parts.store.roster(),
+            roll,
+            demand: reader.demand(),
+        }
+    }
+
+    /// The runs that a read must account for: those that are announced, that two archives claim, or that are listed here.
+    pub fn runs_of(&self, producer: MachineId) -> Vec<Run> {
+        let mut runs = self.parts.checker.runs_of(&self.roll, producer);
+        runs.extend(self.claimed.get(&producer).into_iter().flatten());
+        runs.retain(|run| run.start < run.end && run.end <= MAX_POSITION);
+        runs.sort_unstable();
+        runs
+    }
+
+    pub async fn batch(&self, batch: &BatchRef) -> Tried<Batch> {
+        let run = Run { start: batch.first, end: batch.end(), base: None, tip: batch.id };
+        self.page(batch.producer, run).await?.into_iter().next().ok_or(NoShortcut::Unfetched)
+    }
+
+    /// The batches behind a run's tip, as far as they are in memory or listed here.
+    fn at_hand(&self, producer: MachineId, run: Run) -> Vec<Batch> {
+        let Parts { fetched, logs, store, .. } = &*self.parts;
+        let find = |id: BatchId, end: u64| {
+            let listed =
+                || store.batch(logs.batches_at(producer, end - 1).iter().find(|it| it.id == id)?).ok();
+            fetched.batches.get(&id).or_else(listed).filter(|it| (it.producer(), it.end()) == (producer, end))
+        };
+        let before = |later: &Batch| find(later.prev().filter(|_| run.start < later.first())?, later.first());
+        std::iter::successors(find(run.tip, run.end), before)
+            .take(blindmesh_sync::limits::QUERY_BATCHES)
+            .collect()
+    }
+
+    async fn fetch_page(&self, producer: MachineId, run: Run) -> Tried<Vec<Batch>> {
+        let (query, mut useless) =
+            (Query::Batches { producer, run, positions: run.positions() }, BTreeSet::new());
+        loop {
+            let (archive, replied) = self.ask(producer, &run, &query, &useless).await?;
+            // Hashes alone would vouch for all but the last. But a librarian copies batches, signatures and all.
+            let (mesh, mut batches) = (self.roster.mesh(), Vec::<Batch>::new());
+            let verify =
+                move || Vec::from_iter(replied.into_iter().map_while(|it| Batch::verify(mesh, it).ok()));
+            for batch in blocking(verify).await {
+                let (id, end) = batches.last().map_or((Some(run.tip), run.end), |it| (it.prev(), it.first()));
+                if end <= run.start
+                    || (batch.producer(), Some(batch.id()), batch.end()) != (producer, id, end)
+                {
+                    break;
+                }
+                self.remember(&batch);
+                batches.push(batch);
+            }
+            if !batches.is_empty() {
+                return Ok(batches);
+            }
+            useless.insert(archive);
+        }
+    }
+
+    /// One archive may lie. A read that is not certain has already said that it trusts those that it has heard.
+    async fn fetch_head(&self, producer: MachineId, run: Run, position: u64) -> Tried<Head> {
+        let best = self.parts.checker.best_source(&last_of(producer, &run));
+        let ask = |but: Option<MachineId>| self.head_from_one(producer, run, position, but);
+        let (first, mut second) = join(ask(None), ask(best)).await;
+        let (archive, head) = first?;
+        if second.as_ref().map_or(true, |(other, _)| *other == archive) {
+            second = ask(Some(archive)).await;
+        }
+        match second {
+            Ok((_, same)) if same == head => {
+                self.parts.fetched.heads.insert((run.tip, position), same, head.bytes().len());
+                Ok(head)
+            }
+            Ok(_) => Err(NoShortcut::Unproved("two archives disagree on its history")),
+            Err(_) if self.roll.certainty != Certainty::Certain => Ok(head),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn head_from_one(
+        &self,
+        producer: MachineId,
+        run: Run,
+        position: u64,
+        but: Option<MachineId>,
+    ) -> Tried<(MachineId, Head)> {
+        let (query, mut useless) = (Query::Head { producer, run, position }, BTreeSet::from_iter(but));
+        loop {
+            let (archive, mut replied) = self.ask(producer, &run, &query, &useless).await?;
+            let head = replied.pop().and_then(|bytes| Head::verify(self.roster.mesh(), bytes).ok());
+            match head
+                .filter(|it| it.producer() == producer && it.reference().positions().contains(&position))
+            {
+                Some(head) => return Ok((archive, head)),
+                None => useless.insert(archive),
+            };
+        }
+    }
+
+    async fn ask(
+        &self,
+        producer: MachineId,
+        run: &Run,
+        query: &Query,
+        useless: &BTreeSet<MachineId>,
+    ) -> Tried<(MachineId, Vec<Bytes>)> {
+        self.parts
+            .checker
+            .ask_for_batches(&last_of(producer, run), query, useless)
+            .await
+            .ok_or(NoShortcut::Unfetched)
+    }
+
+    async fn ciphertext(&self, &Address { batch, index, id, size, .. }: &Address) -> Tried<Bytes> {
+        if let Some(bytes) = self.parts.fetched.ciphertexts.get(&id).filter(|it| it.len() as u64 == size) {
+            return Ok(bytes);
+        }
+        let object = Located::at(id, batch, index);
+        let read = |nth: u64| {
+            let start = nth * QUERY_RANGE_BYTES;
+            self.parts.ranges.read(&object, size, start..size.min(start + QUERY_RANGE_BYTES), self.demand)
+        };
+        let bytes = Bytes::from(
+            try_join_all(Vec::from_iter((0..size.div_ceil(QUERY_RANGE_BYTES)).map(read))).await?.concat(),
+        );
+        self.parts.fetched.ciphertexts.insert(id, bytes.clone(), bytes.len());
+        Ok(bytes)
+    }
+}
+
+impl Source for Remote {
+    fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    fn page(&self, producer: MachineId, run: Run) -> BoxFuture<'_, Tried<Vec<Batch>>> {
+        Box::pin(async move {
+            let at_hand = self.at_hand(producer, run);
+            if at_hand.is_empty() { self.fetch_page(producer, run).await } else { Ok(at_hand) }
+        })
+    }
+
+    fn head(&self, producer: MachineId, run: Run, position: u64) -> BoxFuture<'_, Tried<Head>> {
+        Box::pin(async move {
+            match self.parts.fetched.heads.get(&(run.tip, position)) {
+                Some(head) => Ok(head),
+                None => self.fetch_head(producer, run, position).await,
+            }
+        })
+    }
+
+    fn open(&self, batches: Vec<Batch>) -> BoxFuture<'_, Tried<Vec<OpenBatch>>> {
+        Box::pin(async move {
+            let (seeds, roster) =
+                (self.parts.capsules.seeds_for(&batches, Effort::Thorough).await, self.roster.clone());
+            let open = move |batch: Batch| {
+                let (seed, cover) = seeds.of(&batch).ok_or(NoShortcut::Sealed)?;
+                let keys = object_keys(&batch, seed, cover).unwrap_or_default();
+                Ok(OpenBatch::new(&roster, batch, keys, seed.after()))
+            };
+            blocking(move || batches.into_iter().map(open).collect()).await
+        })
+    }
+
+    fn load<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, Tried<Bytes>> {
+        Box::pin(async move {
+            let unreadable = || NoShortcut::FalseSheet("it points to something that cannot be read");
+            if address.size.max(address.packed.unwrap_or(0)) > MAX_SHEET_BYTES
+                || address.batch.first >= MAX_POSITION
+            {
+                return Err(unreadable());
+            }
+            let object = Opened::at(self.roster.mesh(), address, self.ciphertext(address).await?);
+            object.ok_or_else(unreadable)?.read_all().await.map_err(|_| unreadable())
+        })
+    }
+
+    fn remember(&self, batch: &Batch) {
+        self.parts.fetched.batches.insert(batch.id(), batch.clone(), batch.bytes().len());
+    }
+}
+
+/// Stands for a run's last batch, where only its position matters.
+fn last_of(producer: MachineId, run: &Run) -> BatchRef {
+    BatchRef { producer, first: run.end - 1, count: 1, id: run.tip }
+}
+
+impl<K, V> Default for Cache<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Eq + Hash, V: Clone> Cache<K, V> {
+    fn get(&self, key: &K) -> Option<V> {
+        let (newer, _, older) = &*self.0.lock();
+        newer.get(key).or_else(|| older.get(key)).cloned()
+    }
+
+    fn insert(&self, key: K, value: V, bytes: usize) {
+        let (newer, newer_bytes, older) = &mut *self.0.lock();
+        if *newer_bytes >= CACHED_BYTES {
+            (*older, *newer_bytes) = (std::mem::take(newer), 0);
+        }
+        if newer.insert(key, value).is_none() {
+            *newer_bytes += ENTRY_BYTES + bytes;
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Reading one station's logs backwards into an excerpt, until nothing that is unread could change the answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use blindmesh_seal::MachineId;
+use blindmesh_store::Run;
+use futures_util::future::try_join_all;
+
+use super::Excerpt;
+use super::holes::holes_of;
+use super::log::{Log, Reading, SHIFTED, Unread};
+use super::needs::{Knowledge, Needs, Want};
+use super::source::{NoShortcut, Source, Tried};
+use crate::Doubts;
+use crate::library::{Folded, Root};
+use crate::naming::Files;
+use crate::tasks::blocking;
+
+/// One step reads no more of a stretch than this, and no more stretches, which bounds its memory.
+const MOST_POSITIONS: u64 = 8192;
+const MOST_STRETCHES: usize = 64;
+
+/// One of a station's machines.
+pub(crate) struct Producer {
+    pub id: MachineId,
+    /// Every run that a read must account for.
+    pub runs: Vec<Run>,
+    pub root: Option<Root>,
+}
+
+/// How far to go.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    /// How many positions the first step reads of each stretch. Each later step reads twice as many.
+    pub first_step: u64,
+    /// How many may be read from batches in all.
+    pub budget: u64,
+}
+
+/// What a station's part of an excerpt is good for.
+pub(crate) struct Excerpted {
+    pub holes: Doubts,
+    /// See [`Needs::shown`].
+    pub shown: Option<BTreeSet<String>>,
+    pub positions_read: u64,
+}
+
+struct Station<'a> {
+    source: &'a dyn Source,
+    excerpt: &'a Arc<Excerpt>,
+    /// The parts that sheets have left out, and that the excerpt does not have.
+    folded: Vec<Folded>,
+    /// Where the parts in the excerpt begin and end, each by its file.
+    joints: BTreeSet<(u64, u64)>,
+}
+
+pub(crate) async fn excerpt_station(
+    source: &dyn Source,
+    excerpt: &Arc<Excerpt>,
+    producers: &[Producer],
+    want: &Want,
+    pace: Pace,
+) -> Tried<Excerpted> {
+    let mut station = Station { source, excerpt, folded: Vec::new(), joints: BTreeSet::new() };
+    let mut known = station.outline(producers).await?;
+    let (mut step, mut positions_read) = (pace.first_step, 0);
+    // The end of each tail says how far it reaches, and mostly has what is wanted.
+    let tails = (0..known.unread.len()).filter(|&index| known.unread[index].sheet().is_none());
+    let mut needs = Needs { stretches: tails.collect(), ..Needs::default() };
+    loop {
+        let positions = if needs.are_all_needed {
+            u64::MAX
+        } else {
+            step.max(needs.positions.saturating_add(pace.first_step))
+        };
+        let of_batches = |unread: &Unread, most: u64| {
+            if unread.sheet().is_some() { 0 } else { most.min(unread.run.end - unread.run.start) }
+        };
+        let foreseen: u64 =
+            needs.stretches.iter().map(|&index| of_batches(&known.unread[index], positions)).sum();
+        if positions_read + foreseen > pace.budget {
+            return Err(NoShortcut::TooLong);
+        }
+        let most = if needs.are_all_needed { u64::MAX } else { step / pace.first_step };
+        let chosen = take_latest(&mut known.unread, &needs.stretches, most);
+        let positions = positions.min(MOST_POSITIONS);
+        positions_read += chosen.iter().map(|it| of_batches(it, positions)).sum::<u64>();
+        let producers = Vec::from_iter(chosen.iter().map(|it| it.producer));
+        let reads = chosen.into_iter().map(|it| known.logs[&it.producer].read(source, it, positions));
+        for (producer, reading) in producers.into_iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
+            station.take_in(producer, reading, &mut known).await?;
+        }
+        station.unfold_loose_joints().await?;
+        (known, needs) = station.judge(known, want).await?;
+        if needs.stretches.is_empty() && needs.may_be_folded {
+            return Err(NoShortcut::Unproved("no sheet has that version"));
+        }
+        if needs.stretches.is_empty() {
+            return Ok(Excerpted { holes: known.holes, shown: needs.shown, positions_read });
+        }
+        step = step.saturating_mul(2);
+    }
+}
+
+/// Takes out every needed stretch of batches, and the latest few of the needed sheets.
+fn take_latest(unread: &mut Vec<Unread>, needed: &BTreeSet<usize>, most_sheets: u64) -> Vec<Unread> {
+    let (mut chosen, mut sheets) = (Vec::new(), Vec::new());
+    for &index in needed.iter().rev() {
+        let stretch = unread.swap_remove(index);
+        if stretch.sheet().is_some() { &mut sheets } else { &mut chosen }.push(stretch);
+    }
+    sheets.sort_by_key(|it| {
+        (it.sheet().map(|it| it.summary.last_era), it.line.map_or(it.run.end, |line| line.end))
+    });
+    let left =
+        sheets.len().saturating_sub(usize::try_from(most_sheets).unwrap_or(usize::MAX).min(MOST_STRETCHES));
+    chosen.extend(sheets.split_off(left));
+    unread.append(&mut sheets);
+    chosen
+}
+
+impl Station<'_> {
+    async fn outline(&mut self, producers: &[Producer]) -> Tried<Knowledge> {
+        let (logs, unread, eras) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        let mut known = Knowledge { logs, unread, eras, holes: Doubts::default() };
+        for Producer { id, runs, root } in producers {
+            if root.iter().flat_map(Root::pointers).any(|it| it.summary.may_be_shifted) {
+                return Err(SHIFTED);
+            }
+            let (of_losses, of_objects): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_of_losses());
+            let (log, reading) = Log::outline(self.source, *id, &of_objects, root.as_ref()).await?;
+            known.holes.extend(holes_of(self.source, *id, &log.runs, &of_losses).await?);
+            self.excerpt.distrust(&log.suspect);
+            known.logs.insert(*id, log);
+            self.take_in(*id, reading, &mut known).await?;
+        }
+        Ok(known)
+    }
+
+    async fn take_in(&mut self, producer: MachineId, reading: Reading, known: &mut Knowledge) -> Tried<()> {
+        let Reading { arrivals, lines, folded, rest } = reading;
+        for line in lines.into_iter().chain(rest.iter().filter_map(|it| it.line)) {
+            let furthest = known.eras.entry((producer, line.era)).or_insert(line);
+            *furthest = std::cmp::max_by_key(line, *furthest, |it| it.end);
+        }
+        for object in arrivals.iter().flat_map(|arrival| &arrival.objects) {
+            if let Some(part) = object.label.as_ref().and_then(|label| label.part) {
+                self.joints
+                    .extend([(part.file, part.offset), (part.file, part.offset.saturating_add(object.size))]);
+            }
+        }
+        known.unread.extend(rest);
+        self.excerpt.add(arrivals, &folded).await?;
+        self.folded.extend(folded);
+        Ok(())
+    }
+
+    /// A gateway that has crashed may go on from a part that a sheet has left out. Only that part's marks can join the two.
+    async fn unfold_loose_joints(&mut self) -> Tried<()> {
+        let has_joint_within = |it: &mut Folded| {
+            let after_start = self.joints.range((it.file, it.bytes.start + 1)..).next();
+            after_start.is_some_and(|&joint| joint < (it.file, it.bytes.end))
+        };
+        for fold in Vec::from_iter(self.folded.extract_if(.., has_joint_within)) {
+            self.excerpt.add_parts_of(self.source, &fold).await?;
+        }
+        Ok(())
+    }
+
+    async fn judge(&self, known: Knowledge, want: &Want) -> Tried<(Knowledge, Needs)> {
+        let (excerpt, want) = (self.excerpt.clone(), want.clone());
+        blocking(move || {
+            let needs =
+                excerpt.read(|snapshot, visibility| known.needs(&want, Files { snapshot, visibility }))?;
+            Ok((known, needs))
+        })
+        .await
+    }
+}

@@ -1,0 +1,204 @@
+//! Reading the parts that a sheet has left out: from a repack if there is one, and otherwise from their own batches.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use blindmesh_seal::{MachineId, Mark, Part, saturating_usize};
+use blindmesh_store::Run;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::source::{Labelled, NoShortcut, OpenBatch, Source, Tried, walk_back};
+use super::{Remote, View};
+use crate::library::Folded;
+use crate::object::{Located, Opened};
+use crate::{Error, Reader, Result};
+
+const PARTS_AT_ONCE: usize = 2048;
+const LONGEST_STEP: u64 = 4096;
+
+/// One part of a file, and where it is.
+pub(crate) struct Placed {
+    pub object: Located,
+    pub part: Part,
+    pub size: u64,
+}
+
+impl Placed {
+    pub fn of(open: &OpenBatch, object: Labelled) -> Option<Self> {
+        Some(Self { object: open.locate(object), part: object.label.part?, size: object.size })
+    }
+
+    pub fn end(&self) -> u64 {
+        self.part.offset + self.size
+    }
+}
+
+/// The parts of a file, in order, from the one that has the offset `from` to the one that ends at the joint `end`. They
+/// are looked for backwards from a run's tip, at first among `step` positions. `None` if the run does not have them all.
+pub(crate) async fn parts_back(
+    source: &dyn Source,
+    (producer, mut run): (MachineId, Run),
+    (file, from, mut end): (u64, u64, (u64, Mark)),
+    mut step: u64,
+) -> Tried<Option<Vec<Placed>>> {
+    let mut parts = Vec::new();
+    while from < end.0 {
+        if run.start >= run.end {
+            return Ok(None);
+        }
+        step = step.clamp(1, LONGEST_STEP);
+        for open in source.open(walk_back(source, producer, run, run.end.saturating_sub(step)).await?).await?
+        {
+            for it in Vec::from_iter(open.objects().filter_map(|it| Placed::of(&open, it))).into_iter().rev()
+            {
+                let Some(marks) = it.part.marks.filter(|_| it.part.file == file && it.size > 0) else {
+                    continue;
+                };
+                if from < end.0 && (it.end(), marks.after) == end {
+                    end = (it.part.offset, marks.before);
+                    parts.push(it);
+                }
+            }
+            (run.end, run.tip) = open.batch.prev().map_or((0, run.tip), |tip| (open.batch.first(), tip));
+        }
+        step *= 2;
+    }
+    parts.reverse();
+    Ok(Some(parts))
+}
+
+/// The parts that a fold stands for, from the one that has this offset of their file.
+pub(crate) async fn parts_of(source: &dyn Source, fold: &Folded, from: u64) -> Tried<Vec<Placed>> {
+    let Folded { producer, file, bytes, marks, run, .. } = fold;
+    let step = (run.end - run.start).saturating_mul(bytes.end - from) / (bytes.end - bytes.start) + 1;
+    let parts = parts_back(source, (*producer, *run), (*file, from, (bytes.end, marks.after)), step).await?;
+    let is_as_claimed = |first: &Placed| {
+        bytes.start < first.part.offset
+            || (first.part.offset, first.part.marks.map(|it| it.before)) == (bytes.start, Some(marks.before))
+    };
+    let parts = parts.filter(|parts| parts.first().is_none_or(is_as_claimed));
+    parts.ok_or(NoShortcut::FalseSheet("it joins parts that do not follow each other"))
+}
+
+impl Reader {
+    /// Opens an object, or whatever it stands for in an excerpt. Gives the range of that which has this range of it.
+    pub(crate) async fn open_range(
+        &self,
+        object: &Located,
+        range: Range<u64>,
+    ) -> Result<(Opened, Range<u64>)> {
+        let Some((view, fold)) = self.view().and_then(|view| Some((view, view.excerpt.fold_of(&object.id)?)))
+        else {
+            return Ok((self.open_object(object).await?, range));
+        };
+        let in_file = fold.bytes.start + range.start..fold.bytes.start + range.end;
+        let bytes = self
+            .unfold(view, &fold, in_file)
+            .await
+            .map_err(|why| self.failure_to_unfold(view, &fold, why))?;
+        Ok((
+            Opened::of_plaintext(view.remote.roster().mesh(), object.id, fold.producer, bytes),
+            0..range.end - range.start,
+        ))
+    }
+
+    /// Opens one object, whose batch need not be listed here if it is in an excerpt.
+    pub(crate) async fn open_object(&self, object: &Located) -> Result<Opened> {
+        match self.view() {
+            Some(view) => self.open_unlisted(&view.remote, object).await,
+            None => self.parts.opener.open(object, self.demand()).await,
+        }
+    }
+
+    pub(crate) async fn open_unlisted(&self, remote: &Remote, object: &Located) -> Result<Opened> {
+        let attempt = || async {
+            let mut outcome = Err(Error::Unreachable(object.id));
+            for (batch, index) in &object.places {
+                if outcome.is_err()
+                    && let Ok(batch) = remote.batch(batch).await
+                {
+                    outcome = self.parts.opener.open_in((&batch, *index), object, self.demand()).await;
+                }
+            }
+            outcome
+        };
+        self.parts.ranges.with_retries(self.demand(), attempt).await
+    }
+
+    /// The bytes of some parts, joined.
+    pub(crate) async fn read_parts(&self, remote: &Remote, parts: &[Placed]) -> Result<Bytes> {
+        let read =
+            async |index: usize| self.open_unlisted(remote, &parts[index].object).await?.read_all().await;
+        let all: Vec<_> =
+            stream::iter(0..parts.len()).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
+        Ok(all.concat().into())
+    }
+
+    /// The part that ends at this offset of its file, among those that an object stands for.
+    pub(crate) async fn folded_part(&self, object: &Located, end: u64) -> Result<Option<Located>> {
+        let fold = self.view().and_then(|view| Some((view, view.excerpt.fold_of(&object.id)?)));
+        let Some((view, fold)) = fold.filter(|(_, it)| it.bytes.start < end && end < it.bytes.end) else {
+            return Ok(None);
+        };
+        let parts = parts_of(&*view.remote, &fold, end - 1)
+            .await
+            .map_err(|why| self.failure_to_unfold(view, &fold, why))?;
+        Ok(parts.into_iter().next().filter(|it| it.end() == end).map(|it| it.object))
+    }
+
+    /// Adds to the excerpt the parts of a name that a sheet has left out around this offset.
+    pub(crate) async fn unfold_around(&self, name: &str, offset: u64) -> Result<()> {
+        let Some(view) = self.view() else { return Ok(()) };
+        let (excerpt, name) = (view.excerpt.clone(), name.to_owned());
+        let folds = crate::layout::Lookup::query(self, move |snapshot, _| {
+            let mut folds = Vec::new();
+            for name in super::needs::labelled_names(&name) {
+                snapshot.versions(&name, |it| {
+                    folds.extend(excerpt.fold_of(&it.key.id).filter(|it| it.bytes.contains(&offset)));
+                    Ok(true)
+                })?;
+            }
+            Ok(folds)
+        });
+        for fold in folds.await? {
+            let added = view.excerpt.add_parts_of(&*view.remote, &fold).await;
+            added.map_err(|why| self.failure_to_unfold(view, &fold, why))?;
+        }
+        Ok(())
+    }
+
+    async fn unfold(&self, view: &Arc<View>, fold: &Folded, wanted: Range<u64>) -> Tried<Bytes> {
+        let cut = |bytes: Bytes, start: u64| {
+            bytes.slice(saturating_usize(wanted.start - start)..saturating_usize(wanted.end - start))
+        };
+        if let Some(repack) = &fold.repack {
+            match repack.read(&*view.remote).await {
+                Ok(bytes) => return Ok(cut(bytes, repack.bytes.start)),
+                Err(why) => self.parts.librarians.note(view.librarian, &why),
+            }
+        }
+        let mut parts = parts_of(&*view.remote, fold, wanted.start).await?;
+        parts.retain(|it| it.part.offset < wanted.end);
+        let start = parts.first().map_or(wanted.start, |first| first.part.offset);
+        Ok(cut(self.read_parts(&view.remote, &parts).await?, start))
+    }
+
+    fn failure_to_unfold(&self, view: &View, fold: &Folded, why: NoShortcut) -> Error {
+        self.parts.librarians.note(view.librarian, &why);
+        match why {
+            NoShortcut::Failed(error) => error,
+            NoShortcut::Sealed => Error::NoKey(fold.id),
+            NoShortcut::FalseSheet(_) => Error::FalseManifest,
+            _ => Error::Unreachable(fold.id),
+        }
+    }
+}
+
+impl super::Excerpt {
+    /// Adds the batches of the parts that a fold stands for. The fold stays, as another way to the same bytes.
+    pub(super) async fn add_parts_of(self: &Arc<Self>, source: &dyn Source, fold: &Folded) -> Tried<()> {
+        let batches = source.open(walk_back(source, fold.producer, fold.run, fold.run.start).await?).await?;
+        Ok(self.add(batches.into_iter().rev().map(|it| it.arrival).collect(), &[]).await?)
+    }
+}

@@ -1,0 +1,307 @@
+//! Following what reaches the archives, object by object, with no catalog and no copy of any file.
+//!
+//! A follower's *bookmark* has the runs that it has been through. Whatever is not on those is news, so a backlog that
+//! comes late is, and so is the other side of a fork.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use blindmesh_roster::StationName;
+use blindmesh_seal::{BatchId, MAX_POSITION, MachineId, Mark, ObjectId, Part};
+use blindmesh_store::Run;
+use bytes::Bytes;
+
+use crate::excerpt::{
+    Labelled, NoShortcut, OpenBatch, Outline, Remote, Source, Tried, batches_at, joined, parts_back,
+    stations_of, take_first, trusted_runs,
+};
+use crate::object::Located;
+use crate::visibility::Visibility;
+use crate::whole::producers_under;
+use crate::{Demand, Doubt, Doubts, Error, Reader, Result};
+
+/// News is given so many objects at a time.
+const STEP_POSITIONS: u64 = 1024;
+/// The part before one is looked for among no more objects than this.
+const MOST_POSITIONS_BACK: u64 = 1 << 14;
+
+/// The archives, as of one roll call, and whatever two of them have claimed since.
+pub struct Feed {
+    reader: Reader,
+    remote: Arc<Remote>,
+    stations: BTreeMap<StationName, Vec<MachineId>>,
+}
+
+/// How far a follower has got with one station. It has no name and no row, only hashes and positions.
+#[derive(Clone, Debug, Default)]
+pub struct Bookmark {
+    runs: BTreeMap<MachineId, Vec<Run>>,
+    /// The archives' runs when there was last no more news, and those of their tips that are only twins'. These only save work.
+    settled: BTreeMap<MachineId, (Vec<Run>, Vec<BatchId>)>,
+}
+
+/// An object that has reached the archives: a whole file, or some more of one.
+#[derive(Clone, Debug)]
+pub struct Arrived {
+    /// The full name that it was saved under.
+    pub name: String,
+    /// The id of its growing file, or its own if it is whole.
+    pub file: ObjectId,
+    /// Where it begins in that file.
+    pub offset: u64,
+    /// Of its plaintext.
+    pub size: u64,
+    /// When it was written, by its producer's clock.
+    pub time_ns: u64,
+    part: Option<Part>,
+    object: Located,
+    /// It ends with the object's batch.
+    run: Run,
+}
+
+/// Stands for all the bytes of one history of a growing file, up to some offset.
+pub type Joint = (ObjectId, u64, Option<Mark>);
+
+impl Reader {
+    /// Asks the archives what the stations have that may hold names under this prefix.
+    pub async fn feed(&self, prefix: &str) -> Result<(Feed, Doubts)> {
+        let (remote, producers) = self.hear_all_under(prefix).await?;
+        let (stations, doubts) =
+            (stations_of(remote.roster(), &producers), self.parts.checker.doubts_of(&remote.roll));
+        Ok((Feed { reader: self.clone(), remote, stations }, doubts))
+    }
+
+    /// Calls the roll for the producers under a prefix, which it returns, and for the librarians. It fails if no archive answers.
+    pub(crate) async fn hear_all_under(&self, prefix: &str) -> Result<(Arc<Remote>, BTreeSet<MachineId>)> {
+        let asked_of = |roster: &blindmesh_roster::Roster| {
+            producers_under(roster, prefix).into_iter().chain(roster.librarians()).collect()
+        };
+        loop {
+            let asked: BTreeSet<_> = asked_of(&self.parts.store.roster());
+            let roll = self
+                .parts
+                .checker
+                .call_roll(&asked, Demand::Whole)
+                .await
+                .filter(|roll| !roll.answered.is_empty());
+            let remote = Arc::new(
+                Remote::new(self, roll.ok_or_else(|| Error::NotWhole(Doubt::Offline.into()))?, &asked).await,
+            );
+            if asked_of(remote.roster()) == asked {
+                let producers = producers_under(remote.roster(), prefix);
+                return Ok((remote, producers));
+            }
+        }
+    }
+}
+
+impl Feed {
+    /// Those that it is about.
+    pub fn stations(&self) -> impl Iterator<Item = &StationName> {
+        self.stations.keys()
+    }
+
+    /// False once the roster has changed, and so perhaps what is trusted or retracted.
+    pub fn is_current(&self) -> bool {
+        self.reader.parts.store.roster().heads() == self.remote.roster().heads()
+    }
+
+    /// A bookmark to which nothing that the station has now is news.
+    pub async fn bookmark(&self, station: &StationName) -> Result<Bookmark> {
+        let mut bookmark = Bookmark::default();
+        for &producer in &self.stations[station] {
+            let present = self.runs_of(producer).map_err(unfollowed)?;
+            let outline =
+                Outline::knowing(&*self.remote, producer, Vec::new(), Vec::new()).with(&present).await;
+            // If some are lost, the rest must still be followed.
+            let (runs, twins) =
+                outline.map_or_else(|_| (present.clone(), Vec::new()), |it| (it.runs(), it.twins));
+            bookmark.runs.insert(producer, runs);
+            bookmark.settled.insert(producer, (present, twins));
+        }
+        Ok(bookmark)
+    }
+
+    /// The next of the station's objects that are news, in the order of their log, but for any that are suspect or retracted.
+    /// The bookmark moves past them. `None` if there is no more.
+    pub async fn news(&self, station: &StationName, bookmark: &mut Bookmark) -> Result<Option<Vec<Arrived>>> {
+        for &producer in &self.stations[station] {
+            if let Some(news) = self.news_of(producer, bookmark).await.map_err(unfollowed)? {
+                return Ok(Some(news));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives `visit` the station's objects that had not reached the archives by some time, and perhaps some that had just.
+    pub async fn each_since(
+        &self,
+        station: &StationName,
+        since_ns: u64,
+        mut visit: impl FnMut(Arrived),
+    ) -> Result<()> {
+        for &producer in &self.stations[station] {
+            let walk = async {
+                let outline = Outline::knowing(&*self.remote, producer, Vec::new(), Vec::new());
+                let (present, earlier) = (
+                    self.runs_of(producer)?,
+                    self.reader.parts.checker.held_before(&self.remote.roll, producer, since_ns).await,
+                );
+                let later = Vec::from_iter(
+                    present.into_iter().filter(|it| earlier.gaps(&it.positions()).next().is_some()),
+                );
+                for run in outline.with(&later).await?.runs() {
+                    for mut positions in Vec::from_iter(earlier.gaps(&run.positions())) {
+                        while !positions.is_empty() {
+                            let step =
+                                positions.start..positions.end.min(positions.start + 4 * STEP_POSITIONS);
+                            positions.start = step.end;
+                            let batches = self
+                                .remote
+                                .open(batches_at(&*self.remote, producer, run, step).await?)
+                                .await?;
+                            self.arrived(&batches, run.start).into_iter().for_each(&mut visit);
+                        }
+                    }
+                }
+                Ok(())
+            };
+            walk.await.map_err(unfollowed)?;
+        }
+        Ok(())
+    }
+
+    /// A range of its bytes, which must fit in memory.
+    pub async fn read(&self, arrived: &Arrived, range: std::ops::Range<u64>) -> Result<Bytes> {
+        self.reader.open_unlisted(&self.remote, &arrived.object).await?.read(range).await
+    }
+
+    /// The part of its file that comes just before it, unless that is far back or has not arrived.
+    pub async fn before(&self, arrived: &Arrived) -> Result<Option<Arrived>> {
+        let start = arrived.part.and_then(|part| {
+            Some((part.file, part.offset.checked_sub(1)?, (part.offset, part.marks?.before)))
+        });
+        let (Some(wanted), [(batch, _), ..]) = (start, &arrived.object.places[..]) else { return Ok(None) };
+        let run = Run {
+            start: arrived.run.start.max(arrived.run.end.saturating_sub(MOST_POSITIONS_BACK)),
+            ..arrived.run
+        };
+        let parts = parts_back(&*self.remote, (batch.producer, run), wanted, 8).await.map_err(unfollowed)?;
+        let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
+        let before = parts.into_iter().flatten().next();
+        Ok(before.filter(|it| !visibility.is_id_retracted(it.object.id, batch.producer, Some(it.part))).map(
+            |it| {
+                let (batch, time_ns) = (it.object.places[0].0, it.object.time_ns);
+                let run = Run { end: batch.end(), tip: batch.id, ..arrived.run };
+                Arrived {
+                    offset: it.part.offset,
+                    size: it.size,
+                    time_ns,
+                    part: Some(it.part),
+                    object: it.object,
+                    run,
+                    ..arrived.clone()
+                }
+            },
+        ))
+    }
+
+    /// Of a machine that is out, only what its removal trusts.
+    fn runs_of(&self, producer: MachineId) -> Tried<Vec<Run>> {
+        let mut runs =
+            trusted_runs(self.remote.roster(), producer)?.unwrap_or_else(|| self.remote.runs_of(producer));
+        runs.retain(|run| !run.is_of_losses());
+        Ok(runs)
+    }
+
+    async fn news_of(&self, producer: MachineId, bookmark: &mut Bookmark) -> Tried<Option<Vec<Arrived>>> {
+        let (present, (settled, twins)) =
+            (self.runs_of(producer)?, bookmark.settled.entry(producer).or_default());
+        if present == *settled {
+            return Ok(None);
+        }
+        let known = bookmark.runs.entry(producer).or_default();
+        let outline =
+            Outline::knowing(&*self.remote, producer, known.clone(), twins.clone()).with(&present).await?;
+        let Some(whole) = outline.stretches.iter().map(|it| it.run).min() else {
+            (*settled, *twins) = (present, outline.twins);
+            return Ok(None);
+        };
+        let mut rest = whole;
+        let batches =
+            self.remote.open(take_first(&*self.remote, producer, &mut rest, STEP_POSITIONS).await?).await?;
+        let taken = Run { end: rest.start, tip: rest.base.ok_or(NoShortcut::Unfetched)?, ..whole };
+        *known = joined([&known[..], &[taken]].concat());
+        let run_start =
+            known.iter().filter(|run| run.positions().contains(&taken.start)).map(|run| run.start).max();
+        Ok(Some(self.arrived(&batches, run_start.unwrap_or(taken.start))))
+    }
+
+    fn arrived(&self, batches: &[OpenBatch], run_start: u64) -> Vec<Arrived> {
+        let visibility = Visibility::judging(self.remote.roster().clone(), |_| false);
+        let of_one = |open: &OpenBatch, it: Labelled| {
+            let (producer, object) = (open.batch.producer(), open.locate(it));
+            (!visibility.is_id_retracted(it.id, producer, it.label.part)).then(|| Arrived {
+                name: open.arrival.station.name.full_name(&it.label.name),
+                file: it.label.part.map_or(it.id, |part| ObjectId::of_file(producer, part.file)),
+                offset: it.label.part.map_or(0, |part| part.offset),
+                size: it.size,
+                time_ns: object.time_ns,
+                part: it.label.part,
+                object,
+                run: Run { start: run_start, end: open.batch.end(), base: None, tip: open.batch.id() },
+            })
+        };
+        batches.iter().flat_map(|open| open.objects().filter_map(|it| of_one(open, it))).collect()
+    }
+}
+
+fn unfollowed(why: NoShortcut) -> Error {
+    if let NoShortcut::Failed(error) = why { error } else { Error::Unfollowed(why.to_string()) }
+}
+
+impl Arrived {
+    /// The object's own id.
+    pub fn id(&self) -> ObjectId {
+        self.object.id
+    }
+
+    /// Whether its file was already longer when it was saved, so that it may end in the middle of a row.
+    pub fn is_cut_short(&self) -> bool {
+        self.part.is_some_and(|part| part.more_follows)
+    }
+
+    /// Where it begins and ends, if it is a part of a file that grows.
+    pub fn joints(&self) -> Option<(Joint, Joint)> {
+        let marks = self.part?.marks;
+        Some((
+            (self.file, self.offset, marks.map(|it| it.before)),
+            (self.file, self.offset + self.size, marks.map(|it| it.after)),
+        ))
+    }
+}
+
+/// In hexadecimal.
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = minicbor::to_vec(&self.runs).expect("a Vec takes any write");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        f.write_str(&hex::encode(bytes))
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let bytes = hex::decode(text).unwrap_or_default();
+        let intact =
+            bytes.split_last_chunk().filter(|(cbor, crc)| crc32fast::hash(cbor).to_le_bytes() == **crc);
+        let runs = intact.and_then(|(cbor, _)| minicbor::decode::<BTreeMap<MachineId, Vec<Run>>>(cbor).ok());
+        let runs = runs
+            .filter(|runs| runs.values().flatten().all(|run| run.start < run.end && run.end <= MAX_POSITION));
+        Ok(Self { runs: runs.ok_or(Error::BadBookmark)?, settled: BTreeMap::new() })
+    }
+}

@@ -1,0 +1,108 @@
+//! What a read asks of the archives when it does not list a station.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use blindmesh_roster::Standing;
+use blindmesh_seal::{BatchRef, MachineId};
+use blindmesh_store::Run;
+use blindmesh_sync::limits::COPIES;
+use blindmesh_sync::{Certainty, Query, Reply, Roll};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use rangemap::RangeSet;
+
+use super::{Checker, Demand, Doubt, Doubts, claims, is_offline};
+
+/// A roll call that a read has made.
+pub(crate) struct Heard {
+    pub roll: Arc<Roll>,
+    pub asked: BTreeSet<MachineId>,
+    /// Those of them whose batches it has no need to list.
+    pub excerpted: BTreeSet<MachineId>,
+}
+
+impl Checker {
+    /// `None` if a check would call none, or this laptop turns out to have been removed.
+    pub async fn call_roll(&self, producers: &BTreeSet<MachineId>, demand: Demand) -> Option<Arc<Roll>> {
+        let calls = match demand {
+            _ if self.store.roster().archives().len() == 0 => return None,
+            Demand::Whole | Demand::NoLack => &self.roll_calls,
+            Demand::AtHand if !is_offline(&*self.network) => &self.hasty_calls,
+            Demand::AtHand | Demand::AtOnce => return None,
+        };
+        let roll = calls.call(producers.clone()).await;
+        (self.store.roster().standing(self.indexer.own().id()) == Standing::Member).then_some(roll)
+    }
+
+    pub fn doubts_of(&self, roll: &Roll) -> Doubts {
+        Doubts::from_iter(Doubt::of_roll(&self.store.roster(), roll, || self.network.list_trouble()))
+    }
+
+    /// A producer's runs that are announced, that two archives claim, or that are listed here.
+    pub fn runs_of(&self, roll: &Roll, producer: MachineId) -> Vec<Run> {
+        let announced = roll.announced.get(&producer).into_iter().flatten().map(|it| it.run);
+        let seconded = self.network.seconded(producer).into_iter().map(|(run, _)| run);
+        announced.chain(seconded).chain(self.logs.trusted_runs(producer)).collect()
+    }
+
+    /// What each archive that answered holds of these producers, if so few did that it may never have been announced.
+    pub async fn claims_that_count(
+        &self,
+        roll: &Roll,
+        producers: &BTreeSet<MachineId>,
+    ) -> BTreeMap<MachineId, BTreeSet<Run>> {
+        let mut claimed = BTreeMap::<_, BTreeSet<_>>::new();
+        if roll.certainty != Certainty::Certain || self.store.roster().archives().len() < COPIES {
+            let ask = |&archive: &MachineId| {
+                self.fetcher.hedger.ask_only(archive, claims::ask(&*self.network, archive, producers))
+            };
+            for (producer, run) in join_all(Vec::from_iter(roll.answered.iter().map(ask)))
+                .await
+                .into_iter()
+                .flatten()
+                .flat_map(|it| it.runs)
+            {
+                claimed.entry(producer).or_default().insert(run);
+            }
+        }
+        claimed
+    }
+
+    pub fn best_source(&self, batch: &BatchRef) -> Option<MachineId> {
+        self.network.sources(Some(batch)).first().copied()
+    }
+
+    /// Asks any archive but the `useless` for batches of the run that ends at `last`.
+    pub async fn ask_for_batches(
+        &self,
+        last: &BatchRef,
+        query: &Query,
+        useless: &BTreeSet<MachineId>,
+    ) -> Option<(MachineId, Vec<Bytes>)> {
+        self.fetcher.ask_for(last, query, useless).await
+    }
+
+    /// The positions that two archives say that they had by some time. One may lie, or have been refilled since.
+    pub async fn held_before(&self, roll: &Roll, producer: MachineId, time_ns: u64) -> RangeSet<u64> {
+        let announced = roll.announced.get(&producer).map_or(&[][..], Vec::as_slice);
+        let last =
+            announced.last().map(|it| BatchRef { producer, first: it.run.end - 1, count: 1, id: it.run.tip });
+        let best = self.network.sources(last.as_ref()).into_iter().take(COPIES);
+        let archives = BTreeSet::from_iter(announced.iter().flat_map(|it| it.holders).chain(best));
+        let ask = |archive| {
+            self.fetcher.hedger.ask_only(archive, async move {
+                claims::once_connected(&*self.network, archive).await?;
+                self.network.ask(archive, Query::HeldBefore(producer, time_ns / 1_000_000_000)).await
+            })
+        };
+        let (mut by_one, mut by_two) = (RangeSet::new(), RangeSet::new());
+        for reply in join_all(Vec::from_iter(archives.into_iter().map(ask))).await {
+            let Some(Reply::Held(held)) = reply else { continue };
+            let held = RangeSet::from_iter(held.into_iter().filter(|positions| !positions.is_empty()));
+            by_two = &by_two | &(&by_one & &held);
+            by_one = &by_one | &held;
+        }
+        by_two
+    }
+}
