@@ -4,7 +4,7 @@
 //! admin retracts things, and the gateway may turn out to have been stolen.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use anyhow::{Error, Result, ensure};
 use blindmesh_reader::model::Archive;
@@ -99,7 +99,7 @@ impl Mesh<'_> {
             !self.one_in(4),
         );
         self.record.tell(format_args!("{id} is retracted, for object {index}. With a place: {has_place}"));
-        let (roster, admin) = (Arc::make_mut(&mut self.archive.roster), Signer::new(ADMIN(), ROSTER.mesh()));
+        let (roster, admin) = (self.archive.roster_mut(), Signer::new(ADMIN(), ROSTER.mesh()));
         if has_place {
             roster.retract_at(&admin, &[(id, Some((GATEWAY().id(), position)))])?
         } else {
@@ -111,7 +111,7 @@ impl Mesh<'_> {
     fn remove(&mut self, trusted: &[Tip]) -> Result<()> {
         self.record.tell(format_args!("the gateway is removed, and these are trusted: {trusted:?}"));
         let trust = Trust { machine: GATEWAY().id(), tips: trusted.into() };
-        Arc::make_mut(&mut self.archive.roster).cut_off(&Signer::new(ADMIN(), ROSTER.mesh()), vec![trust])?;
+        self.archive.roster_mut().cut_off(&Signer::new(ADMIN(), ROSTER.mesh()), vec![trust])?;
         Ok(())
     }
 

@@ -121,7 +121,7 @@ fn a_late_backlog_is_found_by_when_it_arrived_and_a_laptops_events_tell_of_it() 
     gateway.put_replicated("on-time.csv", b"1\n")?;
     fleet.converge()?;
     gateway.stop();
-    gateway.put_many([("late-1.csv".to_owned(), b"2\n"), ("late-2.csv".to_owned(), b"3\n")])?;
+    gateway.put_many(&[], [("late-1.csv".to_owned(), b"2\n"), ("late-2.csv".to_owned(), b"3\n")], drop)?;
 
     // Archives round up to whole seconds.
     let moment = SystemTime::now() + Duration::from_secs(2);

@@ -70,7 +70,7 @@ fn has_caught_one(laptop: &Node) -> Result<bool> {
 /// A station whose last write is the second version of `state`, after enough others to be worth an excerpt.
 fn mesh_with_two_versions() -> Result<Fleet> {
     let fleet = Fleet::running(BINARY, 1, 3, 1)?;
-    fleet["gateway-0"].put_many((0..300).map(|number| (format!("photo-{number}"), b"photo")))?;
+    fleet["gateway-0"].put_many(&[], (0..300).map(|number| (format!("photo-{number}"), b"photo")), drop)?;
     fleet["gateway-0"].put("state", b"old")?;
     fleet["gateway-0"].put_replicated("state", b"new")?;
     Ok(fleet)
@@ -253,7 +253,9 @@ fn only_an_admin_can_be_a_librarian_and_its_library_shares_no_capsule_with_what_
     assert_eq!(run(&laptop, &["ls", "--names", "--json"])?.lines().count(), 2);
 
     fleet["archive-0"].stop();
-    let batches = blindmesh_lab::disks::BATCHES(&fleet["archive-0"])?;
+    let parcels = blindmesh_lab::disks::parcels(fleet["archive-0"].dir(), mesh_of(&fleet)?)?;
+let mut batches = Vec::from_iter(parcels.into_iter().map(|it| it.batch));
+batches.sort_by_key(|it| it.first());
     let kept = Vec::from_iter(
         walkdir::WalkDir::new(laptop.data_dir().join("pins"))
             .into_iter()

@@ -27,14 +27,7 @@ fn mesh_with_history(gateways: usize, days: usize) -> Result<Fleet> {
     let fleet = Fleet::running(BINARY, gateways, 3, 1)?;
     fleet.converge()?;
     fleet.nodes().iter().for_each(|node| _ = node.stop());
-    let opened = async {
-        blindmesh_node::Node::open(&Folder::new(fleet["analyst-0"].dir()), Options::default()).await
-    };
-    let mesh = in_runtime(async {
-        let node = opened.await?;
-        node.shutdown().await;
-        Ok(node.roster().mesh().to_string())
-    })?;
+let mesh = mesh_of(&fleet)?.to_string();
     let (archive, rows) = (fleet["archive-0"].dir().to_owned(), (days * ROWS_A_DAY) as u64);
     let gateways = fleet.of(Role::Gateway).map(|it| it.dir().to_owned()).collect();
     Backfill { mesh, archive, start_s: START_S, rows, rows_a_batch: 1, gateways }.write()?;
@@ -44,14 +37,12 @@ fn mesh_with_history(gateways: usize, days: usize) -> Result<Fleet> {
     Ok(fleet)
 }
 
-fn in_runtime<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
-}
+fn mesh_of(fleet: &Fleet) -> Result<blindmesh_seal::MeshId> { Ok(Folder::new(fleet["analyst-0"].dir()).profile()?.mesh.unwrap()) }
 
 /// Runs a machine's node in this process, for as long as `work` takes.
 fn as_node<T>(machine: &Node, work: impl AsyncFnOnce(&blindmesh_node::Node) -> Result<T>) -> Result<T> {
     machine.stop();
-    in_runtime(async {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = blindmesh_node::Node::open(&Folder::new(machine.dir()), Options::default()).await?;
         node.start(NetOptions::default()).await?;
         let outcome = work(&node).await?;

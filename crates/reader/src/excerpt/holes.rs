@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::outline::Outline;
-use super::source::{NoShortcut, Source, Tried, batches_at};
+use super::source::{NoShortcut, Source, Tried, batches_at, head_at};
 use crate::whole::{Fate, Hole, Log, all_holes, doubts_about};
 use crate::{Absence, Doubt};
 
@@ -34,7 +34,7 @@ pub(super) async fn holes_of(
     if !of_losses.iter().all(is_trusted) {
         return Err(NoShortcut::Unproved("an account of its losses is suspect"));
     }
-    let (runs, mut log) = ([runs, &of_losses].concat(), Sampled::default());
+    let (runs, mut log) = (split_at_forks(source, producer, [runs, &of_losses].concat()).await?, Sampled::default());
     loop {
         let mut holes = all_holes(&log, (roster, producer), &runs, &[], &[]);
         let (missed, has_missed_a_capsule) =
@@ -53,6 +53,21 @@ pub(super) async fn holes_of(
             Vec::from_iter(missed.iter().map(|&position| all_at(source, producer, &runs, position)));
         log.batches.extend(missed.iter().copied().zip(try_join_all(fetches).await?));
     }
+}
+
+/// The runs as a store would have them.
+async fn split_at_forks(source: &dyn Source, producer: MachineId, mut runs: Vec<Run>) -> Tried<Vec<Run>> {
+ for (start, base) in Vec::from_iter(runs.iter().filter_map(|run| Some((run.start, run.base?)))) {
+ for index in 0..runs.len() {
+ let trunk = runs[index];
+ if trunk.start < start && start < trunk.end && head_at(source, producer, trunk, start - 1).await?.id() == base {
+ runs[index] = Run { end: start, tip: base, ..trunk };
+ runs.push(Run { start, base: Some(base), ..trunk });
+ }
+ }
+ }
+ runs.sort_unstable();
+ Ok(runs)
 }
 
 async fn all_at(source: &dyn Source, producer: MachineId, runs: &[Run], position: u64) -> Tried<Vec<Batch>> {

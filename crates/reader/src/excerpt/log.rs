@@ -88,7 +88,11 @@ impl Log {
         let mut reading = Reading { rest: sheets.chain(tail).collect(), ..Reading::default() };
         if let Some(trusted) = trusted {
             let trusted =
-                Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?.runs();
+                Outline::knowing(source, producer, Vec::new(), Vec::new()).with(&trusted).await?;
+ // Its objects would be read from the batches beside it, which may be suspect.
+ let stands_alone = |run: &Run| outline.twins.contains(&run.tip);
+ let trusted = trusted.runs();
+ if trusted.iter().any(stands_alone) { return Err(NoShortcut::Unproved("only a twin of some of its batches is trusted")); }
             let all = std::mem::replace(&mut log.runs, trusted.clone());
             let suspect = Outline::knowing(source, producer, trusted, Vec::new()).with(&all).await?;
             reading.arrivals = log.read_suspect(source, &suspect.stretches).await?;

@@ -32,13 +32,14 @@ const TINY: Sizes = Sizes { leaf_positions: 6, leaf_bytes: usize::MAX, fan_out: 
 
 /// One producer's batches, and its manifest. Each object's key is its id.
 pub struct Archive {
-    /// The test may change it.
-    pub roster: Arc<Roster>,
+    roster: Arc<Roster>,
     producer: MachineId,
     batches: BTreeMap<BatchId, OpenBatch>,
     bytes: HashMap<ObjectId, Vec<u8>>,
     sheets: Mutex<Vec<Bytes>>,
     root: Option<Root>,
+/// The catalog of all its batches, and the doubts about its holes.
+whole: tokio::sync::OnceCell<(Arc<Excerpt>, Doubts)>,
 }
 
 /// What a user is given.
@@ -64,18 +65,22 @@ impl Archive {
             batches: BTreeMap::new(),
             bytes: HashMap::new(),
             sheets: Mutex::default(),
-            root: None,
+            root: None, whole: Default::default(),
         }
     }
 
     /// Takes in a batch, with what its capsule names and its objects' bytes.
     pub fn add(&mut self, batch: Batch, after: &[Dot], bytes: impl Iterator<Item = Vec<u8>>) {
-        self.bytes.extend(batch.items().map(|item| item.id).zip(bytes));
+        self.whole.take();
+self.bytes.extend(batch.items().map(|item| item.id).zip(bytes));
         let keys = batch.items().map(|item| ObjectKey::from_bytes(*item.id.as_bytes())).collect();
         self.batches.insert(batch.id(), OpenBatch::new(&self.roster, batch, keys, after));
     }
 
-    /// The runs that would be announced: each chain from its start to its end, through any fork.
+    /// For an admin to sign something.
+pub fn roster_mut(&mut self) -> &mut Roster { self.whole.take(); Arc::make_mut(&mut self.roster) }
+
+/// The runs that would be announced: each chain from its start to its end, through any fork.
     pub fn tips(&self) -> Vec<Tip> {
         self.runs(false).into_iter().map(|run| Tip { start: run.start, end: run.end, id: run.tip }).collect()
     }
@@ -105,10 +110,9 @@ impl Archive {
     }
 
     async fn try_to_give(&self, want: &Want, shortcuts: Shortcuts) -> Tried<Given> {
-        let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
-        let (holes, shown) = if shortcuts == Shortcuts::None {
-            (self.list_all(&excerpt).await?, None)
-        } else {
+        let (excerpt, holes, shown) = if shortcuts == Shortcuts::None {
+ let (excerpt, holes) = self.whole.get_or_try_init(|| self.list_all()).await?.clone();
+ (excerpt, holes, None) } else { let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
             let root = self
                 .root
                 .clone()
@@ -122,7 +126,7 @@ impl Archive {
                 Pace { first_step: 1, budget: u64::MAX / 2 },
             )
             .await?;
-            (taken.holes, taken.shown)
+            (excerpt, taken.holes, taken.shown)
         };
         let ids = Vec::from_iter(self.bytes.keys().copied());
         let lacks = excerpt.query(move |snapshot, _| {
@@ -142,7 +146,7 @@ impl Archive {
     }
 
     /// Puts every batch in a catalog, and returns the doubts about the log's holes.
-    async fn list_all(&self, excerpt: &Arc<Excerpt>) -> Result<Doubts> {
+    async fn list_all(&self) -> Result<(Arc<Excerpt>, Doubts)> { let excerpt = Arc::new(Excerpt::new(self.roster.clone())?);
         let trusted = self.roster.trusted(self.producer).unwrap_or_else(|| self.tips());
         let trusted: HashSet<_> = trusted.iter().flat_map(|tip| self.chain(tip.id)).map(Batch::id).collect();
         excerpt.distrust(&self.batches.keys().copied().filter(|id| !trusted.contains(id)).collect());
@@ -155,9 +159,8 @@ impl Archive {
         let runs = Vec::from_iter(self.runs(true).into_iter().filter_map(trusted_part));
         let mut holes = all_holes(self, (&self.roster, self.producer), &runs, &[], &[]);
         holes.retain(|hole| hole.fate != Fate::Backlog);
-        Ok(doubts_about(&self.roster, self.producer, &runs, &holes, |hole| hole.fate.absence())
-            .into_iter()
-            .collect())
+        let doubts = doubts_about(&self.roster, self.producer, &runs, &holes, |hole| hole.fate.absence());
+Ok((excerpt, doubts.into_iter().collect()))
     }
 
     fn chain(&self, tip: BatchId) -> impl Iterator<Item = &Batch> {
@@ -167,8 +170,9 @@ impl Archive {
 
     /// As a store has them, split at each fork, or else as they are announced.
     fn runs(&self, are_stored: bool) -> Vec<Run> {
-        let children =
-            |batch: &Batch| self.batches.values().filter(|it| it.batch.prev() == Some(batch.id())).count();
+let mut counts = HashMap::<_, u32>::new();
+self.batches.values().for_each(|it| *counts.entry(it.batch.prev()).or_default() += 1);
+let children = |batch: &Batch| counts.get(&Some(batch.id())).copied().unwrap_or(0);
         let is_last = |batch: &Batch| children(batch) == 0 || are_stored && children(batch) > 1;
         let run_to = |last: &Batch| {
             let first = self.chain(last.id()).skip(1).take_while(|it| !is_last(it)).last().unwrap_or(last);
